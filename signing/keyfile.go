@@ -1,0 +1,55 @@
+package signing
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// GenerateKey returns a new random key.
+func GenerateKey() PrivateKey {
+	var seed Digest
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return DeriveKey(seed)
+}
+
+// DeriveKey returns the key with the given Ed25519 seed.
+func DeriveKey(seed Digest) PrivateKey { return PrivateKey(ed25519.NewKeyFromSeed(seed[:])) }
+
+// WriteKeyFile stores key as PKCS #8 PEM that only the owner can read. It never overwrites a file.
+func WriteKeyFile(path string, key PrivateKey) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.PrivateKey(key))
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), file.Sync(), file.Close())
+}
+
+// ReadKeyFile loads an Ed25519 key in PKCS #8 PEM, as WriteKeyFile and OpenSSL write it.
+func ReadKeyFile(path string) (PrivateKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, fmt.Errorf("key file %s contains no PEM block", path)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
+	}
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("key file %s holds a %T, expected an Ed25519 key", path, parsed)
+	}
+	return PrivateKey(key), nil
+}

@@ -1,0 +1,102 @@
+package signing
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// SignatureSize is the length of a signature in bytes.
+const SignatureSize = ed25519.SignatureSize
+
+// Scope separates the signatures of different logs and epochs.
+// Clients and attestors sign with epoch 0, because their signatures outlive a membership change.
+type Scope struct {
+	LogID Digest
+	Epoch uint64
+}
+
+// BuildMessage returns the digest that a signature of the given kind covers.
+func (s Scope) BuildMessage(kind string, parts ...[]byte) Digest {
+	prefix := [][]byte{s.LogID[:], binary.BigEndian.AppendUint64(nil, s.Epoch)}
+	return Hash("signature/"+kind, append(prefix, parts...)...)
+}
+
+// BuildProposalMessage returns what a client signs.
+func BuildProposalMessage(logID, proposalID Digest, expiresAtMs int64) Digest {
+	return Scope{LogID: logID}.BuildMessage("proposal", proposalID[:], binary.BigEndian.AppendUint64(nil, uint64(expiresAtMs)))
+}
+
+// Signer signs digests. It must be safe for concurrent use.
+type Signer interface {
+	Sign(message Digest) []byte
+}
+
+// PrivateKey is an Ed25519 Signer.
+type PrivateKey ed25519.PrivateKey
+
+// Sign implements Signer.
+func (k PrivateKey) Sign(message Digest) []byte { return ed25519.Sign(ed25519.PrivateKey(k), message[:]) }
+
+// GetPublicKey returns the encoded public key.
+func (k PrivateKey) GetPublicKey() []byte { return k[ed25519.SeedSize:] }
+
+// PublicKey is a validated Ed25519 public key.
+type PublicKey struct {
+	Bytes       []byte
+	getExpanded func() (*voi.ExpandedPublicKey, error)
+}
+
+// ParsePublicKey refuses keys that are not canonical or have a small-order component:
+// anyone can sign for a small-order key, and one private key has eight mixed-order public keys.
+func ParsePublicKey(encoded []byte) (*PublicKey, error) {
+	compressed, err := curve.NewCompressedEdwardsYFromBytes(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("public key has %d bytes, expected %d", len(encoded), ed25519.PublicKeySize)
+	}
+	point, err := curve.NewEdwardsPoint().SetCompressedY(compressed)
+	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return nil, errors.New("public key is not a canonical Ed25519 point of prime order")
+	}
+	expand := func() (*voi.ExpandedPublicKey, error) { return voi.NewExpandedPublicKey(encoded) }
+	return &PublicKey{Bytes: encoded, getExpanded: sync.OnceValues(expand)}, nil
+}
+
+// Claim is a signature to verify.
+type Claim struct {
+	Key       *PublicKey
+	Message   Digest
+	Signature []byte
+}
+
+// Verifier verifies signatures. It must be safe for concurrent use.
+type Verifier interface {
+	// Verify reports for each claim whether it is valid. The result does not depend on the other claims.
+	Verify(claims ...Claim) []bool
+}
+
+// Ed25519Verifier applies the ZIP 215 rules, under which batch and single verification agree.
+type Ed25519Verifier struct{}
+
+var zip215Options = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+// Verify implements Verifier.
+func (Ed25519Verifier) Verify(claims ...Claim) []bool {
+	if len(claims) == 1 {
+		key, err := claims[0].Key.getExpanded()
+		return []bool{err == nil && voi.VerifyExpandedWithOptions(key, claims[0].Message[:], claims[0].Signature, zip215Options)}
+	}
+	batch := voi.NewBatchVerifierWithCapacity(len(claims))
+	for index := range claims {
+		claim := &claims[index]
+		key, _ := claim.Key.getExpanded() // A nil key makes the claim invalid.
+		batch.AddExpandedWithOptions(key, claim.Message[:], claim.Signature, zip215Options)
+	}
+	_, results := batch.Verify(nil)
+	return results
+}

@@ -1,0 +1,121 @@
+// Package validatorset provides a fixed-size set of validator indexes and its bitmap encoding.
+package validatorset
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math/bits"
+)
+
+// MaxValidators is the largest supported committee.
+const MaxValidators = 256
+
+// Set is a set of validator indexes below MaxValidators. It is a comparable value; the zero value is empty.
+type Set [MaxValidators / 64]uint64
+
+// New returns the set of the given indexes.
+func New(indexes ...int) Set {
+	var set Set
+	for _, index := range indexes {
+		set.Add(index)
+	}
+	return set
+}
+
+// NewRange returns the set of all indexes below validatorCount.
+func NewRange(validatorCount int) Set {
+	var set Set
+	for index := range validatorCount {
+		set.Add(index)
+	}
+	return set
+}
+
+// Decode parses a bitmap in which validator i is bit i%8 of byte i/8.
+// Each set has one encoding: trailing zero bytes are an error.
+func Decode(bitmap []byte, validatorCount int) (Set, error) {
+	var set Set
+	if len(bitmap) == 0 {
+		return set, nil
+	}
+	lastByte := bitmap[len(bitmap)-1]
+	if lastByte == 0 {
+		return set, fmt.Errorf("validator bitmap of %d bytes ends in a zero byte", len(bitmap))
+	}
+	if highest := (len(bitmap)-1)*8 + bits.Len8(lastByte) - 1; highest >= min(validatorCount, MaxValidators) {
+		return set, fmt.Errorf("validator bitmap contains index %d, but there are %d validators", highest, validatorCount)
+	}
+	for offset, value := range bitmap {
+		set[offset/8] |= uint64(value) << (offset % 8 * 8)
+	}
+	return set, nil
+}
+
+// Encode returns the bitmap that Decode parses.
+func (s Set) Encode() []byte {
+	var bitmap [MaxValidators / 8]byte
+	for index, word := range s {
+		binary.LittleEndian.PutUint64(bitmap[index*8:], word)
+	}
+	return append([]byte(nil), bytes.TrimRight(bitmap[:], "\x00")...)
+}
+
+// Add inserts index.
+func (s *Set) Add(index int) { s[index>>6] |= 1 << (index & 63) }
+
+// Remove deletes index.
+func (s *Set) Remove(index int) { s[index>>6] &^= 1 << (index & 63) }
+
+// Contains reports whether index is a member.
+func (s Set) Contains(index int) bool { return s[index>>6]&(1<<(index&63)) != 0 }
+
+// IsEmpty reports whether the set has no member.
+func (s Set) IsEmpty() bool { return s == Set{} }
+
+// Count returns the number of members.
+func (s Set) Count() int {
+	count := 0
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// Union returns the members of either set.
+func (s Set) Union(other Set) Set {
+	for index := range s {
+		s[index] |= other[index]
+	}
+	return s
+}
+
+// Intersect returns the members of both sets.
+func (s Set) Intersect(other Set) Set {
+	for index := range s {
+		s[index] &= other[index]
+	}
+	return s
+}
+
+// Subtract returns the members of s that are not in other.
+func (s Set) Subtract(other Set) Set {
+	for index := range s {
+		s[index] &^= other[index]
+	}
+	return s
+}
+
+// All iterates over the members in ascending order.
+func (s Set) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(index*64 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}
