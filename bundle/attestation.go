@@ -1,0 +1,52 @@
+package bundle
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Attest signs an item's kind and content for a resource. The resource is empty if the item concerns none.
+func Attest(logID signing.Digest, signer signing.Signer, attestor, kind, resource string, content []byte, issuedAtMs int64) *pb.Attestation {
+	digest := sha256.Sum256(content)
+	attestation := &pb.Attestation{Attestor: attestor, Resource: resource, IssuedAtMs: issuedAtMs}
+	attestation.Signature = signer.Sign(buildAttestationMessage(logID, kind, digest[:], attestation))
+	return attestation
+}
+
+// VerifyAttestations checks the signature of every attested item. findKey returns nil for an unknown attestor.
+func (b *Bundle) VerifyAttestations(logID signing.Digest, verifier signing.Verifier, findKey func(attestor string) *signing.PublicKey) error {
+	var claims []signing.Claim
+	var attestedItems []*pb.Item
+	for _, item := range b.Manifest.GetItems() {
+		attestation := item.GetAttestation()
+		if attestation == nil {
+			continue
+		}
+		key := findKey(attestation.GetAttestor())
+		if key == nil {
+			return fmt.Errorf("evidence item %q names the unknown attestor %q", item.GetName(), attestation.GetAttestor())
+		}
+		message := buildAttestationMessage(logID, item.GetKind(), item.GetDigest(), attestation)
+		claims = append(claims, signing.Claim{Key: key, Message: message, Signature: attestation.GetSignature()})
+		attestedItems = append(attestedItems, item)
+	}
+	if len(claims) == 0 {
+		return nil
+	}
+	for index, isValid := range verifier.Verify(claims...) {
+		if item := attestedItems[index]; !isValid {
+			return fmt.Errorf("evidence item %q has an invalid signature of attestor %q", item.GetName(), item.GetAttestation().GetAttestor())
+		}
+	}
+	return nil
+}
+
+func buildAttestationMessage(logID signing.Digest, kind string, contentDigest []byte, attestation *pb.Attestation) signing.Digest {
+	return signing.Scope{LogID: logID}.BuildMessage("attestation",
+		[]byte(attestation.GetAttestor()), []byte(kind), contentDigest, []byte(attestation.GetResource()),
+		binary.BigEndian.AppendUint64(nil, uint64(attestation.GetIssuedAtMs())))
+}
