@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ProposalState is the progress of a proposal that the validator knows.
+type ProposalState int32
+
+const (
+	ProposalState_PROPOSAL_STATE_UNSPECIFIED ProposalState = 0
+	// An attempt is ordered. It is dropped unless its evidence reaches a quorum.
+	ProposalState_PROPOSAL_STATE_ORDERED ProposalState = 1
+	// A quorum has stored the evidence. A decision follows without the client or the ingress.
+	ProposalState_PROPOSAL_STATE_STORED  ProposalState = 2
+	ProposalState_PROPOSAL_STATE_DECIDED ProposalState = 3
+)
+
+// Enum value maps for ProposalState.
+var (
+	ProposalState_name = map[int32]string{
+		0: "PROPOSAL_STATE_UNSPECIFIED",
+		1: "PROPOSAL_STATE_ORDERED",
+		2: "PROPOSAL_STATE_STORED",
+		3: "PROPOSAL_STATE_DECIDED",
+	}
+	ProposalState_value = map[string]int32{
+		"PROPOSAL_STATE_UNSPECIFIED": 0,
+		"PROPOSAL_STATE_ORDERED":     1,
+		"PROPOSAL_STATE_STORED":      2,
+		"PROPOSAL_STATE_DECIDED":     3,
+	}
+)
+
+func (x ProposalState) Enum() *ProposalState {
+	p := new(ProposalState)
+	*p = x
+	return p
+}
+
+func (x ProposalState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProposalState) Descriptor() protoreflect.EnumDescriptor {
+	return file_declog_v1_api_proto_enumTypes[0].Descriptor()
+}
+
+func (ProposalState) Type() protoreflect.EnumType {
+	return &file_declog_v1_api_proto_enumTypes[0]
+}
+
+func (x ProposalState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProposalState.Descriptor instead.
+func (ProposalState) EnumDescriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
 type SubmitRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SignedProposal *SignedProposal        `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
@@ -135,6 +190,576 @@ func (x *SubmitResponse) GetCertificate() *Certificate {
 	return nil
 }
 
+type GetDecisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Selector:
+	//
+	//	*GetDecisionRequest_Index
+	//	*GetDecisionRequest_ProposalId
+	Selector isGetDecisionRequest_Selector `protobuf_oneof:"selector"`
+	// Add the signed ballots and the evidence to the receipt.
+	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	// How long to wait for the entry if it does not exist yet; at most 30,000.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDecisionRequest) Reset() {
+	*x = GetDecisionRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDecisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDecisionRequest) ProtoMessage() {}
+
+func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
+func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetDecisionRequest) GetSelector() isGetDecisionRequest_Selector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *GetDecisionRequest) GetIndex() uint64 {
+	if x != nil {
+		if x, ok := x.Selector.(*GetDecisionRequest_Index); ok {
+			return x.Index
+		}
+	}
+	return 0
+}
+
+func (x *GetDecisionRequest) GetProposalId() []byte {
+	if x != nil {
+		if x, ok := x.Selector.(*GetDecisionRequest_ProposalId); ok {
+			return x.ProposalId
+		}
+	}
+	return nil
+}
+
+func (x *GetDecisionRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *GetDecisionRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type isGetDecisionRequest_Selector interface {
+	isGetDecisionRequest_Selector()
+}
+
+type GetDecisionRequest_Index struct {
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3,oneof"`
+}
+
+type GetDecisionRequest_ProposalId struct {
+	ProposalId []byte `protobuf:"bytes,2,opt,name=proposal_id,json=proposalId,proto3,oneof"`
+}
+
+func (*GetDecisionRequest_Index) isGetDecisionRequest_Selector() {}
+
+func (*GetDecisionRequest_ProposalId) isGetDecisionRequest_Selector() {}
+
+type GetDecisionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State ProposalState          `protobuf:"varint,1,opt,name=state,proto3,enum=declog.v1.ProposalState" json:"state,omitempty"`
+	// Present if the state is DECIDED.
+	Certificate   *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDecisionResponse) Reset() {
+	*x = GetDecisionResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDecisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDecisionResponse) ProtoMessage() {}
+
+func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
+func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetDecisionResponse) GetState() ProposalState {
+	if x != nil {
+		return x.State
+	}
+	return ProposalState_PROPOSAL_STATE_UNSPECIFIED
+}
+
+func (x *GetDecisionResponse) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+type ReadLogRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Upper bound of the number of entries; 0 leaves it to the validator, which may always return fewer.
+	MaxCount uint32 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// Log size of the reader's latest checkpoint, or 0. A validator with a smaller log answers UNAVAILABLE.
+	KnownLogSize uint64 `protobuf:"varint,3,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
+	// How long to wait for first_index if it does not exist yet; at most 30,000.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadLogRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetKnownLogSize() uint64 {
+	if x != nil {
+		return x.KnownLogSize
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type ReadLogResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *QuorumCertificate     `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// RFC 6962 proof that the checkpoint extends the log of known_log_size entries.
+	ConsistencyProof [][]byte `protobuf:"bytes,2,rep,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
+	// Absent if the checkpoint does not cover first_index.
+	Range         *EntryRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogResponse) Reset() {
+	*x = ReadLogResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogResponse) ProtoMessage() {}
+
+func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
+func (*ReadLogResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadLogResponse) GetCheckpoint() *QuorumCertificate {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetConsistencyProof() [][]byte {
+	if x != nil {
+		return x.ConsistencyProof
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetRange() *EntryRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type GetEvidenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Return the content of this item only.
+	ItemName string `protobuf:"bytes,2,opt,name=item_name,json=itemName,proto3" json:"item_name,omitempty"`
+	// Return no content.
+	ManifestOnly  bool `protobuf:"varint,3,opt,name=manifest_only,json=manifestOnly,proto3" json:"manifest_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEvidenceRequest) Reset() {
+	*x = GetEvidenceRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEvidenceRequest) ProtoMessage() {}
+
+func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
+func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetEvidenceRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GetEvidenceRequest) GetItemName() string {
+	if x != nil {
+		return x.ItemName
+	}
+	return ""
+}
+
+func (x *GetEvidenceRequest) GetManifestOnly() bool {
+	if x != nil {
+		return x.ManifestOnly
+	}
+	return false
+}
+
+type GetEvidenceResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Manifest *Manifest              `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The requested contents, in manifest order.
+	Contents      [][]byte `protobuf:"bytes,2,rep,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEvidenceResponse) Reset() {
+	*x = GetEvidenceResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEvidenceResponse) ProtoMessage() {}
+
+func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
+func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetEvidenceResponse) GetManifest() *Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *GetEvidenceResponse) GetContents() [][]byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+type GetRationaleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Vote.rationale_digest.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRationaleRequest) Reset() {
+	*x = GetRationaleRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRationaleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRationaleRequest) ProtoMessage() {}
+
+func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRationaleRequest.ProtoReflect.Descriptor instead.
+func (*GetRationaleRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetRationaleRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type GetRationaleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRationaleResponse) Reset() {
+	*x = GetRationaleResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRationaleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRationaleResponse) ProtoMessage() {}
+
+func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRationaleResponse.ProtoReflect.Descriptor instead.
+func (*GetRationaleResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetRationaleResponse) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+type SetFaultsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Faults        *Faults                `protobuf:"bytes,1,opt,name=faults,proto3" json:"faults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetFaultsRequest) Reset() {
+	*x = SetFaultsRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFaultsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFaultsRequest) ProtoMessage() {}
+
+func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
+func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetFaultsRequest) GetFaults() *Faults {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+type SetFaultsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetFaultsResponse) Reset() {
+	*x = SetFaultsResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFaultsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFaultsResponse) ProtoMessage() {}
+
+func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
+func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -143,7 +768,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[2]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +780,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[2]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +793,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 type GetStatusResponse struct {
@@ -193,7 +818,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[3]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +830,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[3]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +843,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -312,7 +937,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +949,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +962,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -393,7 +1018,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +1030,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +1043,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -460,7 +1085,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -468,7 +1093,44 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x12\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x88\x01\n" +
+	"\x12GetDecisionRequest\x12\x16\n" +
+	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
+	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
+	"proposalId\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\n" +
+	"\n" +
+	"\bselector\"\x7f\n" +
+	"\x13GetDecisionResponse\x12.\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x8d\x01\n" +
+	"\x0eReadLogRequest\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12$\n" +
+	"\x0eknown_log_size\x18\x03 \x01(\x04R\fknownLogSize\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa9\x01\n" +
+	"\x0fReadLogResponse\x12<\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\n" +
+	"checkpoint\x12+\n" +
+	"\x11consistency_proof\x18\x02 \x03(\fR\x10consistencyProof\x12+\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"l\n" +
+	"\x12GetEvidenceRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
+	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +
+	"\rmanifest_only\x18\x03 \x01(\bR\fmanifestOnly\"b\n" +
+	"\x13GetEvidenceResponse\x12/\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
+	"\bcontents\x18\x02 \x03(\fR\bcontents\"-\n" +
+	"\x13GetRationaleRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\"*\n" +
+	"\x14GetRationaleResponse\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\"=\n" +
+	"\x10SetFaultsRequest\x12)\n" +
+	"\x06faults\x18\x01 \x01(\v2\x11.declog.v1.FaultsR\x06faults\"\x13\n" +
+	"\x11SetFaultsResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x8d\x03\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
@@ -496,10 +1158,20 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
 	"\x14min_judge_latency_ms\x18\x03 \x01(\x03R\x11minJudgeLatencyMs\x12/\n" +
 	"\x14max_judge_latency_ms\x18\x04 \x01(\x03R\x11maxJudgeLatencyMs\x12\x1c\n" +
-	"\tbehaviors\x18\x05 \x03(\tR\tbehaviors2\x98\x01\n" +
+	"\tbehaviors\x18\x05 \x03(\tR\tbehaviors*\x82\x01\n" +
+	"\rProposalState\x12\x1e\n" +
+	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
+	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8f\x04\n" +
 	"\x0fDecisionService\x12=\n" +
-	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12F\n" +
-	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponseB\x98\x01\n" +
+	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
+	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
+	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12L\n" +
+	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
+	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12F\n" +
+	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
+	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
 	"\rcom.declog.v1B\bApiProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -515,32 +1187,63 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 	return file_declog_v1_api_proto_rawDescData
 }
 
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_api_proto_goTypes = []any{
-	(*SubmitRequest)(nil),     // 0: declog.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 1: declog.v1.SubmitResponse
-	(*GetStatusRequest)(nil),  // 2: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 3: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),     // 4: declog.v1.ResourceUsage
-	(*Faults)(nil),            // 5: declog.v1.Faults
-	(*SignedProposal)(nil),    // 6: declog.v1.SignedProposal
-	(*Evidence)(nil),          // 7: declog.v1.Evidence
-	(*Certificate)(nil),       // 8: declog.v1.Certificate
+	(ProposalState)(0),           // 0: declog.v1.ProposalState
+	(*SubmitRequest)(nil),        // 1: declog.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 2: declog.v1.SubmitResponse
+	(*GetDecisionRequest)(nil),   // 3: declog.v1.GetDecisionRequest
+	(*GetDecisionResponse)(nil),  // 4: declog.v1.GetDecisionResponse
+	(*ReadLogRequest)(nil),       // 5: declog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 6: declog.v1.ReadLogResponse
+	(*GetEvidenceRequest)(nil),   // 7: declog.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),  // 8: declog.v1.GetEvidenceResponse
+	(*GetRationaleRequest)(nil),  // 9: declog.v1.GetRationaleRequest
+	(*GetRationaleResponse)(nil), // 10: declog.v1.GetRationaleResponse
+	(*SetFaultsRequest)(nil),     // 11: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),    // 12: declog.v1.SetFaultsResponse
+	(*GetStatusRequest)(nil),     // 13: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 14: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),        // 15: declog.v1.ResourceUsage
+	(*Faults)(nil),               // 16: declog.v1.Faults
+	(*SignedProposal)(nil),       // 17: declog.v1.SignedProposal
+	(*Evidence)(nil),             // 18: declog.v1.Evidence
+	(*Certificate)(nil),          // 19: declog.v1.Certificate
+	(*QuorumCertificate)(nil),    // 20: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),           // 21: declog.v1.EntryRange
+	(*Manifest)(nil),             // 22: declog.v1.Manifest
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	6, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	7, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	8, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	4, // 3: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	0, // 4: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	2, // 5: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	1, // 6: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	3, // 7: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	17, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	18, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	19, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	0,  // 3: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	19, // 4: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	20, // 5: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	21, // 6: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	22, // 7: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	16, // 8: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	15, // 9: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	1,  // 10: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	3,  // 11: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	5,  // 12: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	7,  // 13: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	9,  // 14: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	13, // 15: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	11, // 16: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 17: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	4,  // 18: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	6,  // 19: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	8,  // 20: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	10, // 21: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	14, // 22: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	12, // 23: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -549,19 +1252,25 @@ func file_declog_v1_api_proto_init() {
 		return
 	}
 	file_declog_v1_log_proto_init()
+	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_api_proto_msgTypes[2].OneofWrappers = []any{
+		(*GetDecisionRequest_Index)(nil),
+		(*GetDecisionRequest_ProposalId)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_declog_v1_api_proto_goTypes,
 		DependencyIndexes: file_declog_v1_api_proto_depIdxs,
+		EnumInfos:         file_declog_v1_api_proto_enumTypes,
 		MessageInfos:      file_declog_v1_api_proto_msgTypes,
 	}.Build()
 	File_declog_v1_api_proto = out.File

@@ -35,15 +35,41 @@ const (
 const (
 	// DecisionServiceSubmitProcedure is the fully-qualified name of the DecisionService's Submit RPC.
 	DecisionServiceSubmitProcedure = "/declog.v1.DecisionService/Submit"
+	// DecisionServiceGetDecisionProcedure is the fully-qualified name of the DecisionService's
+	// GetDecision RPC.
+	DecisionServiceGetDecisionProcedure = "/declog.v1.DecisionService/GetDecision"
+	// DecisionServiceReadLogProcedure is the fully-qualified name of the DecisionService's ReadLog RPC.
+	DecisionServiceReadLogProcedure = "/declog.v1.DecisionService/ReadLog"
+	// DecisionServiceGetEvidenceProcedure is the fully-qualified name of the DecisionService's
+	// GetEvidence RPC.
+	DecisionServiceGetEvidenceProcedure = "/declog.v1.DecisionService/GetEvidence"
+	// DecisionServiceGetRationaleProcedure is the fully-qualified name of the DecisionService's
+	// GetRationale RPC.
+	DecisionServiceGetRationaleProcedure = "/declog.v1.DecisionService/GetRationale"
 	// DecisionServiceGetStatusProcedure is the fully-qualified name of the DecisionService's GetStatus
 	// RPC.
 	DecisionServiceGetStatusProcedure = "/declog.v1.DecisionService/GetStatus"
+	// DecisionServiceSetFaultsProcedure is the fully-qualified name of the DecisionService's SetFaults
+	// RPC.
+	DecisionServiceSetFaultsProcedure = "/declog.v1.DecisionService/SetFaults"
 )
 
 // DecisionServiceClient is a client for the declog.v1.DecisionService service.
 type DecisionServiceClient interface {
+	// Submit admits a proposal and returns its receipt. Repeating it is safe.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
+	// GetDecision returns the certificate of an entry, or the progress of an undecided proposal.
+	GetDecision(context.Context, *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error)
+	// ReadLog returns consecutive entries with the proofs that tie them to a signed checkpoint.
+	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// GetEvidence restores an entry's evidence from the validators' shards.
+	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetRationale returns the free text behind one of this validator's votes.
+	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
+	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// SetFaults replaces the faults injected into this validator of a simulation log.
+	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
 
 // NewDecisionServiceClient constructs a client for the declog.v1.DecisionService service. By
@@ -63,10 +89,40 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("Submit")),
 			connect.WithClientOptions(opts...),
 		),
+		getDecision: connect.NewClient[v1.GetDecisionRequest, v1.GetDecisionResponse](
+			httpClient,
+			baseURL+DecisionServiceGetDecisionProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetDecision")),
+			connect.WithClientOptions(opts...),
+		),
+		readLog: connect.NewClient[v1.ReadLogRequest, v1.ReadLogResponse](
+			httpClient,
+			baseURL+DecisionServiceReadLogProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("ReadLog")),
+			connect.WithClientOptions(opts...),
+		),
+		getEvidence: connect.NewClient[v1.GetEvidenceRequest, v1.GetEvidenceResponse](
+			httpClient,
+			baseURL+DecisionServiceGetEvidenceProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetEvidence")),
+			connect.WithClientOptions(opts...),
+		),
+		getRationale: connect.NewClient[v1.GetRationaleRequest, v1.GetRationaleResponse](
+			httpClient,
+			baseURL+DecisionServiceGetRationaleProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetRationale")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+DecisionServiceGetStatusProcedure,
 			connect.WithSchema(decisionServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		setFaults: connect.NewClient[v1.SetFaultsRequest, v1.SetFaultsResponse](
+			httpClient,
+			baseURL+DecisionServiceSetFaultsProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("SetFaults")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -74,13 +130,54 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // decisionServiceClient implements DecisionServiceClient.
 type decisionServiceClient struct {
-	submit    *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getStatus *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getDecision  *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
+	readLog      *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	getRationale *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
+	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	setFaults    *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
 
 // Submit calls declog.v1.DecisionService.Submit.
 func (c *decisionServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest) (*v1.SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetDecision calls declog.v1.DecisionService.GetDecision.
+func (c *decisionServiceClient) GetDecision(ctx context.Context, req *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error) {
+	response, err := c.getDecision.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadLog calls declog.v1.DecisionService.ReadLog.
+func (c *decisionServiceClient) ReadLog(ctx context.Context, req *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
+	response, err := c.readLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEvidence calls declog.v1.DecisionService.GetEvidence.
+func (c *decisionServiceClient) GetEvidence(ctx context.Context, req *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
+	response, err := c.getEvidence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRationale calls declog.v1.DecisionService.GetRationale.
+func (c *decisionServiceClient) GetRationale(ctx context.Context, req *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error) {
+	response, err := c.getRationale.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -96,10 +193,31 @@ func (c *decisionServiceClient) GetStatus(ctx context.Context, req *v1.GetStatus
 	return nil, err
 }
 
+// SetFaults calls declog.v1.DecisionService.SetFaults.
+func (c *decisionServiceClient) SetFaults(ctx context.Context, req *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {
+	response, err := c.setFaults.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DecisionServiceHandler is an implementation of the declog.v1.DecisionService service.
 type DecisionServiceHandler interface {
+	// Submit admits a proposal and returns its receipt. Repeating it is safe.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
+	// GetDecision returns the certificate of an entry, or the progress of an undecided proposal.
+	GetDecision(context.Context, *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error)
+	// ReadLog returns consecutive entries with the proofs that tie them to a signed checkpoint.
+	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// GetEvidence restores an entry's evidence from the validators' shards.
+	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetRationale returns the free text behind one of this validator's votes.
+	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
+	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// SetFaults replaces the faults injected into this validator of a simulation log.
+	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
 
 // NewDecisionServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -115,18 +233,58 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("Submit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceGetDecisionHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetDecisionProcedure,
+		svc.GetDecision,
+		connect.WithSchema(decisionServiceMethods.ByName("GetDecision")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceReadLogHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceReadLogProcedure,
+		svc.ReadLog,
+		connect.WithSchema(decisionServiceMethods.ByName("ReadLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceGetEvidenceHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetEvidenceProcedure,
+		svc.GetEvidence,
+		connect.WithSchema(decisionServiceMethods.ByName("GetEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceGetRationaleHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetRationaleProcedure,
+		svc.GetRationale,
+		connect.WithSchema(decisionServiceMethods.ByName("GetRationale")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(decisionServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceSetFaultsHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceSetFaultsProcedure,
+		svc.SetFaults,
+		connect.WithSchema(decisionServiceMethods.ByName("SetFaults")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/declog.v1.DecisionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DecisionServiceSubmitProcedure:
 			decisionServiceSubmitHandler.ServeHTTP(w, r)
+		case DecisionServiceGetDecisionProcedure:
+			decisionServiceGetDecisionHandler.ServeHTTP(w, r)
+		case DecisionServiceReadLogProcedure:
+			decisionServiceReadLogHandler.ServeHTTP(w, r)
+		case DecisionServiceGetEvidenceProcedure:
+			decisionServiceGetEvidenceHandler.ServeHTTP(w, r)
+		case DecisionServiceGetRationaleProcedure:
+			decisionServiceGetRationaleHandler.ServeHTTP(w, r)
 		case DecisionServiceGetStatusProcedure:
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
+		case DecisionServiceSetFaultsProcedure:
+			decisionServiceSetFaultsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -140,6 +298,26 @@ func (UnimplementedDecisionServiceHandler) Submit(context.Context, *v1.SubmitReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.Submit is not implemented"))
 }
 
+func (UnimplementedDecisionServiceHandler) GetDecision(context.Context, *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetDecision is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.ReadLog is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetEvidence is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetRationale is not implemented"))
+}
+
 func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetStatus is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.SetFaults is not implemented"))
 }

@@ -1,0 +1,84 @@
+// Package identity builds mutual TLS 1.3 configurations in which each side is identified by a pinned Ed25519 key.
+//
+// A certificate is only a container for its key: names, issuers and validity periods are ignored, so that no
+// certificate authority and no clock is involved. The handshake proves possession of the private key.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// NewCertificate returns a self-signed certificate for key in DER encoding.
+func NewCertificate(key signing.PrivateKey) ([]byte, error) {
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "declog"},
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280: no expiry.
+		KeyUsage:  x509.KeyUsageDigitalSignature,
+	}
+	privateKey := ed25519.PrivateKey(key)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	return certificate, nil
+}
+
+// NewServerConfig returns a configuration that completes a handshake only with a client whose key accept allows.
+func NewServerConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+	config, err := newConfig(key, accept)
+	if err != nil {
+		return nil, err
+	}
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.SessionTicketsDisabled = true
+	return config, nil
+}
+
+// NewClientConfig returns a configuration that completes a handshake only with a server whose key accept allows.
+func NewClientConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+	config, err := newConfig(key, accept)
+	if err != nil {
+		return nil, err
+	}
+	config.InsecureSkipVerify = true // VerifyConnection replaces chain and host name verification.
+	return config, nil
+}
+
+// GetPeerKey returns the peer's Ed25519 public key, or nil if it presented none.
+func GetPeerKey(state *tls.ConnectionState) []byte {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+func newConfig(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error) {
+	certificate, err := NewCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: ed25519.PrivateKey(key)}},
+		// Full-size records from the start: fewer system calls for evidence bundles.
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peerKey := GetPeerKey(&state)
+			if peerKey == nil {
+				return errors.New("peer presented no Ed25519 certificate")
+			}
+			return accept(peerKey)
+		},
+	}, nil
+}
