@@ -1,0 +1,149 @@
+package runloop
+
+import (
+	"container/heap"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxBulkBatch is the number of bulk callbacks that run before the loop returns to ordering callbacks and
+	// timers. It bounds the delay of ordering, and keeps a flood of ordering messages from starving bulk data.
+	maxBulkBatch = 16
+	// minOrderingWorkers keeps a worker free for computation while others block in fsync.
+	minOrderingWorkers = 4
+	diskWorkers        = 8
+)
+
+// Loop is the Scheduler of a validator process: one goroutine for callbacks, and workers for jobs.
+type Loop struct {
+	startTime time.Time
+	timers    timerHeap
+	pools     [PoolDisk + 1]*workerPool
+
+	mutex  sync.Mutex
+	posted [LaneBulk + 1][]func()
+	wakeup chan struct{}
+
+	isStopped  atomic.Bool
+	stopped    chan struct{}
+	goroutines sync.WaitGroup
+}
+
+// Start starts a loop and its workers.
+func Start() *Loop {
+	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+	coreCount := runtime.GOMAXPROCS(0)
+	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, coreCount)
+	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
+	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
+	l.goroutines.Go(l.run)
+	return l
+}
+
+// GetElapsed implements Scheduler. Any goroutine may call it.
+func (l *Loop) GetElapsed() time.Duration { return time.Since(l.startTime) }
+
+// GetWallClockMs implements Scheduler.
+func (l *Loop) GetWallClockMs() int64 { return time.Now().UnixMilli() }
+
+// RunAfter implements Scheduler. Timers have the priority of LaneOrdering.
+func (l *Loop) RunAfter(delay time.Duration, callback func()) {
+	l.timers.add(l.GetElapsed()+max(delay, 0), callback)
+}
+
+// RunJob implements Scheduler. Completions of PoolOrdering have the priority of LaneOrdering.
+func (l *Loop) RunJob(pool Pool, work, done func()) { l.pools[pool].add(job{work: work, done: done}) }
+
+// Post runs callback on the loop, after the earlier callbacks of the same lane. LaneOrdering has priority.
+// Any goroutine may call it. It never blocks, so the caller bounds its outstanding callbacks.
+// After Stop, it drops the callback.
+func (l *Loop) Post(lane Lane, callback func()) {
+	if l.isStopped.Load() {
+		return
+	}
+	l.mutex.Lock()
+	l.posted[lane] = append(l.posted[lane], callback)
+	l.mutex.Unlock()
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Stop drops all queued callbacks, timers and jobs. It does not block, so a callback may call it.
+func (l *Loop) Stop() {
+	if l.isStopped.Swap(true) {
+		return
+	}
+	close(l.stopped)
+	for _, pool := range l.pools {
+		pool.wakeWorkers()
+	}
+}
+
+// GetStopped returns a channel that Stop closes.
+func (l *Loop) GetStopped() <-chan struct{} { return l.stopped }
+
+// Wait blocks until Stop was called and the running callback and jobs have returned.
+func (l *Loop) Wait() { l.goroutines.Wait() }
+
+func (l *Loop) run() {
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	var alarmDeadline time.Duration
+	var ordering, bulk, remainingBulk []func()
+	for !l.isStopped.Load() {
+		l.mutex.Lock()
+		ordering, l.posted[LaneOrdering] = l.posted[LaneOrdering], ordering[:0]
+		if len(remainingBulk) == 0 {
+			bulk, l.posted[LaneBulk] = l.posted[LaneBulk], bulk[:0]
+			remainingBulk = bulk
+		}
+		l.mutex.Unlock()
+
+		// Messages precede timers, so that a delayed loop sees a message before the timeout that it prevents.
+		l.runCallbacks(ordering)
+		l.runExpiredTimers()
+		if len(remainingBulk) > 0 {
+			batchSize := min(len(remainingBulk), maxBulkBatch)
+			l.runCallbacks(remainingBulk[:batchSize])
+			remainingBulk = remainingBulk[batchSize:]
+			continue
+		}
+
+		if deadline, exists := l.timers.getFirstDeadline(); exists && deadline != alarmDeadline {
+			alarmDeadline = deadline
+			alarm.Reset(deadline - l.GetElapsed())
+		}
+		select {
+		case <-l.wakeup:
+		case <-alarm.C:
+			alarmDeadline = -1
+		case <-l.stopped:
+		}
+	}
+}
+
+func (l *Loop) runCallbacks(callbacks []func()) {
+	for index, callback := range callbacks {
+		if l.isStopped.Load() {
+			return
+		}
+		callbacks[index] = nil
+		callback()
+	}
+}
+
+// runExpiredTimers reads the clock once, so a timer that re-arms itself without delay cannot block the loop.
+func (l *Loop) runExpiredTimers() {
+	now := l.GetElapsed()
+	for !l.isStopped.Load() {
+		if deadline, exists := l.timers.getFirstDeadline(); !exists || deadline >= now {
+			return
+		}
+		heap.Pop(&l.timers).(*timer).callback()
+	}
+}
