@@ -1,0 +1,51 @@
+// Package textfile reads text files as editors and spreadsheets save them, and stores messages as JSON.
+package textfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// NewReader removes a byte order mark from source, and converts to UTF-8 if the mark indicates UTF-16.
+func NewReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
+// ReadMessage parses a file in the protobuf JSON mapping. Unknown fields are an error.
+func ReadMessage(path string, message proto.Message) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(NewReader(file))
+	if err != nil {
+		return err
+	}
+	if err := protojson.Unmarshal(content, message); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteMessage stores a message in the protobuf JSON mapping, with the field names of the schema.
+func WriteMessage(path string, message proto.Message) error {
+	compact, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	// protojson varies its whitespace between builds on purpose; json.Indent does not.
+	var indented bytes.Buffer
+	if err := json.Indent(&indented, compact, "", "  "); err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(indented.Bytes(), '\n'), 0o644)
+}
