@@ -1,0 +1,24 @@
+// Package judge defines the interface between a validator and its reasoning.
+package judge
+
+import (
+	"context"
+
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Judgment is a judge's output for one case.
+type Judgment struct {
+	// Vote has no rationale digest; the validator sets it when it stores Rationale.
+	Vote *pb.Vote
+	// Rationale is optional free text. It never affects a decision.
+	Rationale string
+}
+
+// Judge assesses a change against its evidence. The validator does not trust the output: it calls
+// justification.CheckVote before signing, and abstains if the check or the call fails.
+type Judge interface {
+	// Judge is called concurrently and must return when ctx is canceled.
+	Judge(ctx context.Context, c *justification.Case) (Judgment, error)
+}

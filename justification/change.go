@@ -1,0 +1,96 @@
+package justification
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// MaxContentBytes limits the canonical content of a change.
+const MaxContentBytes = 16 << 10
+
+// maxExactInteger is the largest integer that no other integer rounds to in a float64.
+const maxExactInteger = 1<<53 - 1
+
+// Change is a change whose content is a JSON object in canonical form. It is immutable.
+type Change struct {
+	*pb.Change
+	content jsonObject
+}
+
+// ParseChange checks that change.Content is an RFC 8785 canonical JSON object of at most MaxContentBytes.
+func ParseChange(change *pb.Change) (*Change, error) {
+	content := change.GetContent()
+	if len(content) > MaxContentBytes {
+		return nil, newContentSizeError(len(content))
+	}
+	canonical, err := canonicalizeObject(jsontext.Value(content))
+	if err != nil {
+		return nil, err
+	}
+	if string(canonical) != content {
+		return nil, fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
+	}
+	if err := checkValueLimits(content); err != nil {
+		return nil, fmt.Errorf("change content: %w", err)
+	}
+	return &Change{Change: change, content: jsonObject{text: content}}, nil
+}
+
+// CanonicalizeContent converts a JSON object, as a user saved it, to the form that ParseChange accepts.
+// It refuses numbers that the conversion could round to another integer.
+func CanonicalizeContent(content []byte) (string, error) {
+	content = TrimByteOrderMark(content)
+	canonical, err := canonicalizeObject(bytes.Clone(content))
+	if err != nil {
+		return "", err
+	}
+	if len(canonical) > MaxContentBytes {
+		return "", newContentSizeError(len(canonical))
+	}
+	if err := checkNumberRange(content); err != nil {
+		return "", err
+	}
+	return string(canonical), nil
+}
+
+// canonicalizeObject overwrites content.
+func canonicalizeObject(content jsontext.Value) (jsontext.Value, error) {
+	if err := content.Canonicalize(); err != nil {
+		return nil, fmt.Errorf("change content is not valid JSON: %w", err)
+	}
+	if content.Kind() != '{' {
+		return nil, fmt.Errorf("change content is %.40s, expected a JSON object", content)
+	}
+	return content, nil
+}
+
+func checkNumberRange(content []byte) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(content))
+	for {
+		token, err := decoder.ReadToken()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("change content is not valid JSON: %w", err)
+		}
+		if token.Kind() != '0' {
+			continue
+		}
+		if number, err := token.Float(); err != nil || math.Abs(number) > maxExactInteger {
+			return fmt.Errorf("change content has the number %.40s at %q, whose magnitude exceeds 2^53-1; write it as a string",
+				token.String(), decoder.StackPointer())
+		}
+	}
+}
+
+func newContentSizeError(size int) error {
+	return fmt.Errorf("change content has %d bytes, the limit is %d", size, MaxContentBytes)
+}

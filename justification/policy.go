@@ -1,0 +1,88 @@
+package justification
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// MaxObligations limits the obligations of a policy, and thus the citations of a vote.
+const MaxObligations = 16
+
+// Policy is a compiled policy. It is immutable and safe for concurrent use.
+type Policy struct {
+	Source *pb.Policy
+	Digest signing.Digest
+
+	digestValue ref.Val
+	match       cel.Program // Nil if the policy covers every change with one of its actions.
+	predicates  []cel.Program
+}
+
+// CompilePolicy validates source and compiles its CEL expressions.
+func CompilePolicy(source *pb.Policy) (*Policy, error) {
+	policy := &Policy{Source: source}
+	if err := policy.compileSource(); err != nil {
+		return nil, fmt.Errorf("policy %q: %w", source.GetDomain(), err)
+	}
+	policy.Digest = signing.HashPolicy(source)
+	policy.digestValue = types.String("sha256:" + policy.Digest.String())
+	return policy, nil
+}
+
+func (p *Policy) compileSource() (err error) {
+	obligations := p.Source.GetObligations()
+	switch {
+	case p.Source.GetDomain() == "":
+		return errors.New("domain is empty")
+	case len(p.Source.GetActions()) == 0 || slices.Contains(p.Source.GetActions(), ""):
+		return fmt.Errorf("actions is %q, expected one or more non-empty names", p.Source.GetActions())
+	case len(obligations) == 0 || len(obligations) > MaxObligations:
+		return fmt.Errorf("has %d obligations, expected 1 to %d", len(obligations), MaxObligations)
+	}
+	if p.Source.GetMatch() != "" {
+		if p.match, err = compileExpression(loadMatchEnvironment, p.Source.GetMatch()); err != nil {
+			return fmt.Errorf("match: %w", err)
+		}
+	}
+	for index, obligation := range obligations {
+		if slices.ContainsFunc(obligations[:index], func(other *pb.Obligation) bool { return other.GetName() == obligation.GetName() }) {
+			return fmt.Errorf("obligation name %q is repeated", obligation.GetName())
+		}
+		predicate, err := compileObligation(obligation)
+		if err != nil {
+			return fmt.Errorf("obligation %d (%q): %w", index+1, obligation.GetName(), err)
+		}
+		p.predicates = append(p.predicates, predicate)
+	}
+	return nil
+}
+
+func compileObligation(obligation *pb.Obligation) (cel.Program, error) {
+	switch {
+	case obligation.GetName() == "":
+		return nil, errors.New("name is empty")
+	case obligation.GetItemKind() == "":
+		return nil, errors.New("item_kind is empty")
+	case obligation.GetMaxAgeMs() < 0:
+		return nil, fmt.Errorf("max_age_ms is %d, expected 0 or more", obligation.GetMaxAgeMs())
+	case len(obligation.GetAttestors()) == 0 && (obligation.GetBoundToResource() || obligation.GetMaxAgeMs() > 0):
+		return nil, errors.New("bound_to_resource and max_age_ms need at least one attestor")
+	}
+	return compileExpression(loadPredicateEnvironment, obligation.GetPredicate())
+}
+
+// Matches reports whether change belongs to the policy's domain. An evaluation error is a mismatch.
+func (p *Policy) Matches(change *Change) bool {
+	if !slices.Contains(p.Source.GetActions(), change.GetAction()) {
+		return false
+	}
+	return p.match == nil || evaluateExpression(p.match, &activation{policy: p, change: change}) == nil
+}
