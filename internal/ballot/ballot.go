@@ -1,0 +1,113 @@
+// Package ballot encodes, signs and decodes ballots, the only records that consensus orders, and the block
+// payloads that carry them. docs/formats.md specifies the bytes.
+package ballot
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// MaxBytes is the size limit of a ballot body.
+	MaxBytes = 256 << 10
+
+	// bytesPerAttempt bounds the memory that decoding allocates per byte of body. An admissible attempt is larger.
+	bytesPerAttempt = 64
+
+	attemptsField protowire.Number = 5
+)
+
+// Sign sorts statements by position, encodes them into ballot, and signs it.
+// The caller sets the ballot's validator, sequence, timestamp and attempts.
+func Sign(scope signing.Scope, signer signing.Signer, ballot *pb.Ballot, statements []Statement) *pb.SignedBallot {
+	slices.SortStableFunc(statements, func(a, b Statement) int { return a.Position.Compare(b.Position) })
+	attemptIDs := make([]signing.Digest, len(statements))
+	for index := range statements {
+		attemptIDs[index] = statements[index].AttemptID
+	}
+	ballot.Version = signing.FormatVersion
+	ballot.Statements, ballot.AttemptIdsDigest = nil, nil
+	if len(statements) > 0 {
+		digest := HashAttemptIDs(attemptIDs)
+		ballot.Statements, ballot.AttemptIdsDigest = encodeStatements(statements), digest[:]
+	}
+	body := signing.Marshal(ballot)
+	return &pb.SignedBallot{Body: body, Signature: signer.Sign(BuildMessage(scope, body))}
+}
+
+// BuildMessage returns what a validator signs for a ballot body.
+func BuildMessage(scope signing.Scope, body []byte) signing.Digest {
+	return scope.BuildMessage("ballot", body)
+}
+
+// HashAttemptIDs returns the attempt_ids_digest of a ballot whose statements refer to ids, one ID per statement.
+func HashAttemptIDs(ids []signing.Digest) signing.Digest {
+	concatenated := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(signing.Digest{}))
+	return signing.Hash("attempt-ids", concatenated)
+}
+
+// Decode parses the body of a ballot without verifying its signature.
+func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
+	body := signed.GetBody()
+	if len(body) > MaxBytes {
+		return nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
+	}
+	if count, limit := countFields(body, attemptsField), 1+len(body)/bytesPerAttempt; count > limit {
+		return nil, fmt.Errorf("ballot body of %d bytes has %d attempts, limit is %d", len(body), count, limit)
+	}
+	ballot := &pb.Ballot{}
+	if err := signing.Unmarshal(body, ballot); err != nil {
+		return nil, fmt.Errorf("decode ballot body: %w", err)
+	}
+	if ballot.GetVersion() != signing.FormatVersion {
+		return nil, fmt.Errorf("ballot has version %d, expected %d", ballot.GetVersion(), signing.FormatVersion)
+	}
+	return ballot, nil
+}
+
+// BuildClaim returns the signature that must be valid for signed, whose decoded body is ballot.
+func BuildClaim(committee *signing.Committee, signed *pb.SignedBallot, ballot *pb.Ballot) (signing.Claim, error) {
+	if uint64(ballot.GetValidator()) >= uint64(committee.GetSize()) {
+		return signing.Claim{}, fmt.Errorf("ballot names validator %d, but there are %d validators", ballot.GetValidator(), committee.GetSize())
+	}
+	message := BuildMessage(committee.Scope, signed.GetBody())
+	return signing.Claim{Key: committee.Keys[ballot.GetValidator()], Message: message, Signature: signed.GetSignature()}, nil
+}
+
+// Verify decodes a ballot and verifies its signature. It does not decode the statements.
+func Verify(committee *signing.Committee, signed *pb.SignedBallot) (*pb.Ballot, error) {
+	ballot, err := Decode(signed)
+	if err != nil {
+		return nil, err
+	}
+	claim, err := BuildClaim(committee, signed, ballot)
+	if err != nil {
+		return nil, err
+	}
+	if !committee.Verifier.Verify(claim)[0] {
+		return nil, fmt.Errorf("ballot %d of validator %d has an invalid signature", ballot.GetSequence(), ballot.GetValidator())
+	}
+	return ballot, nil
+}
+
+// countFields counts the occurrences of a field in an encoded message, up to the first malformed field.
+func countFields(encoded []byte, field protowire.Number) int {
+	count := 0
+	for len(encoded) > 0 {
+		number, _, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			break
+		}
+		if number == field {
+			count++
+		}
+		encoded = encoded[length:]
+	}
+	return count
+}
