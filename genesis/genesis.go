@@ -1,0 +1,198 @@
+// Package genesis validates a log's trust root and compiles it into the form that replicas and verifiers use.
+package genesis
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"google.golang.org/protobuf/proto"
+)
+
+// Epoch is the epoch of the configuration in genesis.
+const Epoch = 1
+
+// Log is a validated genesis. It is immutable and safe for concurrent use.
+type Log struct {
+	ID             signing.Digest
+	Genesis        *pb.Genesis
+	Committee      *signing.Committee
+	Validators     []*pb.Validator
+	ByzantineCount int
+	Parameters     *pb.Parameters
+	// Leaders is a permutation of the validator indexes; Leaders[term%len(Leaders)] leads a term.
+	// Consecutive leaders have different lineages unless one lineage has more than half of the validators.
+	Leaders []int
+
+	clientsByName   map[string]*Client
+	clientsByKey    map[string]*Client
+	validatorsByKey map[string]int
+	attestorKeys    map[string]*signing.PublicKey
+	domains         []*Domain
+}
+
+// Domain is a policy with the commit rule that was calibrated for it.
+type Domain struct {
+	Name   string
+	Policy *justification.Policy
+	// Rule is nil if no profile matches the current policy and committee. It may have expired.
+	Rule *policy.Rule
+}
+
+// Client is a registered client.
+type Client struct {
+	Name  string
+	Key   *signing.PublicKey
+	Roles []pb.Role
+}
+
+// HasRole reports whether the client has the role. A nil client has none.
+func (c *Client) HasRole(role pb.Role) bool { return c != nil && slices.Contains(c.Roles, role) }
+
+// New validates source, which the caller must not modify afterwards.
+func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
+	if source.GetVersion() != signing.FormatVersion {
+		return nil, fmt.Errorf("genesis has version %d, expected %d", source.GetVersion(), signing.FormatVersion)
+	}
+	if _, err := proto.Marshal(source); err != nil {
+		return nil, fmt.Errorf("genesis is not encodable: %w", err)
+	}
+	configuration := source.GetConfiguration()
+	log := &Log{
+		ID:             signing.HashGenesis(source),
+		Genesis:        source,
+		Validators:     configuration.GetValidators(),
+		ByzantineCount: int(configuration.GetByzantineCount()),
+		Parameters:     configuration.GetParameters(),
+	}
+	log.Committee = &signing.Committee{Scope: signing.Scope{LogID: log.ID, Epoch: Epoch}, Verifier: verifier}
+	if err := validateParameters(log.Parameters); err != nil {
+		return nil, err
+	}
+	if err := log.addMembers(configuration); err != nil {
+		return nil, err
+	}
+	for _, source := range configuration.GetPolicies() {
+		if err := log.addPolicy(source); err != nil {
+			return nil, fmt.Errorf("policy of domain %q: %w", source.GetDomain(), err)
+		}
+	}
+	for _, profile := range configuration.GetProfiles() {
+		if err := log.addProfile(profile); err != nil {
+			return nil, fmt.Errorf("profile of domain %q: %w", profile.GetDomain(), err)
+		}
+	}
+	log.Leaders = orderLeaders(log.Validators)
+	return log, nil
+}
+
+// ReadFile loads and validates a genesis file.
+func ReadFile(path string) (*Log, error) {
+	source := &pb.Genesis{}
+	if err := textfile.ReadMessage(path, source); err != nil {
+		return nil, fmt.Errorf("read genesis: %w", err)
+	}
+	log, err := New(source, signing.Ed25519Verifier{})
+	if err != nil {
+		return nil, fmt.Errorf("genesis %s: %w", path, err)
+	}
+	return log, nil
+}
+
+// WriteFile stores source as JSON.
+func WriteFile(path string, source *pb.Genesis) error { return textfile.WriteMessage(path, source) }
+
+func (l *Log) addPolicy(source *pb.Policy) error {
+	if err := validateName("domain", source.GetDomain()); err != nil {
+		return err
+	}
+	if l.FindDomain(source.GetDomain()) != nil {
+		return errors.New("the domain has more than one policy")
+	}
+	compiled, err := justification.CompilePolicy(source)
+	if err != nil {
+		return err
+	}
+	for _, obligation := range source.GetObligations() {
+		for _, attestor := range obligation.GetAttestors() {
+			if l.attestorKeys[attestor] == nil {
+				return fmt.Errorf("obligation %q names attestor %q, which is not registered", obligation.GetName(), attestor)
+			}
+		}
+	}
+	l.domains = append(l.domains, &Domain{Name: source.GetDomain(), Policy: compiled})
+	return nil
+}
+
+// addProfile ignores a profile of another policy revision or committee, which leaves the domain uncalibrated.
+func (l *Log) addProfile(profile *pb.Profile) error {
+	domain := l.FindDomain(profile.GetDomain())
+	if domain == nil {
+		return errors.New("the domain has no policy")
+	}
+	if !bytes.Equal(profile.GetPolicyDigest(), domain.Policy.Digest[:]) {
+		return nil
+	}
+	rule, err := policy.NewRule(profile, l.Validators, l.ByzantineCount)
+	switch {
+	case errors.Is(err, policy.ErrCommitteeMismatch):
+		return nil
+	case err != nil:
+		return err
+	case domain.Rule != nil:
+		return errors.New("the domain has more than one profile for the current policy and committee")
+	case !rule.IsInForce(l.Genesis.GetCreatedAtMs()):
+		return fmt.Errorf("expires_at_ms is %d, expected a time after created_at_ms %d", profile.GetExpiresAtMs(), l.Genesis.GetCreatedAtMs())
+	}
+	domain.Rule = rule
+	return nil
+}
+
+// ListDomains returns the domains in the order of genesis. The caller must not modify the slice.
+func (l *Log) ListDomains() []*Domain { return l.domains }
+
+// FindDomain returns the domain with the given name, or nil.
+func (l *Log) FindDomain(name string) *Domain {
+	return l.findFirstDomain(func(domain *Domain) bool { return domain.Name == name })
+}
+
+// FindDomainByPolicy returns the domain whose policy has the given digest, or nil.
+func (l *Log) FindDomainByPolicy(digest []byte) *Domain {
+	return l.findFirstDomain(func(domain *Domain) bool { return bytes.Equal(domain.Policy.Digest[:], digest) })
+}
+
+// FindProfile returns the profile with the given digest if it is the profile of a domain's rule, or nil.
+func (l *Log) FindProfile(digest []byte) *pb.Profile {
+	domain := l.findFirstDomain(func(domain *Domain) bool { return domain.Rule != nil && bytes.Equal(domain.Rule.Digest[:], digest) })
+	if domain == nil {
+		return nil
+	}
+	return domain.Rule.Profile
+}
+
+func (l *Log) findFirstDomain(matches func(*Domain) bool) *Domain {
+	if index := slices.IndexFunc(l.domains, matches); index >= 0 {
+		return l.domains[index]
+	}
+	return nil
+}
+
+// MatchDomain returns the only domain whose policy covers the change, or nil if there are none or several.
+func (l *Log) MatchDomain(change *justification.Change) *Domain {
+	var match *Domain
+	for _, domain := range l.domains {
+		if domain.Policy.Matches(change) {
+			if match != nil {
+				return nil
+			}
+			match = domain
+		}
+	}
+	return match
+}

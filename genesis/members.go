@@ -1,0 +1,152 @@
+package genesis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// MaxNameLength is the limit in bytes on the name of a validator, lineage, client, attestor or domain.
+const MaxNameLength = 128
+
+// GetDefaultByzantineCount returns the default f for a committee: one validator in twelve.
+func GetDefaultByzantineCount(validatorCount int) int { return validatorCount / 12 }
+
+// FindClient returns the client with the given name, or nil.
+func (l *Log) FindClient(name string) *Client { return l.clientsByName[name] }
+
+// FindClientByKey returns the client with the given public key, or nil.
+func (l *Log) FindClientByKey(publicKey []byte) *Client { return l.clientsByKey[string(publicKey)] }
+
+// FindAttestorKey returns the key of the attestor with the given name, or nil.
+func (l *Log) FindAttestorKey(name string) *signing.PublicKey { return l.attestorKeys[name] }
+
+// FindValidatorByKey returns the index of the validator with the given public key.
+func (l *Log) FindValidatorByKey(publicKey []byte) (int, bool) {
+	index, isFound := l.validatorsByKey[string(publicKey)]
+	return index, isFound
+}
+
+// keyRegistry enforces that names are unique within a kind of member and that keys are unique across all kinds.
+type keyRegistry struct {
+	members     map[string]bool
+	ownersByKey map[string]string
+}
+
+func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.PublicKey, error) {
+	if err := validateName(kind, name); err != nil {
+		return nil, err
+	}
+	member := fmt.Sprintf("%s %q", kind, name)
+	if r.members[member] {
+		return nil, fmt.Errorf("%s is listed twice", member)
+	}
+	if owner, isUsed := r.ownersByKey[string(publicKey)]; isUsed {
+		return nil, fmt.Errorf("%s has the same public key as %s", member, owner)
+	}
+	key, err := signing.ParsePublicKey(publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", member, err)
+	}
+	r.members[member], r.ownersByKey[string(publicKey)] = true, member
+	return key, nil
+}
+
+func (l *Log) addMembers(configuration *pb.Configuration) error {
+	registry := keyRegistry{members: map[string]bool{}, ownersByKey: map[string]string{}}
+	if err := l.addValidators(registry); err != nil {
+		return err
+	}
+	l.clientsByName, l.clientsByKey = map[string]*Client{}, map[string]*Client{}
+	for _, source := range configuration.GetClients() {
+		key, err := registry.registerKey("client", source.GetName(), source.GetPublicKey())
+		if err != nil {
+			return err
+		}
+		isUnknown := func(role pb.Role) bool { return role == pb.Role_ROLE_UNSPECIFIED || pb.Role_name[int32(role)] == "" }
+		if len(source.GetRoles()) == 0 || slices.ContainsFunc(source.GetRoles(), isUnknown) {
+			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER and ROLE_OPERATOR",
+				source.GetName(), source.GetRoles())
+		}
+		client := &Client{Name: source.GetName(), Key: key, Roles: source.GetRoles()}
+		l.clientsByName[client.Name], l.clientsByKey[string(key.Bytes)] = client, client
+	}
+	l.attestorKeys = map[string]*signing.PublicKey{}
+	for _, attestor := range configuration.GetAttestors() {
+		key, err := registry.registerKey("attestor", attestor.GetName(), attestor.GetPublicKey())
+		if err != nil {
+			return err
+		}
+		l.attestorKeys[attestor.GetName()] = key
+	}
+	return nil
+}
+
+func (l *Log) addValidators(registry keyRegistry) error {
+	// NewWeights checks the size of the committee and the range of each weight.
+	if _, err := policy.NewWeights(l.Validators, 0, policy.Billion); err != nil {
+		return err
+	}
+	l.validatorsByKey = map[string]int{}
+	for index, validator := range l.Validators {
+		key, err := registry.registerKey("validator", validator.GetName(), validator.GetPublicKey())
+		if err != nil {
+			return err
+		}
+		if err := validateName("lineage", validator.GetLineage()); err != nil {
+			return fmt.Errorf("validator %q: %w", validator.GetName(), err)
+		}
+		l.Committee.Keys = append(l.Committee.Keys, key)
+		l.validatorsByKey[string(key.Bytes)] = index
+	}
+	if tolerance := l.Committee.GetFaultTolerance(); l.ByzantineCount > tolerance {
+		return fmt.Errorf("byzantine_count is %d, but %d validators tolerate at most %d", l.ByzantineCount, len(l.Validators), tolerance)
+	}
+	return nil
+}
+
+func validateName(kind, name string) error {
+	if name == "" || len(name) > MaxNameLength {
+		return fmt.Errorf("%s name has %d bytes, expected 1 to %d", kind, len(name), MaxNameLength)
+	}
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
+		return fmt.Errorf("%s name %q contains invalid UTF-8, a control character or surrounding whitespace", kind, name)
+	}
+	return nil
+}
+
+// orderLeaders repeatedly takes a validator from the lineage with the most validators left, other than the
+// previous lineage. Ties go to the lineage that was taken first, so it does not also come last.
+func orderLeaders(validators []*pb.Validator) []int {
+	var queues [][]int
+	queueIndexes := map[string]int{}
+	for index, validator := range validators {
+		queue, isKnown := queueIndexes[validator.GetLineage()]
+		if !isKnown {
+			queue, queueIndexes[validator.GetLineage()] = len(queues), len(queues)
+			queues = append(queues, nil)
+		}
+		queues[queue] = append(queues[queue], index)
+	}
+	slices.SortStableFunc(queues, func(a, b []int) int { return len(b) - len(a) })
+
+	leaders := make([]int, 0, len(validators))
+	previous := -1
+	for range validators {
+		selected, selectedLength := previous, 0
+		for index, queue := range queues {
+			if index != previous && len(queue) > selectedLength {
+				selected, selectedLength = index, len(queue)
+			}
+		}
+		leaders = append(leaders, queues[selected][0])
+		queues[selected], previous = queues[selected][1:], selected
+	}
+	return leaders
+}
