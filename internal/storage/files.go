@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	maxOpenFiles    = 32
+	checksumBytes   = 4
+	temporarySuffix = ".tmp"
+)
+
+// directory resolves file names in one directory of a file system.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d directory) getChild(name string) directory { return directory{d.fs, d.getPath(name)} }
+
+// create creates the directory and any missing ancestors durably.
+func (d directory) create() error {
+	parent := directory{d.fs, d.fs.PathDir(d.path)}
+	if _, err := d.fs.Stat(parent.path); errors.Is(err, fs.ErrNotExist) && parent.path != d.path {
+		if err := parent.create(); err != nil {
+			return err
+		}
+	}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (d directory) sync() error {
+	file, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// updateFile calls update on the named file, which it creates if necessary.
+func (d directory) updateFile(name string, update func(vfs.File) error) error {
+	file, err := d.fs.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(update(file), file.Close())
+}
+
+// readSuffix returns the named file's content from offset on.
+func (d directory) readSuffix(name string, offset int64) ([]byte, error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() <= offset {
+		return nil, err
+	}
+	data := make([]byte, info.Size()-offset)
+	count, err := file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:count], err
+}
+
+// writeChecksummed replaces the named file atomically with a version byte, payload and a checksum.
+// The replacement is durable after the next sync of the directory.
+func (d directory) writeChecksummed(name string, payload []byte) error {
+	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), formatVersion), payload...)
+	data = binary.BigEndian.AppendUint32(data, computeChecksum(0, data))
+	temporaryPath := d.getPath(name + temporarySuffix)
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return d.fs.Rename(temporaryPath, d.getPath(name))
+}
+
+// readChecksummed returns the payload that writeChecksummed stored.
+func (d directory) readChecksummed(name string) ([]byte, error) {
+	data, err := d.readSuffix(name, 0)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - checksumBytes
+	if end < 1 || binary.BigEndian.Uint32(data[end:]) != computeChecksum(0, data[:end]) {
+		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, d.getPath(name))
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", d.getPath(name), data[0], formatVersion)
+	}
+	return data[1:end:end], nil
+}
+
+// isDataLoss reports whether a read failed because the data is missing or damaged, as opposed to a
+// transient cause such as the limit on open files.
+func isDataLoss(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+}
+
+// fileCache reads files through at most maxOpenFiles descriptors, evicted in opening order.
+type fileCache struct {
+	fs    vfs.FS
+	mutex sync.RWMutex // held during each read, so that eviction never closes a file in use
+	files map[fileID]vfs.File
+	order []fileID
+}
+
+// fileID names a numbered file: a log segment or a segment of a slot table.
+type fileID struct {
+	directoryPath string
+	number        uint64
+}
+
+func formatFileNumber(number uint64) string { return fmt.Sprintf("%010d", number) }
+
+func (c *fileCache) readAt(id fileID, buffer []byte, offset int64) error {
+	c.mutex.RLock()
+	file, isOpen := c.files[id]
+	if isOpen {
+		defer c.mutex.RUnlock()
+	} else {
+		c.mutex.RUnlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		var err error
+		if file, err = c.openFile(id); err != nil {
+			return err
+		}
+	}
+	_, err := file.ReadAt(buffer, offset)
+	return err
+}
+
+func (c *fileCache) openFile(id fileID) (vfs.File, error) {
+	if file, isOpen := c.files[id]; isOpen {
+		return file, nil
+	}
+	file, err := c.fs.Open(c.fs.PathJoin(id.directoryPath, formatFileNumber(id.number)))
+	if err != nil {
+		return nil, err
+	}
+	if len(c.order) == maxOpenFiles {
+		c.evictOldest()
+	}
+	c.files[id], c.order = file, append(c.order, id)
+	return file, nil
+}
+
+func (c *fileCache) evictOldest() {
+	_ = c.files[c.order[0]].Close() // The file is read-only.
+	delete(c.files, c.order[0])
+	c.order = c.order[1:]
+}
+
+func (c *fileCache) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.order) > 0 {
+		c.evictOldest()
+	}
+}

@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// identity binds a data directory to one validator of one log, and holds the directory's secrets.
+// The secrets are random, but affect only the bytes on disk, never a result.
+type identity struct {
+	LogID     signing.Digest
+	Validator uint32
+	Marker    recordMarker
+	IndexKey  [16]byte
+}
+
+// The log is unreadable without the identity, so there are two copies.
+var identityFileNames = [...]string{"identity.0", "identity.1"}
+
+// loadIdentity reads or creates the identity, and rewrites a copy that is missing or corrupt.
+func loadIdentity(root directory, options Options) (*identity, error) {
+	var encoded []byte
+	var lostNames []string
+	for _, name := range identityFileNames {
+		switch payload, err := root.readChecksummed(name); {
+		case err == nil:
+			encoded = payload
+		case isDataLoss(err):
+			lostNames = append(lostNames, name)
+		default:
+			return nil, err
+		}
+	}
+	if encoded == nil {
+		var err error
+		if encoded, err = generateIdentity(root, options); err != nil {
+			return nil, err
+		}
+	}
+	loaded := &identity{}
+	if err := binary.Read(bytes.NewReader(encoded), binary.BigEndian, loaded); err != nil {
+		return nil, fmt.Errorf("decode identity: %w", err)
+	}
+	if loaded.LogID != options.LogID || int(loaded.Validator) != options.Validator {
+		return nil, fmt.Errorf("directory belongs to validator %d of log %s, expected validator %d of log %s",
+			loaded.Validator, loaded.LogID, options.Validator, options.LogID)
+	}
+	for _, name := range lostNames {
+		if err := root.writeChecksummed(name, encoded); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, root.sync()
+}
+
+func generateIdentity(root directory, options Options) ([]byte, error) {
+	switch _, err := root.fs.Stat(root.getPath(logDirectoryName)); {
+	case err == nil:
+		return nil, fmt.Errorf("%w: files %v are both missing or damaged; restore one, or start with an empty directory",
+			ErrCorrupt, identityFileNames)
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	generated := identity{LogID: options.LogID, Validator: uint32(options.Validator)}
+	rand.Read(generated.Marker[:])
+	rand.Read(generated.IndexKey[:])
+	return binary.Append(nil, binary.BigEndian, &generated)
+}

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	memoryIndexFileName = "pairs"
+	indexPairBytes      = len(indexKey{}) + len(indexValue{})
+)
+
+type memoryIndex struct {
+	directory directory
+	mutex     sync.Mutex
+	values    map[indexKey]indexValue
+	pairs     []byte // each effective write, in order
+}
+
+// OpenMemoryIndex opens an Index for simulations. It starts no goroutines and is crash-consistent,
+// but keeps all keys in memory and rewrites them at each snapshot.
+func OpenMemoryIndex(fs vfs.FS, path string, _ *slog.Logger) (Index, error) {
+	index := &memoryIndex{directory: directory{fs, path}, values: map[indexKey]indexValue{}}
+	if err := index.directory.create(); err != nil {
+		return nil, err
+	}
+	pairs, err := index.directory.readChecksummed(memoryIndexFileName)
+	if err != nil && !isDataLoss(err) {
+		return nil, err
+	}
+	for index.pairs = pairs; len(pairs) >= indexPairBytes; pairs = pairs[indexPairBytes:] {
+		index.values[indexKey(pairs)] = indexValue(pairs[len(indexKey{}):])
+	}
+	return index, nil
+}
+
+func (m *memoryIndex) findValue(key indexKey) (indexValue, bool, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value, isFound := m.values[key]
+	return value, isFound, nil
+}
+
+func (m *memoryIndex) writeValues(updates []update[indexKey, indexValue]) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, pending := range updates {
+		if existing, isFound := m.values[pending.key]; !isFound || isLess(pending.value, existing) {
+			m.values[pending.key] = pending.value
+			m.pairs = append(append(m.pairs, pending.key[:]...), pending.value[:]...)
+		}
+	}
+	return nil
+}
+
+func (m *memoryIndex) sync() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.directory.writeChecksummed(memoryIndexFileName, m.pairs); err != nil {
+		return err
+	}
+	return m.directory.sync()
+}
+
+func (m *memoryIndex) close() error { return nil }

@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+type pebbleIndex struct {
+	directory directory
+	db        *pebble.DB
+	guard     *pebbleGuard
+	isCorrupt atomic.Bool
+}
+
+// OpenPebbleIndex opens the production Index. Corruption that it finds later fails the store, and
+// closing the store then deletes the index, so that the next Open registers it as lost.
+func OpenPebbleIndex(fs vfs.FS, path string, logger *slog.Logger) (Index, error) {
+	index := &pebbleIndex{directory: directory{fs, path}}
+	err := index.openDatabase(logger)
+	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT) {
+		logger.Error("deleting the unreadable index", "path", path, "error", err)
+		if err = fs.RemoveAll(path); err == nil {
+			err = index.openDatabase(logger)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open index: %w", err)
+	}
+	return index, nil
+}
+
+func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
+	guard := newPebbleGuard(p.directory.fs, logger)
+	p.guard = guard
+	p.isCorrupt.Store(false)
+	options := &pebble.Options{
+		FS:                    guard,
+		Logger:                guard,
+		FormatMajorVersion:    pebble.FormatNewest,
+		DisableWAL:            true,
+		CacheSize:             16 << 20, // Pebble subtracts the memtables from it.
+		MemTableSize:          4 << 20,
+		MaxOpenFiles:          128,
+		L0CompactionThreshold: 8,
+		// A write stall never ends while flushes fail, so writes must not stall.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
+		Merger:                      &pebble.Merger{Name: "declog.minimum.v1", Merge: newMinimumMerger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: guard.recordFailure,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = p.recordCorruption(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Later levels inherit these.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	if p.db, err = pebble.Open(p.directory.path, options); err != nil {
+		return errors.Join(guard.getFailure(), err)
+	}
+	if err := guard.getFailure(); err != nil {
+		return errors.Join(err, p.db.Close())
+	}
+	return nil
+}
+
+func (p *pebbleIndex) recordCorruption(cause error) error {
+	err := fmt.Errorf("%w: index: %w", ErrCorrupt, cause)
+	p.isCorrupt.Store(true)
+	p.guard.recordFailure(err)
+	return err
+}
+
+func (p *pebbleIndex) findValue(key indexKey) (indexValue, bool, error) {
+	stored, closer, err := p.db.Get(key[:])
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return indexValue{}, false, nil
+	case pebble.IsCorruptionError(err):
+		return indexValue{}, false, p.recordCorruption(err)
+	case err != nil:
+		return indexValue{}, false, err
+	}
+	var value indexValue
+	copy(value[:], stored)
+	return value, true, closer.Close()
+}
+
+func (p *pebbleIndex) writeValues(updates []update[indexKey, indexValue]) error {
+	if err := p.guard.getFailure(); err != nil || len(updates) == 0 {
+		return err
+	}
+	batch := p.db.NewBatch()
+	defer batch.Close()
+	for i := range updates {
+		if err := batch.Merge(updates[i].key[:], updates[i].value[:], nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func (p *pebbleIndex) sync() error {
+	flushed, err := p.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-p.guard.failed:
+	}
+	return p.guard.getFailure()
+}
+
+func (p *pebbleIndex) close() error {
+	err := p.db.Close()
+	if p.isCorrupt.Load() {
+		err = errors.Join(err, p.directory.fs.RemoveAll(p.directory.path))
+	}
+	return err
+}
+
+// minimumMerger implements pebble.ValueMerger by keeping the smallest operand.
+type minimumMerger struct{ minimum indexValue }
+
+func newMinimumMerger(_, value []byte) (pebble.ValueMerger, error) {
+	merger := &minimumMerger{}
+	copy(merger.minimum[:], value)
+	return merger, nil
+}
+
+func (m *minimumMerger) MergeNewer(value []byte) error {
+	var operand indexValue
+	if copy(operand[:], value); isLess(operand, m.minimum) {
+		m.minimum = operand
+	}
+	return nil
+}
+
+func (m *minimumMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
+
+func (m *minimumMerger) Finish(bool) ([]byte, io.Closer, error) { return m.minimum[:], nil, nil }

@@ -1,0 +1,186 @@
+package storage
+
+import (
+	"cmp"
+	"crypto/aes"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	maxSegmentBytes     = 1 << 30
+
+	lockFileName          = "LOCK"
+	logDirectoryName      = "log"
+	indexDirectoryName    = "index"
+	snapshotDirectoryName = "snapshots"
+)
+
+// Options configures Open. Directory, LogID and Validator are required.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS        vfs.FS
+	Directory string
+	LogID     signing.Digest
+	Validator int
+	// SegmentBytes is the size at which a log segment ends; the default is 32 MiB. It may change between runs.
+	SegmentBytes int64
+	// Logger defaults to discarding all messages.
+	Logger *slog.Logger
+	// OpenIndex defaults to OpenPebbleIndex.
+	OpenIndex OpenIndexFunc
+}
+
+// Recovered is the state from which the replica resumes. The store is at the snapshot's height and
+// log size, and expects Finalize for each later block.
+type Recovered struct {
+	// SnapshotParts is nil at genesis.
+	SnapshotParts [][]byte
+	// Blocks lie above the snapshot, in append order. Orphans and holes are possible.
+	Blocks []*pb.Block
+	// Safety is the latest intact state, or nil.
+	Safety *pb.SafetyState
+	// DamagedRecords counts the unreadable log regions that were skipped before intact records.
+	DamagedRecords int
+}
+
+// Open locks the data directory, creating it if necessary, and recovers its state. It fails if the
+// directory belongs to another log or validator, and while the disk refuses writes.
+func Open(options Options) (*Store, *Recovered, error) {
+	store, err := newStore(&options)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open storage in %q: %w", options.Directory, err)
+	}
+	recovered, err := store.loadDirectory(options)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open storage in %q: %w", options.Directory, errors.Join(err, store.Close()))
+	}
+	return store, recovered, nil
+}
+
+// newStore fills in the defaults of options and returns an empty store that holds the lock.
+func newStore(options *Options) (*Store, error) {
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	if options.OpenIndex == nil {
+		options.OpenIndex = OpenPebbleIndex
+	}
+	if options.SegmentBytes < 0 || options.SegmentBytes > maxSegmentBytes {
+		return nil, fmt.Errorf("SegmentBytes is %d, expected 1 to %d", options.SegmentBytes, maxSegmentBytes)
+	}
+	root := directory{options.FS, options.Directory}
+	if err := root.create(); err != nil {
+		return nil, err
+	}
+	lock, err := root.fs.Lock(root.getPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	}
+	files := &fileCache{fs: root.fs, files: map[fileID]vfs.File{}}
+	store := &Store{
+		logger:    options.Logger,
+		lock:      lock,
+		files:     files,
+		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes},
+		snapshots: &snapshotDirectory{directory: root.getChild(snapshotDirectoryName)},
+		frontiers: map[uint64][][]byte{},
+		blocks:    map[signing.Digest]storedBlock{},
+	}
+	for id := range tableCount {
+		store.tables[id] = slotTable{id, root.getChild(tableNames[id]), files, map[uint64]struct{}{}}
+	}
+	return store, nil
+}
+
+func (s *Store) loadDirectory(options Options) (*Recovered, error) {
+	root := directory{options.FS, options.Directory}
+	secrets, err := loadIdentity(root, options)
+	if err != nil {
+		return nil, err
+	}
+	s.log.marker = secrets.Marker
+	if s.keyCipher, err = aes.NewCipher(secrets.IndexKey[:]); err != nil {
+		return nil, err
+	}
+	for _, name := range append([]string{logDirectoryName, snapshotDirectoryName}, tableNames[:]...) {
+		if err := root.fs.MkdirAll(root.getPath(name), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	// An earlier process may have stopped between renaming a manifest and syncing its directory.
+	if err := errors.Join(root.sync(), s.snapshots.directory.sync()); err != nil {
+		return nil, err
+	}
+	parts, err := s.snapshots.loadSnapshot(s.logger)
+	if err != nil {
+		return nil, err
+	}
+	base := s.snapshots.current
+	if err := s.applyManifest(base); err != nil {
+		return nil, err
+	}
+	if err := s.loadIndex(options, base); err != nil {
+		return nil, err
+	}
+	recovered, err := s.recoverLog(base)
+	if err != nil {
+		return nil, err
+	}
+	recovered.SnapshotParts = parts
+	return recovered, nil
+}
+
+func (s *Store) applyManifest(base *manifest) error {
+	tree, err := newTree(base.LogSize, base.Frontier)
+	if err != nil {
+		return fmt.Errorf("frontier of manifest %d: %w", base.Generation, err)
+	}
+	s.setTree(tree)
+	s.height, s.safety, s.storedBytes = base.Height, base.Safety, base.StoredBytes
+	s.entryGaps, s.blockGaps = base.EntryGaps, base.BlockGaps
+	s.indexIncarnation, s.unindexedSegments = base.IndexIncarnation, base.UnindexedSegments
+	return nil
+}
+
+// loadIndex opens the index, and registers all history up to base as unindexed unless the index covers base.
+func (s *Store) loadIndex(options Options, base *manifest) error {
+	isCurrent, err := s.openIndex(options, base)
+	if errors.Is(err, ErrCorrupt) && s.index != nil {
+		// Closing deletes a corrupt index.
+		if err, s.index = s.index.close(), nil; err == nil {
+			isCurrent, err = s.openIndex(options, base)
+		}
+	}
+	if err != nil || isCurrent {
+		return err
+	}
+	s.indexIncarnation = s.snapshots.nextGeneration
+	if base.Generation > 0 {
+		s.logger.Error("the index is lost or outdated and awaits repair", "log_size", base.LogSize)
+		s.entryGaps.addRange(0, base.LogSize)
+		s.unindexedSegments = base.ScanStart.getSegment() + 1
+	}
+	return nil
+}
+
+func (s *Store) openIndex(options Options, base *manifest) (isCurrent bool, err error) {
+	path := options.FS.PathJoin(options.Directory, indexDirectoryName)
+	if s.index, err = options.OpenIndex(options.FS, path, s.logger); err != nil {
+		return false, err
+	}
+	value, err := s.findKey(keyGeneration, makeGenerationDigest(base.IndexIncarnation))
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && ^decodeNumber(value) >= base.Generation, err
+}

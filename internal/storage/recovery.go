@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// maxMissingSegments is the number of consecutive absent segments that ends the scan. Listing the
+	// directory instead would take time proportional to history.
+	maxMissingSegments = 16
+	// maxRecoveredBytes bounds Recovered.Blocks when the scan is long because every manifest is lost.
+	// The oldest blocks are dropped; peers have them.
+	maxRecoveredBytes = 256 << 20
+)
+
+type recoveredBlock struct {
+	id    signing.Digest
+	block *pb.Block
+}
+
+// logRecovery accumulates the result of scanning the log's tail.
+type logRecovery struct {
+	store        *Store
+	base         *manifest
+	blocks       []recoveredBlock
+	blockBytes   int
+	damagedCount int
+}
+
+// recoverLog scans the log from base.ScanStart and starts a new segment.
+func (s *Store) recoverLog(base *manifest) (*Recovered, error) {
+	recovery := &logRecovery{store: s, base: base}
+	nextSegment, err := recovery.scanSegments()
+	if err != nil {
+		return nil, err
+	}
+	s.log.current.start = makeAddress(nextSegment, 0)
+	s.appendBytes(kindStart, nil, nil) // Fails while the disk is full.
+	if err := s.writeBuffered(); err != nil {
+		return nil, err
+	}
+	recovered := &Recovered{DamagedRecords: recovery.damagedCount}
+	for _, scanned := range recovery.blocks {
+		recovered.Blocks = append(recovered.Blocks, scanned.block)
+	}
+	if s.safety != nil {
+		recovered.Safety = &pb.SafetyState{}
+		if err := signing.Unmarshal(s.safety, recovered.Safety); err != nil {
+			return nil, fmt.Errorf("decode safety state: %w", err)
+		}
+	}
+	return recovered, nil
+}
+
+// scanSegments returns the number for the next segment. It reuses trailing segments that hold no
+// data, so that repeated attempts on a full disk do not lengthen the log.
+func (r *logRecovery) scanSegments() (nextSegment uint32, err error) {
+	if r.base.LogEnd > 0 {
+		nextSegment = r.base.LogEnd.getSegment() + 1
+	}
+	start := r.base.ScanStart
+	for missingCount := 0; missingCount < maxMissingSegments; start = makeAddress(start.getSegment()+1, 0) {
+		hasData, err := r.scanSegment(start)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			if start.getSegment() >= nextSegment {
+				missingCount++
+			}
+		case err != nil:
+			return 0, fmt.Errorf("recover log segment %d: %w", start.getSegment(), err)
+		case hasData:
+			if missingCount > 0 {
+				r.store.logger.Error("log segments are missing", "count", missingCount, "before_segment", start.getSegment())
+			}
+			r.damagedCount += missingCount
+			nextSegment, missingCount = max(nextSegment, start.getSegment()+1), 0
+		}
+	}
+	return nextSegment, nil
+}
+
+func (r *logRecovery) scanSegment(start address) (hasData bool, err error) {
+	s := r.store
+	damagedCount, tornBytes, err := s.log.scanSegment(start, func(scanned record) {
+		hasData = hasData || scanned.kind != kindStart
+		r.applyRecord(scanned)
+	})
+	if err != nil {
+		return false, err
+	}
+	if r.damagedCount += damagedCount; damagedCount > 0 {
+		s.logger.Error("skipped damaged log records", "segment", start.getSegment(), "count", damagedCount)
+	}
+	if tornBytes > 0 {
+		s.logger.Warn("log segment has a torn or damaged tail", "segment", start.getSegment(), "bytes", tornBytes)
+	}
+	if !hasData {
+		return false, nil
+	}
+	// After a process crash, the records may exist only in the page cache.
+	if err := s.log.directory.updateFile(formatFileNumber(uint64(start.getSegment())), vfs.File.SyncData); err != nil {
+		return false, err
+	}
+	return true, s.writeBuffered()
+}
+
+func (r *logRecovery) applyRecord(scanned record) {
+	isAfterManifest := scanned.address >= r.base.LogEnd
+	if isAfterManifest {
+		r.store.storedBytes += uint64(scanned.length)
+	}
+	switch scanned.kind {
+	case kindSafety:
+		if isAfterManifest {
+			r.store.safety = bytes.Clone(scanned.payload)
+		}
+	case kindBlock:
+		r.applyBlock(scanned)
+	default:
+		r.store.indexRecord(scanned)
+	}
+}
+
+func (r *logRecovery) applyBlock(scanned record) {
+	id, block, err := decodeBlock(scanned.payload)
+	if err != nil {
+		r.damagedCount++
+		return
+	}
+	stored := r.store.blocks
+	if _, isDuplicate := stored[id]; isDuplicate || block.GetHeader().GetHeight() <= r.base.Height {
+		return
+	}
+	stored[id] = storedBlock{block.GetHeader().GetHeight(), scanned.location}
+	r.blocks = append(r.blocks, recoveredBlock{id, block})
+	for r.blockBytes += int(scanned.length); r.blockBytes > maxRecoveredBytes; r.blocks = r.blocks[1:] {
+		r.blockBytes -= int(stored[r.blocks[0].id].length)
+		delete(stored, r.blocks[0].id)
+		r.blocks[0] = recoveredBlock{}
+	}
+}

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/transparency-dev/merkle/compact"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	scrubEntryCount = 256
+	scrubBlockCount = 8
+)
+
+// ScrubCursor is the next entry index and block height to verify. The zero value is the beginning.
+type ScrubCursor struct{ Index, Height uint64 }
+
+// Scrub verifies a bounded run of entries, tree nodes and blocks, and returns the next cursor, whose
+// fields wrap to 0 at the end of the log. Damage becomes a gap, not an error; data in a gap that
+// proves intact leaves the gap. After the loss of the index, each call also restores the keys of the
+// shards and rationales in one log segment.
+func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
+	height, logSize := s.getProgress()
+	next := cursor
+	err := s.runWrite(func() error {
+		var entryErr, blockErr error
+		next.Index, entryErr = scrubRange(cursor.Index, logSize, scrubEntryCount, s.scrubEntry)
+		next.Height, blockErr = scrubRange(max(cursor.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
+		return errors.Join(entryErr, blockErr, s.reindexSegment())
+	})
+	return next, err
+}
+
+func scrubRange(first, end, maxCount uint64, scrub func(uint64) error) (next uint64, err error) {
+	for number := first; number < end; number++ {
+		if number-first == maxCount {
+			return number, nil
+		}
+		if err := scrub(number); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
+			return number, err
+		}
+	}
+	return 0, nil
+}
+
+// scrubEntry verifies an entry and the tree nodes that it completes.
+func (s *Store) scrubEntry(index uint64) error {
+	encoded, err := s.readEntry(index)
+	if err != nil {
+		return err
+	}
+	nodes := make([]compact.NodeID, 1+bits.TrailingZeros64(index+1))
+	for level := range nodes {
+		nodes[level] = compact.NewNodeID(uint(level), index>>level)
+	}
+	hashes, err := s.readNodes(nodes)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(hashes[0], hashLeaf(encoded)) {
+		return s.registerLoss(&s.entryGaps, "entry", index, fmt.Errorf("%w: leaf hash mismatch", ErrCorrupt))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.entryGaps.containsValue(index) {
+		return nil
+	}
+	entry, err := decodeEntry(encoded)
+	if err == nil {
+		s.putEntryKeys(index, &entry)
+		s.entryGaps.removeRange(index, index+1)
+	}
+	return err
+}
+
+func (s *Store) scrubBlock(height uint64) error {
+	if _, err := s.readBlock(height); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blockGaps.removeRange(height, height+1)
+	return nil
+}
+
+// reindexSegment indexes the newest log segment that the index does not cover, if there is one.
+func (s *Store) reindexSegment() error {
+	s.mutex.Lock()
+	count := s.unindexedSegments
+	s.mutex.Unlock()
+	if count == 0 {
+		return nil
+	}
+	if _, _, err := s.log.scanSegment(makeAddress(count-1, 0), s.indexRecord); err != nil && !isDataLoss(err) {
+		return fmt.Errorf("index log segment %d: %w", count-1, err)
+	}
+	s.mutex.Lock()
+	s.unindexedSegments = min(s.unindexedSegments, count-1)
+	s.mutex.Unlock()
+	return s.writeBuffered()
+}
+
+// indexRecord queues the key of a scanned record if it is a shard or a rationale.
+func (s *Store) indexRecord(scanned record) {
+	var digest signing.Digest
+	copy(digest[:], scanned.payload)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch scanned.kind {
+	case kindShard:
+		s.putRecordKey(keyShard, digest, scanned.location)
+	case kindRationale:
+		s.putRecordKey(keyRationale, digest, scanned.location)
+	}
+}

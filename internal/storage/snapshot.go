@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// SaveSnapshot makes all derived data durable, then atomically makes parts the ledger state that
+// Open returns. height and logSize must be the result of an earlier Finalize or SkipTo. A snapshot
+// older than the saved one is ignored. The caller must never modify parts.
+func (s *Store) SaveSnapshot(height, logSize uint64, parts [][]byte) error {
+	return s.runWrite(func() error {
+		s.snapshotMutex.Lock()
+		defer s.snapshotMutex.Unlock()
+		return s.runSticky(func() error {
+			if height < s.snapshots.current.Height {
+				return nil
+			}
+			if err := s.writeSnapshot(height, logSize, parts); err != nil {
+				return fmt.Errorf("save snapshot at height %d: %w", height, err)
+			}
+			return nil
+		})
+	})
+}
+
+func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {
+	// The manifest is captured first, so the syncs cover everything that it claims.
+	captured, err := s.captureManifest(height, logSize)
+	if err != nil {
+		return err
+	}
+	if err := s.syncDerived(); err != nil {
+		return err
+	}
+	if err := s.snapshots.writeSnapshot(captured, parts); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.blocks, func(_ signing.Digest, block storedBlock) bool { return block.height <= height })
+	maps.DeleteFunc(s.frontiers, func(size uint64, _ [][]byte) bool { return size < logSize })
+	return nil
+}
+
+func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frontier, isKnown := s.frontiers[logSize]
+	if !isKnown || height > s.height {
+		return nil, fmt.Errorf("store never had log size %d at that height; it is at height %d and log size %d",
+			logSize, s.height, s.tree.End())
+	}
+	logEnd := s.log.getEnd()
+	captured := &manifest{
+		Generation:        s.snapshots.nextGeneration,
+		Height:            height,
+		LogSize:           logSize,
+		Frontier:          frontier,
+		ScanStart:         logEnd,
+		LogEnd:            logEnd,
+		StoredBytes:       s.storedBytes,
+		Safety:            s.safety,
+		EntryGaps:         s.entryGaps.cloneBelow(logSize),
+		BlockGaps:         s.blockGaps.cloneBelow(height + 1),
+		IndexIncarnation:  s.indexIncarnation,
+		UnindexedSegments: s.unindexedSegments,
+	}
+	for _, block := range s.blocks {
+		if block.height > height {
+			captured.ScanStart = min(captured.ScanStart, block.address)
+		}
+	}
+	s.putKey(keyGeneration, makeGenerationDigest(s.indexIncarnation), encodeNumber(^captured.Generation))
+	return captured, nil
+}
+
+func (s *Store) syncDerived() error {
+	if err := s.writeBuffered(); err != nil {
+		return err
+	}
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	for i := range s.tables {
+		if err := s.tables[i].sync(); err != nil {
+			return fmt.Errorf("sync table %s: %w", tableNames[i], err)
+		}
+	}
+	return s.index.sync()
+}

@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"github.com/transparency-dev/merkle/compact"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+var (
+	// ErrNotFound means that the store never had the data, or that the data lies in a known gap.
+	ErrNotFound = errors.New("not found in storage")
+	// ErrCorrupt means that stored data is damaged or lost. For entries, tree nodes and blocks the
+	// store has registered a gap; a shard or rationale is repaired by appending it again.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrClosed is returned by blocking methods after Close.
+	ErrClosed = errors.New("storage is closed")
+)
+
+// cachedSlotCount is the number of written slots that stay in memory: three per entry.
+const cachedSlotCount = 3 * 2048
+
+// storedBlock describes a block above the latest snapshot.
+type storedBlock struct {
+	height uint64
+	location
+}
+
+// Store is one validator's data directory. All methods are safe for concurrent use. The Append
+// methods, Finalize, SkipTo and the gap getters never wait for the disk; all others may.
+type Store struct {
+	logger    *slog.Logger
+	lock      io.Closer
+	files     *fileCache
+	log       *writeAheadLog
+	tables    [tableCount]slotTable
+	index     Index
+	snapshots *snapshotDirectory
+	keyCipher cipher.Block
+
+	// The mutexes are listed in locking order.
+	closeMutex    sync.RWMutex // read-locked by every blocking method
+	isClosed      bool
+	snapshotMutex sync.Mutex // guards snapshots and indexIncarnation
+	flushMutex    sync.Mutex // serializes writes of derived data
+	syncMutex     sync.Mutex // serializes writes of the log
+
+	indexIncarnation uint64
+
+	mutex             sync.Mutex // guards the fields below; never held during I/O
+	failure           error
+	height            uint64
+	tree              *compact.Range
+	frontiers         map[uint64][][]byte // by log size, for each size since the latest snapshot
+	blocks            map[signing.Digest]storedBlock
+	safety            []byte // the latest encoded pb.SafetyState; nil if there is none
+	slots             writeBuffer[slotID, slotValue]
+	keys              writeBuffer[indexKey, indexValue]
+	keyScratch        indexKey
+	entryGaps         gapSet
+	blockGaps         gapSet
+	unindexedSegments uint32 // the index may lack the shards and rationales of segments below this
+	storedBytes       uint64
+}
+
+// runRead runs a blocking operation unless the store is closed, and delays Close until it returns.
+func runRead[T any](s *Store, operation func() (T, error)) (T, error) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
+		var zero T
+		return zero, ErrClosed
+	}
+	return operation()
+}
+
+// runWrite is runRead for an operation without a result.
+func (s *Store) runWrite(operation func() error) error {
+	_, err := runRead(s, func() (struct{}, error) { return struct{}{}, operation() })
+	return err
+}
+
+// runSticky runs write unless an earlier one has failed, and returns the first failure.
+func (s *Store) runSticky(write func() error) error {
+	s.mutex.Lock()
+	err := s.failure
+	s.mutex.Unlock()
+	if err == nil {
+		err = write()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordFailure(err)
+	return s.failure
+}
+
+// recordFailure keeps err if it is the first failure. The caller holds s.mutex.
+func (s *Store) recordFailure(err error) {
+	if s.failure == nil {
+		s.failure = err
+	}
+}
+
+// Sync makes all earlier appends durable with one fdatasync, unless they cross a segment boundary.
+// After an error from Sync, Flush or SaveSnapshot, the caller must close and reopen the store.
+func (s *Store) Sync() error { return s.runWrite(s.syncLog) }
+
+func (s *Store) syncLog() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return s.runSticky(func() error {
+		s.mutex.Lock()
+		slotCount, keyCount := s.slots.countQueued(), s.keys.countQueued()
+		s.mutex.Unlock()
+		if err := s.log.sync(); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.slots.writableCount, s.keys.writableCount = slotCount, keyCount
+		return nil
+	})
+}
+
+// Flush writes the derived data of all synced records without fsync, and frees its buffers.
+func (s *Store) Flush() error { return s.runWrite(s.flushDerived) }
+
+func (s *Store) flushDerived() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	return s.runSticky(func() error {
+		s.mutex.Lock()
+		slots, keys := s.slots.listWritable(), s.keys.listWritable()
+		s.mutex.Unlock()
+		for i := range s.tables {
+			if err := s.tables[i].writeSlots(slots); err != nil {
+				return fmt.Errorf("write table %s: %w", tableNames[i], err)
+			}
+		}
+		if err := s.index.writeValues(keys); err != nil {
+			return fmt.Errorf("write index: %w", err)
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.slots.markWritten(len(slots), cachedSlotCount)
+		s.keys.markWritten(len(keys), 0)
+		return nil
+	})
+}
+
+// writeBuffered empties the log buffer and the buffers of derived data.
+func (s *Store) writeBuffered() error {
+	if err := s.syncLog(); err != nil {
+		return err
+	}
+	return s.flushDerived()
+}
+
+// GetStoredBytes returns the size of the log, the slots and the index pairs, without snapshots and
+// Pebble's overhead. It does not block.
+func (s *Store) GetStoredBytes() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.storedBytes
+}
+
+// Close waits for blocking calls and releases the directory. It discards appends since the last Sync.
+func (s *Store) Close() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	s.isClosed = true
+	s.files.close()
+	err := s.log.close()
+	if s.index != nil {
+		err = errors.Join(err, s.index.close())
+	}
+	return errors.Join(err, s.lock.Close())
+}

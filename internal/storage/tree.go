@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+var rangeFactory = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
+
+func hashLeaf(encodedEntry []byte) []byte { return rfc6962.DefaultHasher.HashLeaf(encodedEntry) }
+
+// newRange returns the compact range [first, end). It does not modify hashes.
+func newRange(first, end uint64, hashes [][]byte) (*compact.Range, error) {
+	for i, hash := range hashes {
+		if len(hash) != sha256.Size {
+			return nil, fmt.Errorf("hash %d has %d bytes, expected %d", i, len(hash), sha256.Size)
+		}
+	}
+	return rangeFactory.NewRange(first, end, slices.Clone(hashes))
+}
+
+func newTree(logSize uint64, frontier [][]byte) (*compact.Range, error) {
+	return newRange(0, logSize, frontier)
+}
+
+// getLastLeaf returns the index of the entry that completes node. Repairing that entry rewrites the node.
+func getLastLeaf(node compact.NodeID) uint64 {
+	_, end := node.Coverage()
+	return end - 1
+}
+
+// getNodeSlot numbers nodes in post-order, the order in which appends complete them.
+func getNodeSlot(node compact.NodeID) slotID {
+	leaf := getLastLeaf(node)
+	return makeSlotID(nodeTable, 2*leaf-uint64(bits.OnesCount64(leaf))+uint64(node.Level))
+}
+
+// putNode queues a node. The caller holds s.mutex.
+func (s *Store) putNode(node compact.NodeID, hash []byte) { s.putSlot(getNodeSlot(node), hash) }
+
+// visitRangeNodes visits the subtree roots of a compact range.
+func visitRangeNodes(subtrees *compact.Range, visit compact.VisitFn) {
+	for i, node := range compact.RangeNodes(subtrees.Begin(), subtrees.End(), nil) {
+		visit(node, subtrees.Hashes()[i])
+	}
+}
+
+func (s *Store) readNodes(nodes []compact.NodeID) ([][]byte, error) {
+	values, hashes := make([]slotValue, len(nodes)), make([][]byte, len(nodes))
+	for i, node := range nodes {
+		var err error
+		if values[i], err = s.readSlot(getNodeSlot(node)); err != nil {
+			return nil, s.registerLoss(&s.entryGaps, "entry", getLastLeaf(node), fmt.Errorf("tree level %d: %w", node.Level, err))
+		}
+		hashes[i] = values[i][:]
+	}
+	return hashes, nil
+}
+
+func (s *Store) checkLogSize(logSize uint64) error {
+	if _, storedSize := s.getProgress(); logSize > storedSize {
+		return fmt.Errorf("%w: log size %d exceeds the stored size %d", ErrNotFound, logSize, storedSize)
+	}
+	return nil
+}
+
+// ProveInclusion returns the RFC 6962 inclusion proof of entry index in the tree of logSize entries.
+func (s *Store) ProveInclusion(index, logSize uint64) ([][]byte, error) {
+	return s.buildProof(proof.Inclusion, index, logSize)
+}
+
+// ProveConsistency returns the RFC 6962 consistency proof between two log sizes.
+func (s *Store) ProveConsistency(size1, size2 uint64) ([][]byte, error) {
+	return s.buildProof(proof.Consistency, size1, size2)
+}
+
+func (s *Store) buildProof(listNodes func(uint64, uint64) (proof.Nodes, error), subject, logSize uint64) ([][]byte, error) {
+	return runRead(s, func() ([][]byte, error) {
+		if err := s.checkLogSize(logSize); err != nil {
+			return nil, err
+		}
+		nodes, err := listNodes(subject, logSize)
+		if err != nil {
+			return nil, err
+		}
+		hashes, err := s.readNodes(nodes.IDs)
+		if err != nil {
+			return nil, err
+		}
+		return nodes.Rehash(hashes, rangeFactory.Hash)
+	})
+}
+
+// GetEntryRange returns the result of GetEntries, limited to logSize, with the hashes that connect
+// it to the root of the tree of logSize entries.
+func (s *Store) GetEntryRange(first, maxCount uint64, maxBytes int, logSize uint64) (*pb.EntryRange, error) {
+	return runRead(s, func() (*pb.EntryRange, error) {
+		err := s.checkLogSize(logSize)
+		if err != nil {
+			return nil, err
+		}
+		if first >= logSize {
+			return nil, fmt.Errorf("%w: entry %d, log size is %d", ErrNotFound, first, logSize)
+		}
+		result := &pb.EntryRange{FirstIndex: first}
+		if result.Entries, err = s.readEntries(first, min(maxCount, logSize-first), maxBytes); err != nil {
+			return nil, err
+		}
+		if result.LeftHashes, err = s.readNodes(compact.RangeNodes(0, first, nil)); err != nil {
+			return nil, err
+		}
+		end := first + uint64(len(result.Entries))
+		if result.RightHashes, err = s.readNodes(compact.RangeNodes(end, logSize, nil)); err != nil {
+			return nil, err
+		}
+		return result, nil
+	})
+}

@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
+const maxSpareBytes = 1 << 20
+
+// chunk is a run of records within one segment that is not yet durable.
+type chunk struct {
+	start address
+	data  []byte
+}
+
+// writeAheadLog appends records to numbered segment files. It never modifies a durable byte, and
+// never continues a segment of an earlier process, whose tail may be torn.
+type writeAheadLog struct {
+	directory    directory
+	files        *fileCache
+	marker       recordMarker
+	segmentBytes int64
+
+	mutex   sync.Mutex // guards the next three fields; never held during I/O
+	current chunk
+	sealed  []chunk // queued for sync or being written, in address order
+	spare   []byte
+
+	// The caller of sync serializes access to these.
+	file        vfs.File
+	fileSegment uint32
+}
+
+// getEnd returns the address of the next record.
+func (w *writeAheadLog) getEnd() address {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.current.start + address(len(w.current.data))
+}
+
+// appendRecord buffers a record whose payload appendPayload appends to its argument.
+func (w *writeAheadLog) appendRecord(kind recordKind, appendPayload func([]byte) []byte) location {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.current.start.getOffset()+int64(len(w.current.data)) >= w.segmentBytes {
+		w.sealChunk()
+		w.current.start = makeAddress(w.current.start.getSegment()+1, 0)
+	}
+	offset := len(w.current.data)
+	w.current.data = appendPayload(append(w.current.data, make([]byte, recordHeaderBytes)...))
+	start, encoded := w.current.start+address(offset), w.current.data[offset:]
+	w.marker.sealRecord(encoded, start, kind)
+	return location{start, uint32(len(encoded))}
+}
+
+func (w *writeAheadLog) sealChunk() {
+	if len(w.current.data) == 0 {
+		return
+	}
+	w.sealed = append(w.sealed, w.current)
+	w.current, w.spare = chunk{w.current.start + address(len(w.current.data)), w.spare}, nil
+}
+
+// sync makes all buffered records durable. Calls must not overlap, or follow a failed call.
+func (w *writeAheadLog) sync() error {
+	w.mutex.Lock()
+	w.sealChunk()
+	chunks := w.sealed
+	w.mutex.Unlock()
+	if len(chunks) == 0 {
+		return nil
+	}
+	for _, pending := range chunks {
+		if err := w.writeChunk(pending); err != nil {
+			return fmt.Errorf("write log segment %d: %w", pending.start.getSegment(), err)
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if cap(chunks[0].data) <= maxSpareBytes {
+		w.spare = chunks[0].data[:0]
+	}
+	w.sealed = slices.Delete(w.sealed, 0, len(chunks))
+	return nil
+}
+
+func (w *writeAheadLog) writeChunk(pending chunk) error {
+	if w.file == nil || w.fileSegment != pending.start.getSegment() {
+		if err := w.createSegment(pending.start.getSegment()); err != nil {
+			return err
+		}
+	}
+	if _, err := w.file.Write(pending.data); err != nil {
+		return err
+	}
+	err := w.file.SyncData()
+	if err != nil {
+		// Linux marks the pages clean after a failed sync, so the next Open would read records that
+		// are not on disk and its own sync would succeed. Erase them from the page cache.
+		_, _ = w.file.WriteAt(make([]byte, len(pending.data)), pending.start.getOffset())
+	}
+	return err
+}
+
+func (w *writeAheadLog) createSegment(segment uint32) error {
+	if err := w.close(); err != nil {
+		return err
+	}
+	file, err := w.directory.fs.Create(w.directory.getPath(formatFileNumber(uint64(segment))), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.file, w.fileSegment = file, segment
+	return w.directory.sync()
+}
+
+// readPayload returns the verified payload of the record at target, which must have the given kind.
+func (w *writeAheadLog) readPayload(target location, kind recordKind) ([]byte, error) {
+	data := make([]byte, target.length)
+	if !w.copyBuffered(data, target.address) {
+		id := fileID{w.directory.path, uint64(target.address.getSegment())}
+		if err := w.files.readAt(id, data, target.address.getOffset()); err != nil {
+			return nil, err
+		}
+	}
+	decoded, isValid := w.marker.decodeRecord(data, target.address)
+	if !isValid || decoded.kind != kind {
+		return nil, fmt.Errorf("%w: record in log segment %d at offset %d",
+			ErrCorrupt, target.address.getSegment(), target.address.getOffset())
+	}
+	return decoded.payload, nil
+}
+
+// copyBuffered fills data from address start and reports true if that address is not yet durable.
+func (w *writeAheadLog) copyBuffered(data []byte, start address) bool {
+	copyFromChunk := func(source chunk) bool {
+		isInside := start >= source.start && start < source.start+address(len(source.data))
+		if isInside {
+			copy(data, source.data[start-source.start:])
+		}
+		return isInside
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return copyFromChunk(w.current) || slices.ContainsFunc(w.sealed, copyFromChunk)
+}
+
+// scanSegment visits the valid records from start to the end of its segment; see scanRecords.
+func (w *writeAheadLog) scanSegment(start address, visit func(record)) (damagedCount, tornBytes int, err error) {
+	data, err := w.directory.readSuffix(formatFileNumber(uint64(start.getSegment())), start.getOffset())
+	damagedCount, tornBytes = w.marker.scanRecords(data, start, visit)
+	return damagedCount, tornBytes, err
+}
+
+func (w *writeAheadLog) close() error {
+	file := w.file
+	if file == nil {
+		return nil
+	}
+	w.file = nil
+	return file.Close()
+}
