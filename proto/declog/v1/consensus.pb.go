@@ -21,68 +21,29 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SafetyState is what a replica must have on disk before a vote or timeout leaves.
-type SafetyState struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Version            uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	HighestCertificate *QuorumCertificate     `protobuf:"bytes,2,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *SafetyState) Reset() {
-	*x = SafetyState{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SafetyState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SafetyState) ProtoMessage() {}
-
-func (x *SafetyState) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SafetyState.ProtoReflect.Descriptor instead.
-func (*SafetyState) Descriptor() ([]byte, []int) {
-	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *SafetyState) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *SafetyState) GetHighestCertificate() *QuorumCertificate {
-	if x != nil {
-		return x.HighestCertificate
-	}
-	return nil
-}
-
+// ConsensusMessage is one message of the ordering protocol (docs/protocol.md). The connection authenticates
+// the sender, so only what goes into a certificate is signed.
 type ConsensusMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*ConsensusMessage_Proposal
+	//	*ConsensusMessage_Vote
+	//	*ConsensusMessage_Complaint
+	//	*ConsensusMessage_Timeout
+	//	*ConsensusMessage_Progress
+	//	*ConsensusMessage_RecoveryRequest
+	//	*ConsensusMessage_Update
+	//	*ConsensusMessage_BlockRequest
+	//	*ConsensusMessage_BlockResponse
+	Body          isConsensusMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
 	*x = ConsensusMessage{}
-	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	mi := &file_declog_v1_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +55,7 @@ func (x *ConsensusMessage) String() string {
 func (*ConsensusMessage) ProtoMessage() {}
 
 func (x *ConsensusMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	mi := &file_declog_v1_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,18 +68,1013 @@ func (x *ConsensusMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusMessage.ProtoReflect.Descriptor instead.
 func (*ConsensusMessage) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ConsensusMessage) GetBody() isConsensusMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetProposal() *BlockProposal {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Proposal); ok {
+			return x.Proposal
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetVote() *BlockVote {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Vote); ok {
+			return x.Vote
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetComplaint() *Complaint {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Complaint); ok {
+			return x.Complaint
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetTimeout() *Timeout {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Timeout); ok {
+			return x.Timeout
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetProgress() *ProgressReport {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Progress); ok {
+			return x.Progress
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetRecoveryRequest() *RecoveryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_RecoveryRequest); ok {
+			return x.RecoveryRequest
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetUpdate() *CertificateUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetBlockRequest() *BlockRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_BlockRequest); ok {
+			return x.BlockRequest
+		}
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetBlockResponse() *BlockResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ConsensusMessage_BlockResponse); ok {
+			return x.BlockResponse
+		}
+	}
+	return nil
+}
+
+type isConsensusMessage_Body interface {
+	isConsensusMessage_Body()
+}
+
+type ConsensusMessage_Proposal struct {
+	Proposal *BlockProposal `protobuf:"bytes,1,opt,name=proposal,proto3,oneof"`
+}
+
+type ConsensusMessage_Vote struct {
+	Vote *BlockVote `protobuf:"bytes,2,opt,name=vote,proto3,oneof"`
+}
+
+type ConsensusMessage_Complaint struct {
+	Complaint *Complaint `protobuf:"bytes,3,opt,name=complaint,proto3,oneof"`
+}
+
+type ConsensusMessage_Timeout struct {
+	Timeout *Timeout `protobuf:"bytes,4,opt,name=timeout,proto3,oneof"`
+}
+
+type ConsensusMessage_Progress struct {
+	Progress *ProgressReport `protobuf:"bytes,5,opt,name=progress,proto3,oneof"`
+}
+
+type ConsensusMessage_RecoveryRequest struct {
+	RecoveryRequest *RecoveryRequest `protobuf:"bytes,6,opt,name=recovery_request,json=recoveryRequest,proto3,oneof"`
+}
+
+type ConsensusMessage_Update struct {
+	Update *CertificateUpdate `protobuf:"bytes,7,opt,name=update,proto3,oneof"`
+}
+
+type ConsensusMessage_BlockRequest struct {
+	BlockRequest *BlockRequest `protobuf:"bytes,8,opt,name=block_request,json=blockRequest,proto3,oneof"`
+}
+
+type ConsensusMessage_BlockResponse struct {
+	BlockResponse *BlockResponse `protobuf:"bytes,9,opt,name=block_response,json=blockResponse,proto3,oneof"`
+}
+
+func (*ConsensusMessage_Proposal) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_Vote) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_Complaint) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_Timeout) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_Progress) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_RecoveryRequest) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_Update) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_BlockRequest) isConsensusMessage_Body() {}
+
+func (*ConsensusMessage_BlockResponse) isConsensusMessage_Body() {}
+
+// ConsensusView is ordered by term, then round.
+type ConsensusView struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsensusView) Reset() {
+	*x = ConsensusView{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsensusView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsensusView) ProtoMessage() {}
+
+func (x *ConsensusView) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsensusView.ProtoReflect.Descriptor instead.
+func (*ConsensusView) Descriptor() ([]byte, []int) {
 	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConsensusView) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ConsensusView) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+type BlockProposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// In round 1: ends the previous term.
+	TimeoutCertificate *TimeoutCertificate `protobuf:"bytes,2,opt,name=timeout_certificate,json=timeoutCertificate,proto3" json:"timeout_certificate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BlockProposal) Reset() {
+	*x = BlockProposal{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockProposal) ProtoMessage() {}
+
+func (x *BlockProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockProposal.ProtoReflect.Descriptor instead.
+func (*BlockProposal) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BlockProposal) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *BlockProposal) GetTimeoutCertificate() *TimeoutCertificate {
+	if x != nil {
+		return x.TimeoutCertificate
+	}
+	return nil
+}
+
+type BlockVote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlockId       []byte                 `protobuf:"bytes,1,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockVote) Reset() {
+	*x = BlockVote{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockVote) ProtoMessage() {}
+
+func (x *BlockVote) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockVote.ProtoReflect.Descriptor instead.
+func (*BlockVote) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BlockVote) GetBlockId() []byte {
+	if x != nil {
+		return x.BlockId
+	}
+	return nil
+}
+
+func (x *BlockVote) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Complaint asks to end a term. Its signer continues to vote.
+type Complaint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Complaint) Reset() {
+	*x = Complaint{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Complaint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Complaint) ProtoMessage() {}
+
+func (x *Complaint) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
+func (*Complaint) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Complaint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Complaint) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// ComplaintCertificate holds the complaints of t+1 validators. A replica that has it abandons the term.
+type ComplaintCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Encoded as in QuorumCertificate.
+	Signers       []byte `protobuf:"bytes,2,opt,name=signers,proto3" json:"signers,omitempty"`
+	Signatures    []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComplaintCertificate) Reset() {
+	*x = ComplaintCertificate{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComplaintCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComplaintCertificate) ProtoMessage() {}
+
+func (x *ComplaintCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComplaintCertificate.ProtoReflect.Descriptor instead.
+func (*ComplaintCertificate) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ComplaintCertificate) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ComplaintCertificate) GetSigners() []byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *ComplaintCertificate) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// Timeout announces that the sender has durably abandoned the term of complaint_certificate.
+type Timeout struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	ComplaintCertificate *ComplaintCertificate  `protobuf:"bytes,1,opt,name=complaint_certificate,json=complaintCertificate,proto3" json:"complaint_certificate,omitempty"`
+	// Set once a quorum has announced the same. Covers the term and the view of highest_certificate.
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Absent without a signature, and before the first certified block.
+	HighestCertificate *QuorumCertificate `protobuf:"bytes,3,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Timeout) Reset() {
+	*x = Timeout{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeout) ProtoMessage() {}
+
+func (x *Timeout) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeout.ProtoReflect.Descriptor instead.
+func (*Timeout) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Timeout) GetComplaintCertificate() *ComplaintCertificate {
+	if x != nil {
+		return x.ComplaintCertificate
+	}
+	return nil
+}
+
+func (x *Timeout) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Timeout) GetHighestCertificate() *QuorumCertificate {
+	if x != nil {
+		return x.HighestCertificate
+	}
+	return nil
+}
+
+// TimeoutCertificate holds the signed timeouts of a quorum, and starts the next term.
+type TimeoutCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Encoded as in QuorumCertificate.
+	Signers    []byte `protobuf:"bytes,2,opt,name=signers,proto3" json:"signers,omitempty"`
+	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// The view of each signer's highest certificate, in the order of the signatures.
+	CertifiedViews []*ConsensusView `protobuf:"bytes,4,rep,name=certified_views,json=certifiedViews,proto3" json:"certified_views,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TimeoutCertificate) Reset() {
+	*x = TimeoutCertificate{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeoutCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeoutCertificate) ProtoMessage() {}
+
+func (x *TimeoutCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeoutCertificate.ProtoReflect.Descriptor instead.
+func (*TimeoutCertificate) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TimeoutCertificate) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TimeoutCertificate) GetSigners() []byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *TimeoutCertificate) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *TimeoutCertificate) GetCertifiedViews() []*ConsensusView {
+	if x != nil {
+		return x.CertifiedViews
+	}
+	return nil
+}
+
+// CertificateSet proves a replica's term and highest certified view.
+type CertificateSet struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	HighestCertificate *QuorumCertificate     `protobuf:"bytes,1,opt,name=highest_certificate,json=highestCertificate,proto3" json:"highest_certificate,omitempty"`
+	// Present if it starts the current term and the term has no certified block.
+	TimeoutCertificate *TimeoutCertificate `protobuf:"bytes,2,opt,name=timeout_certificate,json=timeoutCertificate,proto3" json:"timeout_certificate,omitempty"`
+	// Present if the current term is abandoned.
+	ComplaintCertificate *ComplaintCertificate `protobuf:"bytes,3,opt,name=complaint_certificate,json=complaintCertificate,proto3" json:"complaint_certificate,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *CertificateSet) Reset() {
+	*x = CertificateSet{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateSet) ProtoMessage() {}
+
+func (x *CertificateSet) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateSet.ProtoReflect.Descriptor instead.
+func (*CertificateSet) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CertificateSet) GetHighestCertificate() *QuorumCertificate {
+	if x != nil {
+		return x.HighestCertificate
+	}
+	return nil
+}
+
+func (x *CertificateSet) GetTimeoutCertificate() *TimeoutCertificate {
+	if x != nil {
+		return x.TimeoutCertificate
+	}
+	return nil
+}
+
+func (x *CertificateSet) GetComplaintCertificate() *ComplaintCertificate {
+	if x != nil {
+		return x.ComplaintCertificate
+	}
+	return nil
+}
+
+// ProgressReport is periodic gossip. A peer that is ahead answers with a CertificateUpdate.
+type ProgressReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	CertifiedView *ConsensusView         `protobuf:"bytes,2,opt,name=certified_view,json=certifiedView,proto3" json:"certified_view,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgressReport) Reset() {
+	*x = ProgressReport{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgressReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgressReport) ProtoMessage() {}
+
+func (x *ProgressReport) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
+func (*ProgressReport) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProgressReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ProgressReport) GetCertifiedView() *ConsensusView {
+	if x != nil {
+		return x.CertifiedView
+	}
+	return nil
+}
+
+// RecoveryRequest asks for a CertificateUpdate that repeats the nonce.
+type RecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRequest) Reset() {
+	*x = RecoveryRequest{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRequest) ProtoMessage() {}
+
+func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecoveryRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+type CertificateUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  *CertificateSet        `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateUpdate) Reset() {
+	*x = CertificateUpdate{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateUpdate) ProtoMessage() {}
+
+func (x *CertificateUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateUpdate.ProtoReflect.Descriptor instead.
+func (*CertificateUpdate) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CertificateUpdate) GetCertificates() *CertificateSet {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *CertificateUpdate) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+// BlockRequest asks for certified blocks in ascending order of height.
+type BlockRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	// The sender's highest certified block, which the peer may hold without knowing that it is certified.
+	TargetId      []byte `protobuf:"bytes,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockRequest) Reset() {
+	*x = BlockRequest{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockRequest) ProtoMessage() {}
+
+func (x *BlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
+func (*BlockRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BlockRequest) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *BlockRequest) GetTargetId() []byte {
+	if x != nil {
+		return x.TargetId
+	}
+	return nil
+}
+
+// BlockResponse holds consecutive blocks, each of which certifies the one before it.
+type BlockResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blocks []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Certifies the last block. If it is absent, the next response does.
+	Certificate   *QuorumCertificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockResponse) Reset() {
+	*x = BlockResponse{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockResponse) ProtoMessage() {}
+
+func (x *BlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockResponse.ProtoReflect.Descriptor instead.
+func (*BlockResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BlockResponse) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *BlockResponse) GetCertificate() *QuorumCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+// SafetyState is what a replica must have on disk before a vote or timeout leaves.
+type SafetyState struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Certificates *CertificateSet        `protobuf:"bytes,2,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	// The replica neither votes nor proposes in this view or an earlier one.
+	VotedView     *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SafetyState) Reset() {
+	*x = SafetyState{}
+	mi := &file_declog_v1_consensus_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SafetyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SafetyState) ProtoMessage() {}
+
+func (x *SafetyState) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_consensus_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SafetyState.ProtoReflect.Descriptor instead.
+func (*SafetyState) Descriptor() ([]byte, []int) {
+	return file_declog_v1_consensus_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SafetyState) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SafetyState) GetCertificates() *CertificateSet {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *SafetyState) GetVotedView() *ConsensusView {
+	if x != nil {
+		return x.VotedView
+	}
+	return nil
 }
 
 var File_declog_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"v\n" +
+	"\x19declog/v1/consensus.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\"\xa1\x04\n" +
+	"\x10ConsensusMessage\x126\n" +
+	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalH\x00R\bproposal\x12*\n" +
+	"\x04vote\x18\x02 \x01(\v2\x14.declog.v1.BlockVoteH\x00R\x04vote\x124\n" +
+	"\tcomplaint\x18\x03 \x01(\v2\x14.declog.v1.ComplaintH\x00R\tcomplaint\x12.\n" +
+	"\atimeout\x18\x04 \x01(\v2\x12.declog.v1.TimeoutH\x00R\atimeout\x127\n" +
+	"\bprogress\x18\x05 \x01(\v2\x19.declog.v1.ProgressReportH\x00R\bprogress\x12G\n" +
+	"\x10recovery_request\x18\x06 \x01(\v2\x1a.declog.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x126\n" +
+	"\x06update\x18\a \x01(\v2\x1c.declog.v1.CertificateUpdateH\x00R\x06update\x12>\n" +
+	"\rblock_request\x18\b \x01(\v2\x17.declog.v1.BlockRequestH\x00R\fblockRequest\x12A\n" +
+	"\x0eblock_response\x18\t \x01(\v2\x18.declog.v1.BlockResponseH\x00R\rblockResponseB\x06\n" +
+	"\x04body\"9\n" +
+	"\rConsensusView\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x87\x01\n" +
+	"\rBlockProposal\x12&\n" +
+	"\x05block\x18\x01 \x01(\v2\x10.declog.v1.BlockR\x05block\x12N\n" +
+	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\"D\n" +
+	"\tBlockVote\x12\x19\n" +
+	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"=\n" +
+	"\tComplaint\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"d\n" +
+	"\x14ComplaintCertificate\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x03 \x01(\fR\n" +
+	"signatures\"\xcc\x01\n" +
+	"\aTimeout\x12T\n" +
+	"\x15complaint_certificate\x18\x01 \x01(\v2\x1f.declog.v1.ComplaintCertificateR\x14complaintCertificate\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12M\n" +
+	"\x13highest_certificate\x18\x03 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\"\xa5\x01\n" +
+	"\x12TimeoutCertificate\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x03 \x01(\fR\n" +
+	"signatures\x12A\n" +
+	"\x0fcertified_views\x18\x04 \x03(\v2\x18.declog.v1.ConsensusViewR\x0ecertifiedViews\"\x85\x02\n" +
+	"\x0eCertificateSet\x12M\n" +
+	"\x13highest_certificate\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\x12N\n" +
+	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\x12T\n" +
+	"\x15complaint_certificate\x18\x03 \x01(\v2\x1f.declog.v1.ComplaintCertificateR\x14complaintCertificate\"e\n" +
+	"\x0eProgressReport\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12?\n" +
+	"\x0ecertified_view\x18\x02 \x01(\v2\x18.declog.v1.ConsensusViewR\rcertifiedView\"'\n" +
+	"\x0fRecoveryRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"h\n" +
+	"\x11CertificateUpdate\x12=\n" +
+	"\fcertificates\x18\x01 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"N\n" +
+	"\fBlockRequest\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
+	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
+	"\rBlockResponse\x12(\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\x9f\x01\n" +
 	"\vSafetyState\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12M\n" +
-	"\x13highest_certificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x12highestCertificate\"\x12\n" +
-	"\x10ConsensusMessageB\x9e\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
+	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
+	"\n" +
+	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedViewB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -134,19 +1090,55 @@ func file_declog_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_declog_v1_consensus_proto_rawDescData
 }
 
-var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_declog_v1_consensus_proto_goTypes = []any{
-	(*SafetyState)(nil),       // 0: declog.v1.SafetyState
-	(*ConsensusMessage)(nil),  // 1: declog.v1.ConsensusMessage
-	(*QuorumCertificate)(nil), // 2: declog.v1.QuorumCertificate
+	(*ConsensusMessage)(nil),     // 0: declog.v1.ConsensusMessage
+	(*ConsensusView)(nil),        // 1: declog.v1.ConsensusView
+	(*BlockProposal)(nil),        // 2: declog.v1.BlockProposal
+	(*BlockVote)(nil),            // 3: declog.v1.BlockVote
+	(*Complaint)(nil),            // 4: declog.v1.Complaint
+	(*ComplaintCertificate)(nil), // 5: declog.v1.ComplaintCertificate
+	(*Timeout)(nil),              // 6: declog.v1.Timeout
+	(*TimeoutCertificate)(nil),   // 7: declog.v1.TimeoutCertificate
+	(*CertificateSet)(nil),       // 8: declog.v1.CertificateSet
+	(*ProgressReport)(nil),       // 9: declog.v1.ProgressReport
+	(*RecoveryRequest)(nil),      // 10: declog.v1.RecoveryRequest
+	(*CertificateUpdate)(nil),    // 11: declog.v1.CertificateUpdate
+	(*BlockRequest)(nil),         // 12: declog.v1.BlockRequest
+	(*BlockResponse)(nil),        // 13: declog.v1.BlockResponse
+	(*SafetyState)(nil),          // 14: declog.v1.SafetyState
+	(*Block)(nil),                // 15: declog.v1.Block
+	(*QuorumCertificate)(nil),    // 16: declog.v1.QuorumCertificate
 }
 var file_declog_v1_consensus_proto_depIdxs = []int32{
-	2, // 0: declog.v1.SafetyState.highest_certificate:type_name -> declog.v1.QuorumCertificate
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2,  // 0: declog.v1.ConsensusMessage.proposal:type_name -> declog.v1.BlockProposal
+	3,  // 1: declog.v1.ConsensusMessage.vote:type_name -> declog.v1.BlockVote
+	4,  // 2: declog.v1.ConsensusMessage.complaint:type_name -> declog.v1.Complaint
+	6,  // 3: declog.v1.ConsensusMessage.timeout:type_name -> declog.v1.Timeout
+	9,  // 4: declog.v1.ConsensusMessage.progress:type_name -> declog.v1.ProgressReport
+	10, // 5: declog.v1.ConsensusMessage.recovery_request:type_name -> declog.v1.RecoveryRequest
+	11, // 6: declog.v1.ConsensusMessage.update:type_name -> declog.v1.CertificateUpdate
+	12, // 7: declog.v1.ConsensusMessage.block_request:type_name -> declog.v1.BlockRequest
+	13, // 8: declog.v1.ConsensusMessage.block_response:type_name -> declog.v1.BlockResponse
+	15, // 9: declog.v1.BlockProposal.block:type_name -> declog.v1.Block
+	7,  // 10: declog.v1.BlockProposal.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	5,  // 11: declog.v1.Timeout.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	16, // 12: declog.v1.Timeout.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	1,  // 13: declog.v1.TimeoutCertificate.certified_views:type_name -> declog.v1.ConsensusView
+	16, // 14: declog.v1.CertificateSet.highest_certificate:type_name -> declog.v1.QuorumCertificate
+	7,  // 15: declog.v1.CertificateSet.timeout_certificate:type_name -> declog.v1.TimeoutCertificate
+	5,  // 16: declog.v1.CertificateSet.complaint_certificate:type_name -> declog.v1.ComplaintCertificate
+	1,  // 17: declog.v1.ProgressReport.certified_view:type_name -> declog.v1.ConsensusView
+	8,  // 18: declog.v1.CertificateUpdate.certificates:type_name -> declog.v1.CertificateSet
+	15, // 19: declog.v1.BlockResponse.blocks:type_name -> declog.v1.Block
+	16, // 20: declog.v1.BlockResponse.certificate:type_name -> declog.v1.QuorumCertificate
+	8,  // 21: declog.v1.SafetyState.certificates:type_name -> declog.v1.CertificateSet
+	1,  // 22: declog.v1.SafetyState.voted_view:type_name -> declog.v1.ConsensusView
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_consensus_proto_init() }
@@ -155,13 +1147,24 @@ func file_declog_v1_consensus_proto_init() {
 		return
 	}
 	file_declog_v1_log_proto_init()
+	file_declog_v1_consensus_proto_msgTypes[0].OneofWrappers = []any{
+		(*ConsensusMessage_Proposal)(nil),
+		(*ConsensusMessage_Vote)(nil),
+		(*ConsensusMessage_Complaint)(nil),
+		(*ConsensusMessage_Timeout)(nil),
+		(*ConsensusMessage_Progress)(nil),
+		(*ConsensusMessage_RecoveryRequest)(nil),
+		(*ConsensusMessage_Update)(nil),
+		(*ConsensusMessage_BlockRequest)(nil),
+		(*ConsensusMessage_BlockResponse)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_consensus_proto_rawDesc), len(file_declog_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

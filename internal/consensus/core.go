@@ -1,0 +1,177 @@
+// Package consensus orders opaque payloads with two-chain HotStuff under a stable leader.
+//
+// A Core is a single-threaded state machine without I/O, clock or unseeded randomness. Its Handle methods record
+// events, Tick takes every step that has become possible, and effects go to a Host. docs/protocol.md specifies the
+// protocol and argues its safety and liveness.
+package consensus
+
+import (
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// caughtUpBlocks is the number of certified blocks that a replica may lack and still count as caught up.
+const caughtUpBlocks = 4
+
+// Core is one replica's state in the ordering protocol. It is not safe for concurrent use.
+type Core struct {
+	config    Config
+	committee *signing.Committee
+	host      Host
+	timers    timers
+
+	now      time.Duration
+	nextTick time.Duration
+	// isStarted is set by the first Tick.
+	isStarted bool
+	lastToken uint64
+
+	// term is the highest term that the three certificates below prove.
+	term    uint64
+	highest certifiedBlock
+	// timeoutCertificate ends term-1. It is nil once term has a certified block.
+	timeoutCertificate *pb.TimeoutCertificate
+	// complaintCertificate is non-nil if the replica has abandoned term.
+	complaintCertificate *pb.ComplaintCertificate
+
+	tree      blockTree
+	executor  executor
+	voter     voter
+	proposer  proposer
+	monitor   leaderMonitor
+	pacemaker pacemaker
+	recovery  recovery
+	fetcher   fetcher
+	peers     peerTable
+}
+
+// New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
+func New(config Config, host Host, base Base) *Core {
+	c := &Core{
+		config:    config,
+		committee: config.Committee,
+		host:      host,
+		timers:    deriveTimers(config),
+		highest:   certifiedBlock{id: config.Committee.LogID},
+		peers:     newPeerTable(config),
+	}
+	c.setBase(base)
+	return c
+}
+
+// Tick takes every step that is possible at now, and returns the latest time for the next call.
+// The host also calls it after each other event, and when HasWork becomes true.
+func (c *Core) Tick(now time.Duration) (next time.Duration) {
+	c.now = now
+	if !c.isStarted {
+		c.isStarted = true
+		c.startTerm()
+	} else {
+		c.compensateLocalStall(now - c.nextTick)
+	}
+	c.nextTick = now + c.timers.gossip
+
+	c.advanceFetch()
+	c.advanceRecovery()
+	c.advanceVoter()
+	c.advanceMonitor()
+	c.advancePacemaker()
+	c.advanceProposer()
+	c.advanceGossip()
+	return c.nextTick
+}
+
+// HandleMessage processes a message from an authenticated peer. Any content is safe.
+func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusMessage) {
+	c.now = now
+	if !c.isPeer(peer) || now < c.peers.states[peer].ignoredUntil {
+		return
+	}
+	c.peers.states[peer].isDisconnected = false
+
+	var err error
+	switch body := message.GetBody().(type) {
+	case *pb.ConsensusMessage_Proposal:
+		err = c.handleProposal(peer, body.Proposal)
+	case *pb.ConsensusMessage_Vote:
+		c.handleVote(peer, body.Vote)
+	case *pb.ConsensusMessage_Complaint:
+		c.handleComplaint(peer, body.Complaint)
+	case *pb.ConsensusMessage_Timeout:
+		err = c.handleTimeout(peer, body.Timeout)
+	case *pb.ConsensusMessage_Progress:
+		c.handleProgressReport(peer, body.Progress)
+	case *pb.ConsensusMessage_RecoveryRequest:
+		err = c.handleRecoveryRequest(peer, body.RecoveryRequest)
+	case *pb.ConsensusMessage_Update:
+		err = c.handleCertificateUpdate(peer, body.Update)
+	case *pb.ConsensusMessage_BlockRequest:
+		c.handleBlockRequest(peer, body.BlockRequest)
+	case *pb.ConsensusMessage_BlockResponse:
+		c.handleBlockResponse(peer, body.BlockResponse)
+	}
+	if err != nil {
+		c.penalizePeer(peer, err)
+	}
+}
+
+// HandlePersisted releases the vote or timeout that waited for Host.Persist with token or an earlier one.
+func (c *Core) HandlePersisted(now time.Duration, token uint64) {
+	c.now = now
+	c.releaseVote(token)
+	c.releaseAnnouncement(token)
+}
+
+// GetStatus returns the replica's progress.
+func (c *Core) GetStatus() Status {
+	return Status{
+		Term:            c.term,
+		Leader:          c.getLeader(c.term),
+		FinalizedHeight: c.tree.root.getHeight(),
+		IsRecovered:     c.recovery.hasCaughtUp,
+		IsCaughtUp:      c.isCaughtUp(),
+	}
+}
+
+func (c *Core) isCaughtUp() bool {
+	return c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
+}
+
+func (c *Core) getLeader(term uint64) int {
+	return c.config.Leaders[term%uint64(len(c.config.Leaders))]
+}
+
+func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
+
+// persistState writes the safety state and returns the token of the write.
+func (c *Core) persistState() uint64 {
+	c.lastToken++
+	c.host.Persist(&pb.SafetyState{
+		Version:      signing.FormatVersion,
+		Certificates: c.getCertificates(),
+		VotedView:    c.voter.votedView.encode(),
+	}, c.lastToken)
+	return c.lastToken
+}
+
+// checkDeadline reports whether deadline has passed. If not, it schedules a Tick for it.
+func (c *Core) checkDeadline(deadline time.Duration) bool {
+	if c.now >= deadline {
+		return true
+	}
+	c.nextTick = min(c.nextTick, deadline)
+	return false
+}
+
+// checkPeriod reports whether *deadline has passed, and if so moves it to interval from now.
+// It schedules a Tick for the resulting deadline.
+func (c *Core) checkPeriod(deadline *time.Duration, interval time.Duration) bool {
+	isDue := c.now >= *deadline
+	if isDue {
+		*deadline = c.now + interval
+	}
+	c.nextTick = min(c.nextTick, *deadline)
+	return isDue
+}

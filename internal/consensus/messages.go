@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// SignVote returns the vote for a block.
+func SignVote(committee *signing.Committee, signer signing.Signer, blockID signing.Digest) *pb.ConsensusMessage {
+	vote := &pb.BlockVote{BlockId: blockID[:], Signature: signer.Sign(committee.BuildBlockVoteMessage(blockID))}
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Vote{Vote: vote}}
+}
+
+// SignComplaint returns the complaint about a term.
+func SignComplaint(committee *signing.Committee, signer signing.Signer, term uint64) *pb.ConsensusMessage {
+	complaint := &pb.Complaint{Term: term, Signature: signer.Sign(buildComplaintMessage(committee, term))}
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Complaint{Complaint: complaint}}
+}
+
+// SignTimeout returns the signed timeout for the term of complaints. highest is nil if no block is certified.
+func SignTimeout(
+	committee *signing.Committee, signer signing.Signer, complaints *pb.ComplaintCertificate, highest *pb.QuorumCertificate,
+) *pb.ConsensusMessage {
+	signature := signer.Sign(buildTimeoutMessage(committee, complaints.GetTerm(), getView(highest.GetHeader())))
+	return wrapTimeout(&pb.Timeout{ComplaintCertificate: complaints, Signature: signature, HighestCertificate: highest})
+}
+
+func wrapTimeout(timeout *pb.Timeout) *pb.ConsensusMessage {
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Timeout{Timeout: timeout}}
+}
+
+func buildComplaintMessage(committee *signing.Committee, term uint64) signing.Digest {
+	return committee.BuildMessage("complaint", encodeUint64(term))
+}
+
+func buildTimeoutMessage(committee *signing.Committee, term uint64, certified view) signing.Digest {
+	return committee.BuildMessage("timeout", encodeUint64(term), encodeUint64(certified.term), encodeUint64(certified.round))
+}
+
+func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// reportedLagRounds is the lag at which a progress report is answered. A lag of one round is a proposal in flight.
+const reportedLagRounds = 2
+
+// peerState is all that a replica keeps per validator, apart from one signature in each collector.
+type peerState struct {
+	isDisconnected bool
+	disconnectedAt time.Duration
+	complainedAt   time.Duration
+	// ignoredUntil ends the penalty for invalid input, which bounds the CPU time that a peer can waste.
+	ignoredUntil time.Duration
+	// avoidedUntil is the time until which other peers are preferred for block requests.
+	avoidedUntil time.Duration
+	// nextUpdateAt limits the rate of certificate updates to the peer.
+	nextUpdateAt time.Duration
+}
+
+type peerTable struct {
+	states []peerState
+	// order lists the peers in a sequence that differs between replicas, so that a run of faulty indexes delays nobody for long.
+	order        []int
+	gossipCursor int
+	gossipAt     time.Duration
+}
+
+func newPeerTable(config Config) peerTable {
+	order := rand.New(rand.NewChaCha8(config.Nonce)).Perm(config.Committee.GetSize())
+	return peerTable{
+		states: make([]peerState, len(order)),
+		order:  slices.DeleteFunc(order, func(peer int) bool { return peer == config.Self }),
+	}
+}
+
+// HandleDisconnect notes that the connection to peer was reset. If peer is or becomes the leader and
+// sends nothing, the replica complains without waiting for the leader timeout.
+func (c *Core) HandleDisconnect(now time.Duration, peer int) {
+	c.now = now
+	if c.isPeer(peer) && !c.peers.states[peer].isDisconnected {
+		c.peers.states[peer].isDisconnected, c.peers.states[peer].disconnectedAt = true, now
+	}
+}
+
+func (c *Core) isPeer(index int) bool {
+	return index >= 0 && index < c.committee.GetSize() && index != c.config.Self
+}
+
+// penalizePeer ignores a peer for a while. The cause must be input that no honest replica sends.
+func (c *Core) penalizePeer(peer int, cause error) {
+	state := &c.peers.states[peer]
+	state.ignoredUntil, state.avoidedUntil = c.now+c.timers.penalty, c.now+c.timers.avoidance
+	c.config.Logger.Warn("ignoring a peer that sent an invalid consensus message", "peer", peer, "error", cause)
+}
+
+// sendToOthers sends to every peer that is not in excluded.
+func (c *Core) sendToOthers(excluded validatorset.Set, message *pb.ConsensusMessage) {
+	for _, peer := range c.peers.order {
+		if !excluded.Contains(peer) {
+			c.host.Send(peer, message)
+		}
+	}
+}
+
+// advanceGossip reports the replica's progress to one peer per interval.
+func (c *Core) advanceGossip() {
+	p := &c.peers
+	if len(p.order) == 0 || !c.checkPeriod(&p.gossipAt, c.timers.gossip) {
+		return
+	}
+	p.gossipCursor = (p.gossipCursor + 1) % len(p.order)
+	report := &pb.ProgressReport{Term: c.term, CertifiedView: c.highest.getView().encode()}
+	c.host.Send(p.order[p.gossipCursor], &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Progress{Progress: report}})
+}
+
+// handleProgressReport helps a peer that is behind. A peer that claims to be ahead changes nothing: only certificates do.
+func (c *Core) handleProgressReport(peer int, report *pb.ProgressReport) {
+	own, reported := c.highest.getView(), getView(report.GetCertifiedView())
+	isLagging := own.isAfter(reported) && (own.term > reported.term || own.round-reported.round >= reportedLagRounds)
+	if report.GetTerm() < c.term || isLagging {
+		c.sendCertificates(peer, nil)
+	}
+}
+
+// sendCertificates sends the proof of the replica's term and highest view, at most once per peer and block interval.
+func (c *Core) sendCertificates(peer int, nonce []byte) {
+	state := &c.peers.states[peer]
+	if c.now < state.nextUpdateAt {
+		return
+	}
+	state.nextUpdateAt = c.now + c.config.BlockInterval
+	update := &pb.CertificateUpdate{Certificates: c.getCertificates(), Nonce: nonce}
+	c.host.Send(peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Update{Update: update}})
+}

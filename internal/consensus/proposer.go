@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"bytes"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// proposer holds the leader's latest proposal of the current term.
+type proposer struct {
+	// node is nil before the first proposal.
+	node         *blockNode
+	message      *pb.ConsensusMessage
+	voteMessage  signing.Digest
+	votes        collector
+	proposedAt   time.Duration
+	retransmitAt time.Duration
+}
+
+func (p *proposer) isCollecting() bool { return p.node != nil && p.node.certificate == nil }
+
+// getNextView returns the view of the block that extends the highest certificate in the current term.
+func (c *Core) getNextView() view { return c.highest.getView().getSuccessor(c.term) }
+
+func (c *Core) advanceProposer() {
+	if !c.isLeader() || !c.recovery.isComplete || c.isTermAbandoned() {
+		return
+	}
+	if c.proposer.isCollecting() {
+		c.retransmitProposal()
+		return
+	}
+	nextView, parent := c.getNextView(), c.tree.tip
+	if !nextView.isAfter(c.voter.votedView) || parent.id != c.highest.id {
+		return
+	}
+	if c.proposer.node != nil && !c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) {
+		return
+	}
+	if checkpoint := c.findCheckpoint(parent, nextView.round); checkpoint != nil {
+		c.proposeBlock(nextView, parent, checkpoint)
+	}
+}
+
+// getProposalInterval returns the time between the proposal of parent and that of its child.
+func (c *Core) getProposalInterval(parent *blockNode) time.Duration {
+	getLogSize := func(header *pb.BlockHeader) uint64 { return header.GetCheckpoint().GetLogSize() }
+	// Followers can serve entries only once a proposal has brought them a certificate that covers those.
+	publishedLogSize := getLogSize(parent.block.GetParentCertificate().GetHeader())
+	if parent.getView().round <= firstCheckpointRound || c.executor.checkpoint.GetLogSize() > publishedLogSize || c.host.HasWork() {
+		return c.config.BlockInterval
+	}
+	return c.timers.idle
+}
+
+// proposeBlock broadcasts before the block is durable. That cannot cause equivocation,
+// because start-up recovery skips the view whatever the disk holds.
+func (c *Core) proposeBlock(proposedView view, parent *blockNode, checkpoint *pb.Checkpoint) {
+	payload := c.host.BuildPayload()
+	payloadDigest, parentID := signing.HashPayload(payload), parent.id
+	header := &pb.BlockHeader{
+		Version:       signing.FormatVersion,
+		Epoch:         c.committee.Epoch,
+		Term:          proposedView.term,
+		Round:         proposedView.round,
+		Height:        parent.getHeight() + 1,
+		ParentId:      parentID[:],
+		PayloadDigest: payloadDigest[:],
+		Checkpoint:    checkpoint,
+	}
+	id := signing.HashBlockHeader(header)
+	block := &pb.Block{Header: header, ParentCertificate: c.highest.certificate, Payload: payload}
+	proposal := &pb.BlockProposal{Block: block, TimeoutCertificate: c.timeoutCertificate}
+	message := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: proposal}}
+	c.host.Broadcast(message)
+
+	c.proposer = proposer{
+		node:         c.storeBlock(id, block, parent),
+		message:      message,
+		voteMessage:  c.committee.BuildBlockVoteMessage(id),
+		votes:        collector{claims: c.proposer.votes.claims},
+		proposedAt:   c.now,
+		retransmitAt: c.now + c.timers.retransmit,
+	}
+	c.voter.candidate = c.proposer.node
+	c.advanceVoter()
+}
+
+func (c *Core) retransmitProposal() {
+	if c.checkPeriod(&c.proposer.retransmitAt, c.timers.retransmit) {
+		c.sendToOthers(c.proposer.votes.signers, c.proposer.message)
+	}
+}
+
+func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
+	p := &c.proposer
+	if !p.isCollecting() || !bytes.Equal(vote.GetBlockId(), p.node.id[:]) {
+		return
+	}
+	if c.collectSignature(&p.votes, signer, p.voteMessage, vote.GetSignature()) && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
+		certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader()}
+		certificate.Signers, certificate.Signatures = p.votes.encode()
+		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
+	}
+}

@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// recovery is the exchange that follows every start, because a replica cannot tell whether its disk is current.
+// Until it is complete, the replica signs nothing.
+type recovery struct {
+	replied      validatorset.Set
+	retransmitAt time.Duration
+	isComplete   bool
+	// skippedView is the highest view in which the replica may have voted or proposed before it started.
+	skippedView view
+	hasCaughtUp bool
+}
+
+// Restore loads what the host stored before a restart, and finalizes again what that proves final.
+// blocks are in append order and may include orphans, duplicates and holes. state may be old or nil.
+// The signatures were verified before they were stored, and are not verified again.
+func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {
+	for _, block := range blocks {
+		c.restoreBlock(block)
+	}
+	certificates := state.GetCertificates()
+	c.adoptQuorumCertificate(c.identifyCertificate(certificates.GetHighestCertificate()))
+	c.certifyNode(c.highest)
+	c.adoptTimeoutCertificate(certificates.GetTimeoutCertificate())
+	c.adoptComplaintCertificate(certificates.GetComplaintCertificate())
+	c.voter.votedView = getView(state.GetVotedView())
+}
+
+func (c *Core) restoreBlock(block *pb.Block) {
+	certified := c.identifyCertificate(block.GetParentCertificate())
+	c.adoptQuorumCertificate(certified)
+	id := signing.HashBlockHeader(block.GetHeader())
+	if parent := c.tree.find(certified.id); parent != nil && c.tree.find(id) == nil {
+		c.tree.insert(id, block, parent)
+	}
+}
+
+// InstallSnapshot continues from base, after the host has replaced its state with a certified snapshot.
+func (c *Core) InstallSnapshot(now time.Duration, base Base) {
+	c.now = now
+	stored := c.tree.descendants
+	c.setBase(base)
+	for _, node := range stored {
+		c.restoreBlock(node.block)
+	}
+	c.certifyNode(c.highest)
+	c.fetcher = fetcher{cursor: c.fetcher.cursor}
+	c.storeWaitingProposals()
+}
+
+func (c *Core) advanceRecovery() {
+	r := &c.recovery
+	if !r.isComplete && r.replied.Count()+1 >= c.committee.GetQuorumSize() {
+		c.completeRecovery()
+	}
+	if r.isComplete {
+		r.hasCaughtUp = r.hasCaughtUp || c.isCaughtUp()
+	} else if c.checkPeriod(&r.retransmitAt, c.timers.retransmit) {
+		request := &pb.RecoveryRequest{Nonce: c.config.Nonce[:]}
+		c.sendToOthers(r.replied, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})
+	}
+}
+
+// completeRecovery bounds the views in which the replica may have voted, from the merged certificates of a quorum.
+// A vote in round r implies that a quorum durably holds the certificate of round r-2, and a vote in round 1 that a
+// quorum durably abandoned the previous term. One member of that quorum is among those that replied.
+func (c *Core) completeRecovery() {
+	skipped := c.getNextView().getSuccessor(c.term)
+	if c.isTermAbandoned() {
+		skipped = view{term: c.term + 1, round: 1}
+	}
+	c.voter.votedView = maxView(c.voter.votedView, skipped)
+	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
+	c.resetMonitor()
+	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),
+		"skipped_term", c.voter.votedView.term, "skipped_round", c.voter.votedView.round)
+}
+
+func (c *Core) handleRecoveryRequest(peer int, request *pb.RecoveryRequest) error {
+	if nonceBytes := len(request.GetNonce()); nonceBytes != len(c.config.Nonce) {
+		return fmt.Errorf("recovery nonce has %d bytes, expected %d", nonceBytes, len(c.config.Nonce))
+	}
+	c.sendCertificates(peer, request.GetNonce())
+	return nil
+}
+
+func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) error {
+	if err := c.mergeCertificates(update.GetCertificates()); err != nil {
+		return err
+	}
+	if bytes.Equal(update.GetNonce(), c.config.Nonce[:]) {
+		c.recovery.replied.Add(peer)
+	}
+	return nil
+}

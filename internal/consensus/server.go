@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maxResponseBlocks bounds the blocks of one response.
+const maxResponseBlocks = 256
+
+func (c *Core) handleBlockRequest(peer int, request *pb.BlockRequest) {
+	firstHeight := request.GetFirstHeight()
+	targetID, _ := signing.DecodeDigest(request.GetTargetId()) // The zero digest names no block.
+	build := func(finalized []*pb.Block) *pb.ConsensusMessage {
+		response := c.buildBlockResponse(firstHeight, targetID, finalized)
+		return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockResponse{BlockResponse: response}}
+	}
+	if firstHeight > c.tree.root.getHeight() {
+		c.host.Send(peer, build(nil))
+	} else {
+		c.host.SendBlocks(peer, firstHeight, build)
+	}
+}
+
+// buildBlockResponse extends the finalized blocks, which start at firstHeight, with those of the tree that follow them.
+func (c *Core) buildBlockResponse(firstHeight uint64, targetID signing.Digest, finalized []*pb.Block) *pb.BlockResponse {
+	response := &pb.BlockResponse{Blocks: slices.Clip(finalized[:min(len(finalized), maxResponseBlocks)])}
+	payloadBytes := 0
+	for _, block := range response.Blocks {
+		payloadBytes += len(block.GetPayload())
+	}
+	last := c.tree.tip
+	if target := c.tree.find(targetID); target != nil && target.getView().isAfter(last.getView()) {
+		last = target
+	}
+	for _, node := range last.listPath() {
+		if node.getHeight() != firstHeight+uint64(len(response.Blocks)) {
+			continue
+		}
+		payloadBytes += len(node.block.GetPayload())
+		if payloadBytes > MaxPayloadBytes || len(response.Blocks) == maxResponseBlocks {
+			break
+		}
+		response.Blocks, response.Certificate = append(response.Blocks, node.block), node.certificate
+	}
+	return response
+}

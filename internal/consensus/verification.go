@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// certifiedBlock is a block ID with its verified certificate. Genesis has the log ID and a nil certificate.
+type certifiedBlock struct {
+	id          signing.Digest
+	certificate *pb.QuorumCertificate
+}
+
+func (b certifiedBlock) getView() view     { return getView(b.certificate.GetHeader()) }
+func (b certifiedBlock) getHeight() uint64 { return b.certificate.GetHeader().GetHeight() }
+
+// identifyCertificate returns the block that a certificate names, without verifying it.
+func (c *Core) identifyCertificate(certificate *pb.QuorumCertificate) certifiedBlock {
+	if certificate == nil {
+		return certifiedBlock{id: c.committee.LogID}
+	}
+	return certifiedBlock{id: signing.HashBlockHeader(certificate.GetHeader()), certificate: certificate}
+}
+
+// verifyCertificate returns the block that a certificate certifies; nil stands for genesis. If the replica already
+// has a certificate for that block, the result holds that one, and the signatures of the argument are not examined.
+func (c *Core) verifyCertificate(certificate *pb.QuorumCertificate) (certifiedBlock, error) {
+	claimed := c.identifyCertificate(certificate)
+	if certificate == nil {
+		return claimed, nil
+	}
+	if claimed.id == c.highest.id {
+		return c.highest, nil
+	}
+	if node := c.tree.find(claimed.id); node != nil && node.certificate != nil {
+		return certifiedBlock{id: node.id, certificate: node.certificate}, nil
+	}
+	return claimed, c.committee.VerifyCertificate(certificate)
+}
+
+// verifyParent checks a block's parent certificate. It returns a copy of the block that holds the verified
+// certificate, because the block ID does not cover that field, and the certified parent.
+func (c *Core) verifyParent(block *pb.Block) (*pb.Block, certifiedBlock, error) {
+	parent, err := c.verifyCertificate(block.GetParentCertificate())
+	if err != nil {
+		return nil, certifiedBlock{}, err
+	}
+	if !bytes.Equal(block.GetHeader().GetParentId(), parent.id[:]) {
+		return nil, certifiedBlock{}, fmt.Errorf("parent_id differs from the certified block %s", parent.id)
+	}
+	return &pb.Block{Header: block.GetHeader(), ParentCertificate: parent.certificate, Payload: block.GetPayload()}, parent, nil
+}
+
+// validateBlockForm checks all that needs neither a signature nor the chain.
+func (c *Core) validateBlockForm(block *pb.Block) error {
+	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
+	switch {
+	case header.GetVersion() != signing.FormatVersion || header.GetEpoch() != c.committee.Epoch:
+		return fmt.Errorf("block has version %d and epoch %d, expected %d and %d",
+			header.GetVersion(), header.GetEpoch(), signing.FormatVersion, c.committee.Epoch)
+	case header.GetHeight() != parent.GetHeight()+1:
+		return fmt.Errorf("block has height %d, but its parent has height %d", header.GetHeight(), parent.GetHeight())
+	case header.GetTerm() < parent.GetTerm() || getView(header) != getView(parent).getSuccessor(header.GetTerm()):
+		return fmt.Errorf("block view %v does not follow the parent view %v", getView(header), getView(parent))
+	case len(block.GetPayload()) > MaxPayloadBytes:
+		return fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.GetPayload()), MaxPayloadBytes)
+	}
+	if digest := signing.HashPayload(block.GetPayload()); !bytes.Equal(header.GetPayloadDigest(), digest[:]) {
+		return errors.New("block payload does not match payload_digest")
+	}
+	return nil
+}
+
+func verifyComplaintCertificate(committee *signing.Committee, certificate *pb.ComplaintCertificate) error {
+	message := buildComplaintMessage(committee, certificate.GetTerm())
+	err := verifySignatures(committee, certificate, committee.GetFaultTolerance()+1, func(int) signing.Digest { return message })
+	if err != nil {
+		return fmt.Errorf("complaint certificate of term %d: %w", certificate.GetTerm(), err)
+	}
+	return nil
+}
+
+func verifyTimeoutCertificate(committee *signing.Committee, certificate *pb.TimeoutCertificate) error {
+	term, views := certificate.GetTerm(), certificate.GetCertifiedViews()
+	if signatureBytes := len(certificate.GetSignatures()); signatureBytes != len(views)*signing.SignatureSize {
+		return fmt.Errorf("timeout certificate of term %d has %d views and %d signature bytes", term, len(views), signatureBytes)
+	}
+	err := verifySignatures(committee, certificate, committee.GetQuorumSize(), func(index int) signing.Digest {
+		return buildTimeoutMessage(committee, term, getView(views[index]))
+	})
+	if err != nil {
+		return fmt.Errorf("timeout certificate of term %d: %w", term, err)
+	}
+	return nil
+}
+
+type multiSignature interface {
+	GetSigners() []byte
+	GetSignatures() []byte
+}
+
+// verifySignatures checks that at least threshold distinct validators signed. buildMessage receives the index of a signature.
+func verifySignatures(committee *signing.Committee, signed multiSignature, threshold int, buildMessage func(index int) signing.Digest) error {
+	signers, err := validatorset.Decode(signed.GetSigners(), committee.GetSize())
+	if err != nil {
+		return err
+	}
+	signatures := signed.GetSignatures()
+	if signers.Count() < threshold || len(signatures) != signers.Count()*signing.SignatureSize {
+		return fmt.Errorf("%d signers and %d signature bytes, expected at least %d signers with %d bytes each",
+			signers.Count(), len(signatures), threshold, signing.SignatureSize)
+	}
+	claims := make([]signing.Claim, 0, signers.Count())
+	for signer := range signers.All() {
+		claims = append(claims, signing.Claim{
+			Key: committee.Keys[signer], Message: buildMessage(len(claims)), Signature: signatures[:signing.SignatureSize],
+		})
+		signatures = signatures[signing.SignatureSize:]
+	}
+	if index := slices.Index(committee.Verifier.Verify(claims...), false); index >= 0 {
+		return fmt.Errorf("signature %d is invalid", index)
+	}
+	return nil
+}
+
+// getLockedView returns the highest view that a signer reported. The next term must extend a block of at least that view.
+func getLockedView(certificate *pb.TimeoutCertificate) view {
+	var locked view
+	for _, certified := range certificate.GetCertifiedViews() {
+		locked = maxView(locked, getView(certified))
+	}
+	return locked
+}

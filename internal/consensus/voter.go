@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maxWaitingProposals bounds the proposals that are kept while their ancestors are fetched.
+// With several, a replica can join the live chain although a fetch takes longer than a round.
+const maxWaitingProposals = 8
+
+// voter holds a replica's state as a recipient of proposals. All but votedView belong to the current term.
+type voter struct {
+	// votedView is the highest view in which the replica has voted, or may have voted before it started.
+	votedView view
+	// proposedView is the view of the latest verified proposal. Only the first proposal of a view counts.
+	proposedView view
+	// waiting holds verified proposals in ascending order, until their parents are in the tree.
+	waiting []waitingProposal
+	// candidate is the stored proposal on which the replica has yet to decide.
+	candidate *blockNode
+
+	// votedID is the block of votedView. The vote for it waits for the write with token, if that is not zero.
+	votedID signing.Digest
+	token   uint64
+	// vote is the signed vote for votedID, once it is durable.
+	vote *pb.ConsensusMessage
+}
+
+type waitingProposal struct {
+	id     signing.Digest
+	block  *pb.Block
+	parent certifiedBlock
+}
+
+func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
+	proposedView := getView(proposal.GetBlock().GetHeader())
+	switch {
+	case peer != c.getLeader(proposedView.term):
+		return fmt.Errorf("proposal for term %d, which validator %d leads", proposedView.term, c.getLeader(proposedView.term))
+	case proposedView.term < c.term:
+		c.sendCertificates(peer, nil)
+		return nil
+	case !proposedView.isAfter(c.voter.proposedView):
+		if proposedView == c.voter.votedView && c.voter.vote != nil && !c.isTermAbandoned() {
+			c.host.Send(peer, c.voter.vote)
+		}
+		return nil
+	}
+	if err := c.validateBlockForm(proposal.GetBlock()); err != nil {
+		return err
+	}
+	block, parent, err := c.verifyParent(proposal.GetBlock())
+	if err != nil {
+		return err
+	}
+	c.adoptQuorumCertificate(parent)
+	if proposedView.round == 1 {
+		if err := c.verifyTermStart(proposedView.term, parent.getView(), proposal.GetTimeoutCertificate()); err != nil {
+			return err
+		}
+	}
+	c.voter.proposedView = proposedView
+	if len(c.voter.waiting) == maxWaitingProposals {
+		c.voter.waiting = slices.Delete(c.voter.waiting, 0, 1)
+	}
+	c.voter.waiting = append(c.voter.waiting, waitingProposal{signing.HashBlockHeader(block.GetHeader()), block, parent})
+	c.fetcher.pollUntil = 0
+	c.storeWaitingProposals()
+	return nil
+}
+
+// verifyTermStart checks the first block of term: a quorum must have timed out in the previous term,
+// none of them with a certificate above parentView. It enters term.
+func (c *Core) verifyTermStart(term uint64, parentView view, certificate *pb.TimeoutCertificate) error {
+	allowsParent := func(candidate *pb.TimeoutCertificate) bool {
+		return candidate != nil && term > 0 && candidate.GetTerm() == term-1 && !getLockedView(candidate).isAfter(parentView)
+	}
+	if allowsParent(c.timeoutCertificate) {
+		return nil
+	}
+	if !allowsParent(certificate) {
+		return fmt.Errorf("first proposal of term %d has no timeout certificate that allows the parent view %v", term, parentView)
+	}
+	if err := verifyTimeoutCertificate(c.committee, certificate); err != nil {
+		return err
+	}
+	c.adoptTimeoutCertificate(certificate)
+	return nil
+}
+
+// storeWaitingProposals stores each waiting proposal whose parent is in the tree, if it carries the expected checkpoint.
+func (c *Core) storeWaitingProposals() {
+	c.voter.waiting = slices.DeleteFunc(c.voter.waiting, func(proposal waitingProposal) bool {
+		header := proposal.block.GetHeader()
+		parent := c.tree.find(proposal.parent.id)
+		if parent == nil {
+			return proposal.parent.getHeight() <= c.tree.root.getHeight()
+		}
+		c.certifyNode(proposal.parent)
+		expected := c.findCheckpoint(parent, header.GetRound())
+		if expected != nil && proto.Equal(header.GetCheckpoint(), expected) {
+			c.voter.candidate = c.storeBlock(proposal.id, proposal.block, parent)
+		} else if expected != nil {
+			c.config.Logger.Warn("refused a proposal whose checkpoint differs from the local one",
+				"term", header.GetTerm(), "height", header.GetHeight(), "expected_checkpoint_height", expected.GetHeight())
+		}
+		return true
+	})
+}
+
+// advanceVoter applies the voting rule to the candidate, and starts the write that must precede the vote.
+func (c *Core) advanceVoter() {
+	node := c.voter.candidate
+	if node == nil || !c.recovery.isComplete {
+		return
+	}
+	c.voter.candidate = nil
+	if c.isTermAbandoned() || !node.getView().isAfter(maxView(c.voter.votedView, c.highest.getView())) {
+		return
+	}
+	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
+	c.voter.token = c.persistState()
+}
+
+// releaseVote signs and sends the vote if durableToken covers it.
+func (c *Core) releaseVote(durableToken uint64) {
+	if c.voter.token == 0 || durableToken < c.voter.token || c.isTermAbandoned() {
+		return
+	}
+	c.voter.token = 0
+	c.voter.vote = SignVote(c.committee, c.config.Signer, c.voter.votedID)
+	if c.isLeader() {
+		c.handleVote(c.config.Self, c.voter.vote.GetVote())
+	} else {
+		c.host.Send(c.getLeader(c.term), c.voter.vote)
+	}
+}
