@@ -92,7 +92,13 @@ func (x *Shard) GetProof() []byte {
 }
 
 type EvidenceMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*EvidenceMessage_Push
+	//	*EvidenceMessage_PullRequest
+	//	*EvidenceMessage_PullResponse
+	Body          isEvidenceMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,18 +133,312 @@ func (*EvidenceMessage) Descriptor() ([]byte, []int) {
 	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *EvidenceMessage) GetBody() isEvidenceMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *EvidenceMessage) GetPush() *Push {
+	if x != nil {
+		if x, ok := x.Body.(*EvidenceMessage_Push); ok {
+			return x.Push
+		}
+	}
+	return nil
+}
+
+func (x *EvidenceMessage) GetPullRequest() *PullRequest {
+	if x != nil {
+		if x, ok := x.Body.(*EvidenceMessage_PullRequest); ok {
+			return x.PullRequest
+		}
+	}
+	return nil
+}
+
+func (x *EvidenceMessage) GetPullResponse() *PullResponse {
+	if x != nil {
+		if x, ok := x.Body.(*EvidenceMessage_PullResponse); ok {
+			return x.PullResponse
+		}
+	}
+	return nil
+}
+
+type isEvidenceMessage_Body interface {
+	isEvidenceMessage_Body()
+}
+
+type EvidenceMessage_Push struct {
+	Push *Push `protobuf:"bytes,1,opt,name=push,proto3,oneof"`
+}
+
+type EvidenceMessage_PullRequest struct {
+	PullRequest *PullRequest `protobuf:"bytes,2,opt,name=pull_request,json=pullRequest,proto3,oneof"`
+}
+
+type EvidenceMessage_PullResponse struct {
+	PullResponse *PullResponse `protobuf:"bytes,3,opt,name=pull_response,json=pullResponse,proto3,oneof"`
+}
+
+func (*EvidenceMessage_Push) isEvidenceMessage_Body() {}
+
+func (*EvidenceMessage_PullRequest) isEvidenceMessage_Body() {}
+
+func (*EvidenceMessage_PullResponse) isEvidenceMessage_Body() {}
+
+// Push is what an ingress sends to each validator for a new attempt.
+type Push struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The receiver's shard.
+	Shard *Shard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The packed bundle, without the items that the receiver is expected to have cached.
+	// It is the same for all receivers. A push without it delivers only the shard.
+	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Push) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Push) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *Push) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+type PullRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Types that are valid to be assigned to Target:
+	//
+	//	*PullRequest_AttemptId
+	//	*PullRequest_ShardRoot
+	Target        isPullRequest_Target `protobuf_oneof:"target"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullRequest) Reset() {
+	*x = PullRequest{}
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullRequest) ProtoMessage() {}
+
+func (x *PullRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
+func (*PullRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PullRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *PullRequest) GetTarget() isPullRequest_Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *PullRequest) GetAttemptId() []byte {
+	if x != nil {
+		if x, ok := x.Target.(*PullRequest_AttemptId); ok {
+			return x.AttemptId
+		}
+	}
+	return nil
+}
+
+func (x *PullRequest) GetShardRoot() []byte {
+	if x != nil {
+		if x, ok := x.Target.(*PullRequest_ShardRoot); ok {
+			return x.ShardRoot
+		}
+	}
+	return nil
+}
+
+type isPullRequest_Target interface {
+	isPullRequest_Target()
+}
+
+type PullRequest_AttemptId struct {
+	// Asks for the packed bundle of a pending attempt, with all items.
+	AttemptId []byte `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3,oneof"`
+}
+
+type PullRequest_ShardRoot struct {
+	// Asks for the receiver's own shard.
+	ShardRoot []byte `protobuf:"bytes,3,opt,name=shard_root,json=shardRoot,proto3,oneof"`
+}
+
+func (*PullRequest_AttemptId) isPullRequest_Target() {}
+
+func (*PullRequest_ShardRoot) isPullRequest_Target() {}
+
+// PullResponse is empty apart from request_id if the peer lacks the data or is over its limit for the requester.
+type PullResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Shard         *Shard                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Packed        []byte                 `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullResponse) Reset() {
+	*x = PullResponse{}
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullResponse) ProtoMessage() {}
+
+func (x *PullResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
+func (*PullResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PullResponse) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *PullResponse) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *PullResponse) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 var File_declog_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\"f\n" +
+	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\x1a\x18declog/v1/proposal.proto\"f\n" +
 	"\x05Shard\x12\x1d\n" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x11\n" +
-	"\x0fEvidenceMessageB\x9d\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xbd\x01\n" +
+	"\x0fEvidenceMessage\x12%\n" +
+	"\x04push\x18\x01 \x01(\v2\x0f.declog.v1.PushH\x00R\x04push\x12;\n" +
+	"\fpull_request\x18\x02 \x01(\v2\x16.declog.v1.PullRequestH\x00R\vpullRequest\x12>\n" +
+	"\rpull_response\x18\x03 \x01(\v2\x17.declog.v1.PullResponseH\x00R\fpullResponseB\x06\n" +
+	"\x04body\"t\n" +
+	"\x04Push\x12,\n" +
+	"\aattempt\x18\x01 \x01(\v2\x12.declog.v1.AttemptR\aattempt\x12&\n" +
+	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\"x\n" +
+	"\vPullRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\n" +
+	"attempt_id\x18\x02 \x01(\fH\x00R\tattemptId\x12\x1f\n" +
+	"\n" +
+	"shard_root\x18\x03 \x01(\fH\x00R\tshardRootB\b\n" +
+	"\x06target\"m\n" +
+	"\fPullResponse\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +
+	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packedB\x9d\x01\n" +
 	"\rcom.declog.v1B\rEvidenceProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -154,17 +454,27 @@ func file_declog_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_declog_v1_evidence_proto_rawDescData
 }
 
-var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_declog_v1_evidence_proto_goTypes = []any{
 	(*Shard)(nil),           // 0: declog.v1.Shard
 	(*EvidenceMessage)(nil), // 1: declog.v1.EvidenceMessage
+	(*Push)(nil),            // 2: declog.v1.Push
+	(*PullRequest)(nil),     // 3: declog.v1.PullRequest
+	(*PullResponse)(nil),    // 4: declog.v1.PullResponse
+	(*Attempt)(nil),         // 5: declog.v1.Attempt
 }
 var file_declog_v1_evidence_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: declog.v1.EvidenceMessage.push:type_name -> declog.v1.Push
+	3, // 1: declog.v1.EvidenceMessage.pull_request:type_name -> declog.v1.PullRequest
+	4, // 2: declog.v1.EvidenceMessage.pull_response:type_name -> declog.v1.PullResponse
+	5, // 3: declog.v1.Push.attempt:type_name -> declog.v1.Attempt
+	0, // 4: declog.v1.Push.shard:type_name -> declog.v1.Shard
+	0, // 5: declog.v1.PullResponse.shard:type_name -> declog.v1.Shard
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_evidence_proto_init() }
@@ -172,13 +482,23 @@ func file_declog_v1_evidence_proto_init() {
 	if File_declog_v1_evidence_proto != nil {
 		return
 	}
+	file_declog_v1_proposal_proto_init()
+	file_declog_v1_evidence_proto_msgTypes[1].OneofWrappers = []any{
+		(*EvidenceMessage_Push)(nil),
+		(*EvidenceMessage_PullRequest)(nil),
+		(*EvidenceMessage_PullResponse)(nil),
+	}
+	file_declog_v1_evidence_proto_msgTypes[3].OneofWrappers = []any{
+		(*PullRequest_AttemptId)(nil),
+		(*PullRequest_ShardRoot)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_evidence_proto_rawDesc), len(file_declog_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,68 @@
+package evidence
+
+// budget shares a capacity in bytes among accounts by dynamic thresholds: an account may use up to twice the free bytes.
+// One account alone gets two thirds of the capacity, and k greedy accounts leave 1/(2k+1) of it free for the others.
+// Nothing is ever evicted.
+type budget struct {
+	capacity     uint64
+	usedBytes    uint64
+	accountBytes []uint64
+}
+
+func newBudget(capacity uint64, accountCount int) budget {
+	return budget{capacity: capacity, accountBytes: make([]uint64, accountCount)}
+}
+
+func (b *budget) hasCapacity(account int, size uint64) bool {
+	freeBytes := b.capacity - min(b.usedBytes, b.capacity)
+	return size <= freeBytes && b.accountBytes[account] <= 2*(freeBytes-size)
+}
+
+// chargeBytes does not check the capacity, because some callers account for memory that is already in use.
+func (b *budget) chargeBytes(account int, size uint64) {
+	b.usedBytes += size
+	b.accountBytes[account] += size
+}
+
+func (b *budget) refundBytes(account int, size uint64) {
+	b.usedBytes -= size
+	b.accountBytes[account] -= size
+}
+
+// reservation is the memory of one record or job.
+type reservation struct {
+	account int
+	size    uint64
+	// isOrdered exempts the reservation from the budget for attempts that are not in the ledger.
+	isOrdered bool
+}
+
+// memory holds the budgets. Each peer is an account, and so is this validator for its own pushes and fetches.
+type memory struct {
+	held, unordered budget
+}
+
+func (m *memory) hasCapacity(r reservation) bool {
+	return m.held.hasCapacity(r.account, r.size) && (r.isOrdered || m.unordered.hasCapacity(r.account, r.size))
+}
+
+func (m *memory) chargeReservation(r reservation) {
+	m.held.chargeBytes(r.account, r.size)
+	if !r.isOrdered {
+		m.unordered.chargeBytes(r.account, r.size)
+	}
+}
+
+func (m *memory) refundReservation(r reservation) {
+	m.held.refundBytes(r.account, r.size)
+	if !r.isOrdered {
+		m.unordered.refundBytes(r.account, r.size)
+	}
+}
+
+// replaceReservation refunds *current, and charges and stores next.
+func (m *memory) replaceReservation(current *reservation, next reservation) {
+	m.refundReservation(*current)
+	m.chargeReservation(next)
+	*current = next
+}

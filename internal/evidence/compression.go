@@ -1,0 +1,61 @@
+package evidence
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// minCompressedSize is the content size below which zstd's fixed cost per frame outweighs the saved bytes.
+	minCompressedSize = 1024
+	// decompressionSlack is spare capacity after the output, without which the decoder uses slower exact-length copies.
+	decompressionSlack = 32
+	compressionWindow  = 1 << 20
+)
+
+// The pools hold single-threaded instances, so a process has only as many as it uses at one time.
+var (
+	compressors = sync.Pool{New: func() any {
+		return mustCreate(zstd.NewWriter(nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(compressionWindow), zstd.WithLowerEncoderMem(true)))
+	}}
+	decompressors = sync.Pool{New: func() any {
+		return mustCreate(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
+	}}
+)
+
+// mustCreate unwraps the result of a constructor that fails only on arguments that this package never passes.
+func mustCreate[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// packItem returns a zstd frame of content if that saves at least an eighth, and otherwise content itself.
+func packItem(content []byte) []byte {
+	if len(content) < minCompressedSize {
+		return content
+	}
+	compressor := compressors.Get().(*zstd.Encoder)
+	defer compressors.Put(compressor)
+	frame := compressor.EncodeAll(content, make([]byte, 0, len(content)/3))
+	if len(frame) > len(content)-len(content)/8 {
+		return content
+	}
+	return frame
+}
+
+// decompressItem decodes frame into the first size bytes of buffer, and may overwrite decompressionSlack more.
+func decompressItem(frame, buffer []byte, size int) ([]byte, error) {
+	decompressor := decompressors.Get().(*zstd.Decoder)
+	defer decompressors.Put(decompressor)
+	content, err := decompressor.DecodeAll(frame, buffer[:0:size+decompressionSlack])
+	if err != nil {
+		return nil, fmt.Errorf("decompress %d bytes to %d: %w", len(frame), size, err)
+	}
+	return content[:len(content):len(content)], nil
+}

@@ -1,0 +1,131 @@
+package evidence
+
+import (
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// fetchState tracks the rounds in which Require obtains what a record lacks.
+type fetchState struct {
+	holders         validatorset.Set
+	wasRequired     bool
+	firstRequiredAt time.Duration
+	isActive        bool
+	// requestID names the round's latest pull.
+	requestID   uint64
+	backoff     time.Duration
+	nextRoundAt time.Duration
+}
+
+// Require obtains whatever is missing of the attempt's bundle, own shard and, if needsCheck is set or this validator
+// is a checker, the check. holders are the validators that acknowledged a shard. Require starts at most one round,
+// so the replica repeats it while something is missing; it is cheap when there is nothing to do.
+//
+// A round tries the own disk, the bytes in memory, a few peers' copies and then the shards. It stops as soon as
+// nothing is missing. Once the shards prove the attempt invalid, there are no further rounds.
+func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) {
+	r := s.ensureRecord(attemptID, s.config.Self)
+	if r.attempt == nil {
+		r.attempt, r.isInvalid = attempt, s.validateEncoding(attempt.GetEncoding()) != nil
+	}
+	r.needsCheck = r.needsCheck || needsCheck
+	now, fetch := s.config.Scheduler.GetElapsed(), &r.fetch
+	if !fetch.wasRequired {
+		fetch.wasRequired, fetch.firstRequiredAt = true, now
+	}
+	fetch.holders = holders
+	// Pulling a bundle that is already queued would add load exactly when the CPU is behind.
+	isPushQueued := r.pendingPushCount > 0 && now < fetch.firstRequiredAt+maxPushWait
+	if r.isSettled() || isPushQueued || fetch.isActive || now < fetch.nextRoundAt {
+		return
+	}
+	fetch.isActive = true
+	isAccepted := s.fetches.submitOperation(attempt.GetEncoding().GetPackedSize(), func(finish func()) {
+		round := &fetchRound{service: s, record: r, finish: finish}
+		round.runSteps(round.readOwnShard, round.verifyHeldBundle, round.pullBundle, round.pullShards)
+	})
+	if !isAccepted {
+		fetch.isActive = false
+	}
+}
+
+// cancelFetch ends the record's active pull, which frees its slot for another fetch.
+func (s *Service) cancelFetch(r *record) { s.abortPull(r.fetch.requestID) }
+
+// fetchRound is one pass over all sources of a record's data. Each step leads to exactly one call of next.
+type fetchRound struct {
+	service  *Service
+	record   *record
+	finish   func()
+	ownShard *pb.Shard
+}
+
+func (f *fetchRound) runSteps(steps ...func(next func())) {
+	fetch := &f.record.fetch
+	if !f.record.isSettled() {
+		if len(steps) > 0 {
+			steps[0](func() { f.runSteps(steps[1:]...) })
+			return
+		}
+		fetch.backoff = min(max(2*fetch.backoff, minFetchBackoff), maxFetchBackoff)
+		fetch.nextRoundAt = f.service.config.Scheduler.GetElapsed() + fetch.backoff
+	}
+	fetch.isActive = false
+	f.finish()
+}
+
+func (f *fetchRound) readOwnShard(next func()) {
+	s, r := f.service, f.record
+	s.readOwnShard(r.attempt.GetEncoding(), func(shard *pb.Shard) {
+		f.ownShard = shard
+		s.applyResult(r, s.config.Self, result{shard: shard, isShardStored: true})
+		next()
+	})
+}
+
+func (f *fetchRound) verifyHeldBundle(next func()) {
+	s, r := f.service, f.record
+	if r.verified == nil || r.hasWrongPacking {
+		next()
+		return
+	}
+	reserved := reservation{account: s.config.Self, size: r.attempt.GetEncoding().GetPackedSize(), isOrdered: true}
+	s.verifyInput(r, reserved, input{held: r.verified}, func(result) { next() })
+}
+
+func (f *fetchRound) pullBundle(next func()) {
+	s, r := f.service, f.record
+	sources := s.orderSources(r.fetch.holders)
+	if len(sources) == 0 {
+		next()
+		return
+	}
+	r.fetch.requestID = s.pullBundle(r, sources[:min(len(sources), maxBundleSources)], next)
+}
+
+func (f *fetchRound) pullShards(next func()) {
+	s, r := f.service, f.record
+	encoding := r.attempt.GetEncoding()
+	r.fetch.requestID = s.pullShards(encoding, f.ownShard, r.fetch.holders, func(shards []*pb.Shard) {
+		if shards == nil {
+			next()
+			return
+		}
+		s.decodeShards(encoding, shards, func(packed []byte, shard *pb.Shard, err error) {
+			input := input{shard: shard, packed: packed, isRootConfirmed: true}
+			reserved := reservation{account: s.config.Self, size: s.estimateMemory(input), isOrdered: r.isRetained()}
+			switch {
+			case err != nil || len(packed) == 0:
+				s.applyResult(r, s.config.Self, result{err: err, isInvalid: true})
+				next()
+			case s.memory.hasCapacity(reserved):
+				s.verifyInput(r, reserved, input, func(result) { next() })
+			default:
+				next()
+			}
+		})
+	})
+}

@@ -1,0 +1,80 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	minCheckerCount      = 3
+	cachedSignatureCount = 4096
+)
+
+// IsChecker reports whether validator checks the attempt without being asked. An attempt has 2f+1 checkers,
+// at least 3 where the committee allows. They are consecutive in the leader order, which alternates lineages.
+func IsChecker(log *genesis.Log, attemptID signing.Digest, validator int) bool {
+	first := int(binary.BigEndian.Uint32(attemptID[:]) % uint32(len(log.Leaders)))
+	for offset := range max(2*log.ByzantineCount+1, minCheckerCount) {
+		if log.Leaders[(first+offset)%len(log.Leaders)] == validator {
+			return true
+		}
+	}
+	return false
+}
+
+// Inspect checks what the manifest digest does not show: that every attestation is signed by a registered attestor,
+// and that error-injection items occur only in a simulation log.
+func Inspect(log *genesis.Log, b *bundle.Bundle) error {
+	return inspectWithVerifier(log, log.Committee.Verifier, b)
+}
+
+func inspectWithVerifier(log *genesis.Log, verifier signing.Verifier, b *bundle.Bundle) error {
+	for _, item := range b.Manifest.GetItems() {
+		if item.GetKind() == bundle.KindErrorInjection && !log.Genesis.GetSimulation() {
+			return fmt.Errorf("evidence item %q has kind %q, which only a simulation log admits", item.GetName(), item.GetKind())
+		}
+	}
+	return b.VerifyAttestations(log.ID, verifier, log.FindAttestorKey)
+}
+
+// cachingVerifier remembers valid signatures, because a shared item has the same attestation in many bundles.
+type cachingVerifier struct {
+	verifier    signing.Verifier
+	validClaims *lru.Cache[signing.Digest, struct{}]
+}
+
+func newCachingVerifier(verifier signing.Verifier) *cachingVerifier {
+	return &cachingVerifier{verifier: verifier, validClaims: mustCreate(lru.New[signing.Digest, struct{}](cachedSignatureCount))}
+}
+
+// Verify implements signing.Verifier.
+func (v *cachingVerifier) Verify(claims ...signing.Claim) []bool {
+	results := make([]bool, len(claims))
+	digests := make([]signing.Digest, len(claims))
+	var uncachedClaims []signing.Claim
+	for index, claim := range claims {
+		digests[index] = signing.Hash("claim", claim.Key.Bytes, claim.Message[:], claim.Signature)
+		if _, results[index] = v.validClaims.Get(digests[index]); !results[index] {
+			uncachedClaims = append(uncachedClaims, claim)
+		}
+	}
+	if len(uncachedClaims) == 0 {
+		return results
+	}
+	uncachedResults := v.verifier.Verify(uncachedClaims...)
+	for index := range results {
+		if results[index] {
+			continue
+		}
+		if results[index], uncachedResults = uncachedResults[0], uncachedResults[1:]; results[index] {
+			v.validClaims.Add(digests[index], struct{}{})
+		}
+	}
+	return results
+}

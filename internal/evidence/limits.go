@@ -1,0 +1,73 @@
+package evidence
+
+import "time"
+
+// Memory. The two budgets grow if a log admits bundles too large for them.
+const (
+	// heldCapacity bounds all bundles in memory. One ingress may use two thirds: 10 s of 2,000 typical bundles a second.
+	heldCapacity = 2 << 30
+	// unorderedCapacity bounds the part of them that is not in the ledger.
+	unorderedCapacity = 384 << 20
+	// minBudgetBundleCount is the number of largest bundles that each budget holds at least.
+	minBudgetBundleCount = 24
+	// recordOverhead is charged for the bookkeeping of each attempt and job, so that budgets also bound their number.
+	recordOverhead    = 2048
+	itemCacheCapacity = 32 << 20
+	// maxAttemptBytes is far above the size of any attempt that the ledger admits.
+	maxAttemptBytes = 64 << 10
+)
+
+// Disk space for the shards of attempts that are not in the ledger, per peer.
+const (
+	maxUnorderedShardBytes = 64 << 20
+	// unorderedShardRefill is forgiven at each sweep, which allows a peer to waste 16 KiB/s.
+	unorderedShardRefill = 4 << 10
+	// shardOverhead approximates the stored size of a shard's proof, framing and index entry.
+	shardOverhead = 512
+)
+
+// Jobs.
+const (
+	maxRunningComputeJobs = 64
+	maxRunningDiskJobs    = 8
+	// maxRunningCost is the number of bytes in running jobs above which an account starts no other job.
+	maxRunningCost = 4 << 20
+)
+
+// Requests that this validator serves, per peer.
+const (
+	maxQueuedRequests = 1024
+	// maxServedBytes applies to each sweep interval, which makes 256 MiB/s.
+	maxServedBytes = 64 << 20
+)
+
+// Requests that this validator makes.
+const (
+	maxActiveFetches    = 256
+	maxActiveRetrievals = 64
+	// maxActivePullBytes bounds the packed sizes of the active fetches, and separately of the active retrievals.
+	maxActivePullBytes = 64 << 20
+	// maxWaitingPulls bounds the fetches that wait for a slot, and separately the retrievals.
+	maxWaitingPulls = 8192
+	// maxBundleSources is the number of peers asked for a whole bundle before it is rebuilt from shards.
+	maxBundleSources = 4
+)
+
+// Times.
+const (
+	sweepInterval = 250 * time.Millisecond
+	// The hedge delay and the pull timeouts are extended by the transfer time at assumedBytesPerSecond.
+	hedgeDelay            = 100 * time.Millisecond
+	bundlePullTimeout     = time.Second
+	shardPullTimeout      = 8 * time.Second
+	assumedBytesPerSecond = 32 << 20
+	// maxPushWait is how long Require waits for a push that has arrived but is not yet processed.
+	maxPushWait = 2 * time.Second
+	// The delay after a failed fetch doubles from minFetchBackoff to maxFetchBackoff.
+	minFetchBackoff = 100 * time.Millisecond
+	maxFetchBackoff = 2 * time.Second
+)
+
+func estimateTransferTime(size uint64) time.Duration {
+	return time.Duration(size) * time.Second / assumedBytesPerSecond
+}

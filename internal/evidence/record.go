@@ -1,0 +1,194 @@
+package evidence
+
+import (
+	"container/list"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// record is this validator's state for one attempt.
+type record struct {
+	id signing.Digest
+	// attempt is nil until a push or Require supplies it.
+	attempt     *pb.Attempt
+	reservation reservation
+	// unretainedElement is the record's element of Service.unretained, or nil once the attempt is in the ledger.
+	unretainedElement *list.Element
+	expiresAt         time.Duration
+	isRemoved         bool
+
+	verified   *verifiedBundle
+	hasShard   bool
+	needsCheck bool
+	isChecked  bool
+	// hasWrongPacking means that verified.packed does not encode to the shard root.
+	hasWrongPacking bool
+	// isInvalid means that the shard root provably commits to no admissible bundle, so no retry can succeed.
+	isInvalid bool
+
+	// deferredShard is verified, but waits for Retain because its sender has used up its disk allowance.
+	deferredShard *pb.Shard
+	// shardSender was charged shardCharge bytes of disk allowance, which Retain refunds.
+	shardSender int
+	shardCharge uint64
+
+	// pendingPushCount counts the pushes that have arrived and are still being processed.
+	pendingPushCount  int
+	hasPulledOmission bool
+	fetch             fetchState
+}
+
+func (r *record) isRetained() bool { return r.unretainedElement == nil }
+
+func (r *record) needsShard() bool { return !r.hasShard && r.deferredShard == nil }
+
+// isSettled reports whether no more data can be of use.
+func (r *record) isSettled() bool {
+	return r.isRemoved || r.isInvalid || r.verified != nil && !r.needsShard() && (r.isChecked || !r.needsCheck)
+}
+
+// Retain keeps the attempt's evidence until Release. The replica calls it when the attempt enters the ledger.
+func (s *Service) Retain(attemptID signing.Digest) {
+	r := s.ensureRecord(attemptID, s.config.Self)
+	if r.isRetained() {
+		return
+	}
+	s.unretained.Remove(r.unretainedElement)
+	r.unretainedElement = nil
+	s.resizeRecord(r, r.reservation.account, 0)
+	sender := &s.peers[r.shardSender]
+	sender.unorderedShardBytes -= min(sender.unorderedShardBytes, r.shardCharge)
+	if r.deferredShard != nil {
+		s.config.Store.AppendShard(r.deferredShard)
+		r.deferredShard, r.hasShard = nil, true
+		s.config.Scheduler.RunAfter(0, func() {
+			if !r.isRemoved {
+				s.config.Handler.HandleShard(attemptID)
+			}
+		})
+	}
+}
+
+// Release frees the evidence of a decided or dropped attempt. A push that arrives soon afterwards stores its shard,
+// but reaches the Handler only if the attempt is retained, required or pushed locally again.
+func (s *Service) Release(attemptID signing.Digest) {
+	var released tombstone
+	if r := s.records[attemptID]; r != nil {
+		released = tombstone{hasShard: r.hasShard, wasRetained: r.isRetained()}
+		s.removeRecord(r)
+	} else if _, isReleased := s.tombstones.findTombstone(attemptID); isReleased {
+		return
+	}
+	s.tombstones.current[attemptID] = released
+}
+
+// ensureRecord returns the attempt's record. It charges a new one to account.
+func (s *Service) ensureRecord(attemptID signing.Digest, account int) *record {
+	r := s.records[attemptID]
+	if r == nil {
+		r = &record{
+			id:         attemptID,
+			expiresAt:  s.config.Scheduler.GetElapsed() + s.evidenceTimeout,
+			needsCheck: IsChecker(s.config.Log, attemptID, s.config.Self),
+		}
+		r.unretainedElement = s.unretained.PushBack(r)
+		s.records[attemptID] = r
+		s.resizeRecord(r, account, recordOverhead)
+	}
+	return r
+}
+
+// resizeRecord adds addedBytes to the record's reservation and moves all of it to account.
+func (s *Service) resizeRecord(r *record, account int, addedBytes uint64) {
+	s.memory.replaceReservation(&r.reservation, reservation{account: account, size: r.reservation.size + addedBytes, isOrdered: r.isRetained()})
+}
+
+func (s *Service) removeRecord(r *record) {
+	delete(s.records, r.id)
+	if !r.isRetained() {
+		s.unretained.Remove(r.unretainedElement)
+	}
+	s.memory.refundReservation(r.reservation)
+	// Timers and jobs may still refer to the record, and must not keep its buffers alive.
+	r.isRemoved, r.verified, r.deferredShard = true, nil, nil
+	s.cancelFetch(r)
+}
+
+func (s *Service) expireRecords(now time.Duration) {
+	for s.unretained.Len() > 0 {
+		r := s.unretained.Front().Value.(*record)
+		if r.expiresAt > now {
+			return
+		}
+		s.removeRecord(r)
+		s.config.Handler.HandleExpiry(r.id)
+	}
+}
+
+// storeShard appends a verified shard from sender and reports whether it did.
+// If the attempt is not in the ledger and sender has used up its disk allowance, the shard waits for Retain.
+func (s *Service) storeShard(r *record, sender int, shard *pb.Shard) bool {
+	if !r.isRetained() && sender != s.config.Self {
+		r.shardSender, r.shardCharge = sender, s.chargeUnorderedShard(sender, shard)
+		if r.shardCharge == 0 {
+			r.deferredShard = shard
+			s.resizeRecord(r, sender, uint64(len(shard.GetData())))
+			return false
+		}
+	}
+	s.config.Store.AppendShard(shard)
+	r.hasShard = true
+	return true
+}
+
+// storeLateShard appends a verified shard of a released attempt, once.
+func (s *Service) storeLateShard(attemptID signing.Digest, sender int, shard *pb.Shard) {
+	released, isReleased := s.tombstones.findTombstone(attemptID)
+	if isReleased && !released.hasShard && (released.wasRetained || s.chargeUnorderedShard(sender, shard) > 0) {
+		s.config.Store.AppendShard(shard)
+		s.tombstones.current[attemptID] = tombstone{hasShard: true}
+	}
+}
+
+// chargeUnorderedShard returns the bytes that it charged to the sender's disk allowance, or 0 if that is used up.
+func (s *Service) chargeUnorderedShard(sender int, shard *pb.Shard) uint64 {
+	peer := &s.peers[sender]
+	if peer.unorderedShardBytes >= maxUnorderedShardBytes {
+		return 0
+	}
+	charge := uint64(len(shard.GetData())) + shardOverhead
+	peer.unorderedShardBytes += charge
+	return charge
+}
+
+// tombstone is what remains of a released attempt. A record for the same attempt takes precedence.
+type tombstone struct {
+	hasShard, wasRetained bool
+}
+
+// tombstones remembers each released attempt for one to two lifetimes.
+type tombstones struct {
+	current, previous map[signing.Digest]tombstone
+	rotatedAt         time.Duration
+}
+
+func newTombstones() tombstones {
+	return tombstones{current: make(map[signing.Digest]tombstone), previous: make(map[signing.Digest]tombstone)}
+}
+
+func (t *tombstones) findTombstone(attemptID signing.Digest) (tombstone, bool) {
+	if released, isFound := t.current[attemptID]; isFound {
+		return released, true
+	}
+	released, isFound := t.previous[attemptID]
+	return released, isFound
+}
+
+func (t *tombstones) rotateGenerations(now, lifetime time.Duration) {
+	if now-t.rotatedAt >= lifetime {
+		clear(t.previous)
+		t.current, t.previous, t.rotatedAt = t.previous, t.current, now
+	}
+}

@@ -1,0 +1,126 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+var (
+	// ErrUnavailable means that too few validators returned a valid shard in time. A retry may succeed.
+	ErrUnavailable = errors.New("evidence is unavailable")
+	// ErrOverloaded means that too many retrievals are in progress. A retry may succeed.
+	ErrOverloaded = errors.New("too many evidence retrievals are in progress")
+)
+
+// Retrieve rebuilds a bundle from t+1 verified shards and checks it against manifestDigest.
+// It calls done once, in a later turn of the loop.
+func (s *Service) Retrieve(encoding *pb.Encoding, manifestDigest []byte, done func(*bundle.Bundle, error)) {
+	fail := func(err error) { done(nil, err) }
+	s.startRetrieval(encoding, fail, func(ownShard *pb.Shard, finish func()) {
+		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
+			if err != nil {
+				finish()
+				fail(err)
+				return
+			}
+			var verified *verifiedBundle
+			s.computeJobs.submitJob(s.config.Self, &job{
+				cost: s.estimateMemory(input{packed: packed}),
+				work: func() { verified, err = s.codec.unpackStoredBundle(packed, manifestDigest) },
+				done: func() {
+					finish()
+					if err != nil {
+						fail(err)
+						return
+					}
+					done(verified.bundle, nil)
+				},
+			})
+		})
+	})
+}
+
+// RepairShard rebuilds and appends this validator's shard, unless the stored one is valid.
+// It calls done once, in a later turn of the loop.
+func (s *Service) RepairShard(encoding *pb.Encoding, done func(error)) {
+	s.startRetrieval(encoding, done, func(ownShard *pb.Shard, finish func()) {
+		if ownShard != nil {
+			finish()
+			done(nil)
+			return
+		}
+		s.rebuildPacked(encoding, nil, func(_ []byte, shard *pb.Shard, err error) {
+			if err == nil {
+				s.config.Store.AppendShard(shard)
+			}
+			finish()
+			done(err)
+		})
+	})
+}
+
+// startRetrieval waits for a retrieval slot, reads the own shard and calls either run or fail.
+// run must lead to exactly one call of finish, which frees the slot.
+func (s *Service) startRetrieval(encoding *pb.Encoding, fail func(error), run func(ownShard *pb.Shard, finish func())) {
+	scheduler := s.config.Scheduler
+	failLater := func(err error) { scheduler.RunAfter(0, func() { fail(err) }) }
+	if err := s.validateEncoding(encoding); err != nil {
+		failLater(err)
+		return
+	}
+	deadline := scheduler.GetElapsed() + shardPullTimeout
+	isAccepted := s.retrievals.submitOperation(encoding.GetPackedSize(), func(finish func()) {
+		if scheduler.GetElapsed() >= deadline {
+			finish()
+			failLater(fmt.Errorf("%w: no slot was free for %s", ErrOverloaded, shardPullTimeout))
+			return
+		}
+		s.readOwnShard(encoding, func(ownShard *pb.Shard) { run(ownShard, finish) })
+	})
+	if !isAccepted {
+		failLater(fmt.Errorf("%w: %d are waiting", ErrOverloaded, maxWaitingPulls))
+	}
+}
+
+// readOwnShard passes done the stored shard, or nil if it is absent or invalid.
+func (s *Service) readOwnShard(encoding *pb.Encoding, done func(*pb.Shard)) {
+	var validShard *pb.Shard
+	s.diskJobs.submitJob(s.config.Self, &job{
+		work: func() {
+			shard, err := s.config.Store.GetShard(signing.Digest(encoding.GetShardRoot()))
+			if err == nil && s.coder.VerifyShard(encoding, shard, s.config.Self) == nil {
+				validShard = shard
+			}
+		},
+		done: func() { done(validShard) },
+	})
+}
+
+// rebuildPacked pulls shards from all peers and decodes them.
+func (s *Service) rebuildPacked(encoding *pb.Encoding, ownShard *pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
+	s.pullShards(encoding, ownShard, validatorset.Set{}, func(shards []*pb.Shard) {
+		if shards == nil {
+			done(nil, nil, fmt.Errorf("%w: fewer than %d validators returned a valid shard of root %x",
+				ErrUnavailable, s.coder.GetDataShardCount(), encoding.GetShardRoot()))
+			return
+		}
+		s.decodeShards(encoding, shards, done)
+	})
+}
+
+// decodeShards passes done the packed bundle and this validator's shard, or the proof that the root is invalid.
+func (s *Service) decodeShards(encoding *pb.Encoding, shards []*pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
+	var packed []byte
+	var shard *pb.Shard
+	var err error
+	s.computeJobs.submitJob(s.config.Self, &job{
+		cost: encoding.GetPackedSize(),
+		work: func() { packed, shard, err = s.coder.Decode(encoding, shards, s.config.Self) },
+		done: func() { done(packed, shard, err) },
+	})
+}

@@ -1,0 +1,62 @@
+package evidence
+
+import (
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// handlePullRequest answers with a bundle from memory or a shard from disk. A peer over its limits gets an
+// empty response, so that it asks another validator without waiting for its hedge delay.
+func (s *Service) handlePullRequest(peer int, request *pb.PullRequest) {
+	response := &pb.PullResponse{RequestId: request.GetRequestId()}
+	if attemptID, err := signing.DecodeDigest(request.GetAttemptId()); err == nil {
+		s.serveBundle(peer, s.records[attemptID], response)
+	} else if root, err := signing.DecodeDigest(request.GetShardRoot()); err == nil {
+		s.serveRequest(peer, s.diskJobs, response, &job{work: func() {
+			// An absent and a corrupt shard both give an empty response.
+			if shard, err := s.config.Store.GetShard(root); err == nil {
+				response.Shard = shard
+			}
+		}})
+	}
+}
+
+func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
+	if r == nil || r.verified == nil || r.hasWrongPacking {
+		s.sendResponse(peer, response)
+		return
+	}
+	var verified *verifiedBundle
+	s.serveRequest(peer, s.computeJobs, response, &job{
+		cost: uint64(r.verified.packed.getSize()),
+		// A waiting request does not keep a released bundle alive.
+		prepare: func() { verified = r.verified },
+		work: func() {
+			if verified != nil {
+				response.Packed = verified.getPackedBytes()
+			}
+		},
+	})
+}
+
+// serveRequest runs j, whose work fills in response, within the peer's limits, and sends the response.
+func (s *Service) serveRequest(peer int, queue *jobQueue, response *pb.PullResponse, j *job) {
+	state := &s.peers[peer]
+	if state.queuedRequestCount >= maxQueuedRequests || state.servedBytes >= maxServedBytes {
+		s.sendResponse(peer, response)
+		return
+	}
+	state.queuedRequestCount++
+	state.servedBytes += j.cost + recordOverhead
+	j.done = func() {
+		state.queuedRequestCount--
+		// The size of a shard is known only after the read.
+		state.servedBytes += uint64(len(response.GetShard().GetData()))
+		s.sendResponse(peer, response)
+	}
+	queue.submitJob(peer, j)
+}
+
+func (s *Service) sendResponse(peer int, response *pb.PullResponse) {
+	s.sendMessage(peer, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullResponse{PullResponse: response}})
+}

@@ -1,0 +1,168 @@
+package evidence
+
+import (
+	"errors"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// input is unverified data for an attempt. Any field may be empty.
+type input struct {
+	shard  *pb.Shard
+	packed []byte
+	// held is a bundle that the record already has. It replaces packed.
+	held *verifiedBundle
+	// isRootConfirmed means that packed is known to encode to the shard root.
+	isRootConfirmed bool
+}
+
+// result is what a verification established.
+type result struct {
+	shard           *pb.Shard
+	verified        *verifiedBundle
+	isRootConfirmed bool
+	isChecked       bool
+	// isShardStored means that shard was read from this validator's store.
+	isShardStored bool
+	// hasWrongPacking means that verified.packed does not encode to the shard root.
+	hasWrongPacking bool
+	// needsAllItems means that the sender's omitted items are not cached, or are cached in another compression.
+	needsAllItems bool
+	// err condemns the attempt if isInvalid is set, and otherwise only the input.
+	err       error
+	isInvalid bool
+}
+
+// verification is the job that turns an input into a result.
+type verification struct {
+	job
+	service *Service
+	attempt *pb.Attempt
+	input   input
+	// The needs are read from the record when the job leaves the queue.
+	needsShard, needsBundle, needsCheck bool
+	result                              result
+}
+
+// estimateMemory bounds the bytes that input occupies during and after its verification.
+func (s *Service) estimateMemory(input input) uint64 {
+	receivedSize := len(input.packed) + len(input.shard.GetData()) + len(input.shard.GetProof()) + len(input.shard.GetShardRoot())
+	return recordOverhead + uint64(receivedSize) + min(readContentSize(input.packed), s.codec.maxBundleBytes)
+}
+
+// verifyInput verifies input in a job, during which it holds reserved. It applies the result to r and calls done.
+func (s *Service) verifyInput(r *record, reserved reservation, input input, done func(result)) {
+	s.memory.chargeReservation(reserved)
+	v := &verification{service: s, attempt: r.attempt, input: input}
+	v.job = job{
+		cost: reserved.size,
+		prepare: func() {
+			v.needsShard = r.needsShard()
+			if r.isSettled() {
+				v.input.packed, v.input.held = nil, nil
+			}
+			v.needsBundle, v.needsCheck = r.verified == nil, r.needsCheck && !r.isChecked
+		},
+		work: v.computeResult,
+		done: func() {
+			s.memory.refundReservation(reserved)
+			s.applyResult(r, reserved.account, v.result)
+			done(v.result)
+		},
+	}
+	s.computeJobs.submitJob(reserved.account, &v.job)
+}
+
+// computeResult runs outside the loop.
+func (v *verification) computeResult() {
+	s, outcome := v.service, &v.result
+	encoding := v.attempt.GetEncoding()
+	outcome.isRootConfirmed = v.input.isRootConfirmed
+	if v.needsShard && v.input.shard != nil {
+		if outcome.err = s.coder.VerifyShard(encoding, v.input.shard, s.config.Self); outcome.err == nil {
+			outcome.shard = v.input.shard
+		}
+	}
+	needsRoot := v.needsCheck || v.needsShard && outcome.shard == nil
+	if !v.needsBundle && !needsRoot || !v.unpackInput() {
+		return
+	}
+	if needsRoot && !outcome.isRootConfirmed {
+		shard, err := s.coder.DeriveShard(encoding, outcome.verified.getPackedBytes(), s.config.Self)
+		if err != nil {
+			outcome.err, outcome.hasWrongPacking, outcome.needsAllItems = err, true, outcome.verified.complete == nil
+			return
+		}
+		outcome.shard, outcome.isRootConfirmed = shard, true
+	}
+	if v.needsCheck {
+		outcome.err = inspectWithVerifier(s.config.Log, s.verifier, outcome.verified.bundle)
+		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
+	}
+}
+
+// unpackInput sets result.verified and reports whether the input has a valid bundle.
+func (v *verification) unpackInput() bool {
+	outcome := &v.result
+	if v.input.held != nil || len(v.input.packed) == 0 {
+		outcome.verified = v.input.held
+		return outcome.verified != nil
+	}
+	unpack := v.service.codec.unpackBundle
+	if v.input.isRootConfirmed {
+		unpack = v.service.codec.unpackStoredBundle
+	}
+	verified, err := unpack(v.input.packed, v.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+	if err != nil {
+		outcome.err, outcome.needsAllItems, outcome.isInvalid = err, errors.Is(err, errItemOmitted), v.input.isRootConfirmed
+		return false
+	}
+	outcome.verified = verified
+	return true
+}
+
+// applyResult merges what was learned from sender into r, and reports the new facts to the Handler.
+func (s *Service) applyResult(r *record, sender int, outcome result) {
+	if r.isRemoved {
+		if outcome.shard != nil && !outcome.isShardStored {
+			s.storeLateShard(r.id, sender, outcome.shard)
+		}
+		return
+	}
+	if outcome.err != nil {
+		s.config.Logger.Debug("evidence failed verification",
+			"peer", sender, "attempt", r.id, "is_final", outcome.isInvalid, "error", outcome.err)
+	}
+	r.isInvalid = r.isInvalid || outcome.isInvalid
+	isNewBundle := r.verified == nil && outcome.verified != nil
+	// Bytes that are known to match the root replace others, so that pulls are served with them.
+	if outcome.verified != r.verified && (isNewBundle || outcome.verified != nil && outcome.isRootConfirmed && r.hasWrongPacking) {
+		r.verified = outcome.verified
+		s.resizeRecord(r, sender, outcome.verified.heldBytes)
+	}
+	if outcome.verified != nil && outcome.verified == r.verified {
+		r.hasWrongPacking = outcome.hasWrongPacking
+	}
+	isNewCheck := outcome.isChecked && !r.isChecked
+	r.isChecked = r.isChecked || isNewCheck
+	isNewShard := outcome.shard != nil && r.needsShard()
+	if isNewShard && outcome.isShardStored {
+		r.hasShard = true
+	} else if isNewShard {
+		isNewShard = s.storeShard(r, sender, outcome.shard)
+	}
+
+	// Each call may release the record.
+	if isNewBundle {
+		s.config.Handler.HandleBundle(r.id, r.attempt, outcome.verified.bundle)
+	}
+	if isNewCheck && !r.isRemoved {
+		s.config.Handler.HandleCheck(r.id)
+	}
+	if isNewShard && !r.isRemoved {
+		s.config.Handler.HandleShard(r.id)
+	}
+	if r.isSettled() {
+		s.cancelFetch(r)
+	}
+}
