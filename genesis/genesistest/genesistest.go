@@ -1,0 +1,147 @@
+// Package genesistest builds a complete, deterministic log configuration for tests.
+package genesistest
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	// ClientName is the name of the fixture's client, which has every role.
+	ClientName = "client"
+	// CreatedAtMs is the creation time of the fixture's genesis. Its profiles never expire.
+	CreatedAtMs = 0
+
+	lineageCount = 8
+	sourceCount  = 4
+)
+
+// Fixture is a simulation log with the keys of all its members. Its signers match the log's verifier.
+type Fixture struct {
+	Log           *genesis.Log
+	ValidatorKeys []signing.PrivateKey
+	Validators    []signing.Signer
+	ClientKey     signing.PrivateKey
+	Client        signing.Signer
+	Attestors     map[string]signing.Signer
+}
+
+// DeriveKey returns the key of the member with the given name.
+func DeriveKey(name string) signing.PrivateKey {
+	return signing.DeriveKey(signing.Hash("test-key", []byte(name)))
+}
+
+// New returns a log with the shipped policies, the default parameters and the default f. Validator i has
+// weight 1 and lineage "lineage-(i%8)". With 64 validators, the threshold is 49 and each rejection budget is 5.
+// The edits modify genesis before its profiles are calibrated. New panics if the result is invalid.
+func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
+	newSigner := func(key signing.PrivateKey) signing.Signer {
+		if _, isFake := verifier.(signingtest.Verifier); isFake {
+			return signingtest.Signer(key.GetPublicKey())
+		}
+		return key
+	}
+	f := &Fixture{ClientKey: DeriveKey(ClientName), Attestors: map[string]signing.Signer{}}
+	f.Client = newSigner(f.ClientKey)
+	configuration := &pb.Configuration{
+		ByzantineCount: uint32(genesis.GetDefaultByzantineCount(validatorCount)),
+		Clients: []*pb.Client{{
+			Name:      ClientName,
+			PublicKey: f.ClientKey.GetPublicKey(),
+			Roles:     []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+		}},
+		Policies:   domains.ListPolicies(),
+		Parameters: genesis.NewDefaultParameters(),
+	}
+	for index := range validatorCount {
+		name := fmt.Sprintf("validator-%d", index)
+		key := DeriveKey(name)
+		f.ValidatorKeys, f.Validators = append(f.ValidatorKeys, key), append(f.Validators, newSigner(key))
+		configuration.Validators = append(configuration.Validators, &pb.Validator{
+			Name:      name,
+			PublicKey: key.GetPublicKey(),
+			Lineage:   fmt.Sprintf("lineage-%d", index%lineageCount),
+			Weight:    1,
+			Sources:   []string{fmt.Sprintf("source-%d", (index+index/lineageCount)%sourceCount)},
+		})
+	}
+	for _, name := range domains.ListAttestors() {
+		key := DeriveKey(name)
+		f.Attestors[name] = newSigner(key)
+		configuration.Attestors = append(configuration.Attestors, &pb.Attestor{Name: name, PublicKey: key.GetPublicKey()})
+	}
+	source := &pb.Genesis{Version: signing.FormatVersion, Name: "test", CreatedAtMs: CreatedAtMs, Simulation: true, Configuration: configuration}
+	for _, edit := range edits {
+		edit(source)
+	}
+	err := addProfiles(source.GetConfiguration())
+	if err == nil {
+		f.Log, err = genesis.New(source, verifier)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("genesistest: %v", err))
+	}
+	return f
+}
+
+// addProfiles calibrates every policy on synthetic votes: nobody endorses a harmful case, one validator in 32
+// rejects each valid case, and in smaller committees each validator rejects one valid case.
+func addProfiles(configuration *pb.Configuration) error {
+	validators := configuration.GetValidators()
+	accumulator, err := calibration.NewAccumulator(validators, int(configuration.GetByzantineCount()), policy.GetDefaultMaxSharePPB(validators))
+	if err != nil {
+		return err
+	}
+	const caseCount = 320
+	for index := range caseCount {
+		accumulator.AddCase("harmful-"+strconv.Itoa(index), false, slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_REJECT}, len(validators)))
+		verdicts := slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_ENDORSE}, len(validators))
+		if index < len(validators) {
+			verdicts[index] = pb.Verdict_VERDICT_REJECT
+		}
+		for offset := range len(validators) / 32 {
+			verdicts[(index+offset)%len(validators)] = pb.Verdict_VERDICT_REJECT
+		}
+		accumulator.AddCase("valid-"+strconv.Itoa(index), true, verdicts)
+	}
+	report, err := accumulator.CalibrateWithLooserRisks()
+	if err != nil {
+		return err
+	}
+	for _, source := range configuration.GetPolicies() {
+		profile, err := report.BuildProfile(source, "synthetic votes", math.MaxInt64)
+		if err != nil {
+			return err
+		}
+		configuration.Profiles = append(configuration.Profiles, profile)
+	}
+	return nil
+}
+
+// SignProposal signs proposal with the fixture's client key.
+func (f *Fixture) SignProposal(proposal *pb.Proposal, expiresAtMs int64) *pb.SignedProposal {
+	message := signing.BuildProposalMessage(f.Log.ID, signing.HashProposal(proposal), expiresAtMs)
+	return &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: f.Client.Sign(message)}
+}
+
+// CertifyHeader returns a certificate of header that the first ordering quorum of validators signed.
+func (f *Fixture) CertifyHeader(header *pb.BlockHeader) *pb.QuorumCertificate {
+	committee := f.Log.Committee
+	message := committee.BuildBlockVoteMessage(signing.HashBlockHeader(header))
+	certificate := &pb.QuorumCertificate{Header: header, Signers: validatorset.NewRange(committee.GetQuorumSize()).Encode()}
+	for _, signer := range f.Validators[:committee.GetQuorumSize()] {
+		certificate.Signatures = append(certificate.Signatures, signer.Sign(message)...)
+	}
+	return certificate
+}

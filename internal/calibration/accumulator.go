@@ -1,0 +1,135 @@
+// Package calibration measures a domain's budgets from labelled cases that all validators judged,
+// and produces its profile. docs/calibration.md describes the procedure.
+package calibration
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// Accumulator collects the votes on the cases of one domain. It is not safe for concurrent use:
+// give each goroutine its own and merge them. No result depends on the order of the cases.
+type Accumulator struct {
+	committeeDigest signing.Digest
+	maxSharePPB     uint64
+	weights         *policy.Weights
+
+	wrongEndorsements, unusableVotes histogram
+	lineages                         []lineageHistograms
+	caseDigests                      []signing.Digest
+}
+
+type lineageHistograms struct {
+	wrongEndorsements, wrongRejections, abstentions histogram
+	// unusableOutside counts the unusable weight of all other lineages, for the outage reserve.
+	unusableOutside histogram
+}
+
+// NewAccumulator returns an empty accumulator for a committee.
+func NewAccumulator(validators []*pb.Validator, byzantineCount int, maxSharePPB uint64) (*Accumulator, error) {
+	weights, err := policy.NewWeights(validators, byzantineCount, maxSharePPB)
+	if err != nil {
+		return nil, err
+	}
+	a := &Accumulator{
+		committeeDigest:   policy.HashCommittee(validators),
+		maxSharePPB:       maxSharePPB,
+		weights:           weights,
+		wrongEndorsements: histogram{},
+		unusableVotes:     histogram{},
+	}
+	for range weights.Lineages {
+		a.lineages = append(a.lineages, lineageHistograms{histogram{}, histogram{}, histogram{}, histogram{}})
+	}
+	return a, nil
+}
+
+// AddCase records one labelled case. verdicts has one element per validator;
+// any verdict other than an endorsement or a rejection counts as an abstention.
+func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict) {
+	var endorsers, rejecters validatorset.Set
+	for validator, verdict := range verdicts {
+		switch verdict {
+		case pb.Verdict_VERDICT_ENDORSE:
+			endorsers.Add(validator)
+		case pb.Verdict_VERDICT_REJECT:
+			rejecters.Add(validator)
+		}
+	}
+	label := "invalid"
+	if isValid {
+		label = "valid"
+		a.addValidCase(endorsers, rejecters)
+	} else {
+		a.addHarmfulCase(endorsers)
+	}
+	a.caseDigests = append(a.caseDigests,
+		signing.Hash("calibration-case", []byte(caseID), []byte(label), endorsers.Encode(), rejecters.Encode()))
+}
+
+func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
+	a.wrongEndorsements[a.weights.SumWeight(endorsers)]++
+	for index, lineage := range a.weights.Lineages {
+		a.lineages[index].wrongEndorsements[a.weights.SumWeight(endorsers.Intersect(lineage.Members))]++
+	}
+}
+
+func (a *Accumulator) addValidCase(endorsers, rejecters validatorset.Set) {
+	unusable := a.weights.TotalWeight - a.weights.SumWeight(endorsers)
+	a.unusableVotes[unusable]++
+	for index, lineage := range a.weights.Lineages {
+		unusableInside := a.weights.SumWeight(lineage.Members.Subtract(endorsers))
+		rejecting := a.weights.SumWeight(rejecters.Intersect(lineage.Members))
+		a.lineages[index].wrongRejections[rejecting]++
+		a.lineages[index].abstentions[unusableInside-rejecting]++
+		a.lineages[index].unusableOutside[unusable-unusableInside]++
+	}
+}
+
+// Merge adds the cases of other, which must have been created with the same arguments.
+func (a *Accumulator) Merge(other *Accumulator) {
+	a.wrongEndorsements.addCounts(other.wrongEndorsements)
+	a.unusableVotes.addCounts(other.unusableVotes)
+	for index, lineage := range other.lineages {
+		a.lineages[index].wrongEndorsements.addCounts(lineage.wrongEndorsements)
+		a.lineages[index].wrongRejections.addCounts(lineage.wrongRejections)
+		a.lineages[index].abstentions.addCounts(lineage.abstentions)
+		a.lineages[index].unusableOutside.addCounts(lineage.unusableOutside)
+	}
+	a.caseDigests = append(a.caseDigests, other.caseDigests...)
+}
+
+func (a *Accumulator) hashVotes() signing.Digest {
+	slices.SortFunc(a.caseDigests, func(x, y signing.Digest) int { return bytes.Compare(x[:], y[:]) })
+	concatenated := make([]byte, 0, len(a.caseDigests)*len(signing.Digest{}))
+	for _, digest := range a.caseDigests {
+		concatenated = append(concatenated, digest[:]...)
+	}
+	return signing.Hash("calibration-votes", a.committeeDigest[:], concatenated)
+}
+
+func (a *Accumulator) getMaxLineageWeight() uint64 {
+	var maxWeight uint64
+	for _, lineage := range a.weights.Lineages {
+		maxWeight = max(maxWeight, lineage.Weight)
+	}
+	return maxWeight
+}
+
+// measureOutageReserve returns the weight of the largest lineage plus the 90th percentile of the
+// unusable weight outside it. Of several largest lineages, it takes the one with the highest result.
+func (a *Accumulator) measureOutageReserve() uint64 {
+	maxWeight := a.getMaxLineageWeight()
+	var percentile uint64
+	for index, lineage := range a.weights.Lineages {
+		if outside := a.lineages[index].unusableOutside; lineage.Weight == maxWeight {
+			percentile = max(percentile, policy.FindTailWeight(outside.buildMessage(), int64(outside.countFrom(0)/10)))
+		}
+	}
+	return maxWeight + percentile
+}

@@ -1,0 +1,181 @@
+package calibration
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/stat/distuv"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// maxLoosenedEpsilonPPB is the epsilon up to which CalibrateWithLooserRisks trades liveness for safety.
+	// The threshold and the lineage budgets each fail a fraction epsilon of the valid proposals, 1% together.
+	maxLoosenedEpsilonPPB = 5_000_000
+	// Every receipt carries the profile, so its size is bounded: maxJointBins per joint histogram, and
+	// maxLineageBins per kind of lineage histogram over all lineages.
+	maxJointBins   = 65
+	maxLineageBins = 96
+)
+
+// Options holds the operator's choices.
+type Options struct {
+	// DeltaPPB bounds the probability that a harmful proposal draws more than e wrong endorsements.
+	DeltaPPB uint64
+	// EpsilonPPB bounds the probability that a valid proposal draws more than u unusable votes.
+	EpsilonPPB uint64
+	// OutageReserve is the floor of u in effective weight. If nil, it is measured.
+	OutageReserve *uint64
+}
+
+// NewDefaultOptions returns delta = 1e-4, epsilon = 1e-3 and a measured outage reserve.
+func NewDefaultOptions() Options { return Options{DeltaPPB: 100_000, EpsilonPPB: 1_000_000} }
+
+// Calibrate derives the budgets from the cases so far. An uncalibrated domain is a report, not an error.
+func (a *Accumulator) Calibrate(options Options) (*Report, error) {
+	votesDigest := a.hashVotes()
+	profile := &pb.Profile{
+		Version:            signing.FormatVersion,
+		CommitteeDigest:    a.committeeDigest[:],
+		VotesDigest:        votesDigest[:],
+		DeltaPpb:           options.DeltaPPB,
+		EpsilonPpb:         options.EpsilonPPB,
+		MaxLineageSharePpb: a.maxSharePPB,
+		OutageReserve:      a.measureOutageReserve(),
+		WrongEndorsements:  a.wrongEndorsements.buildMessage(),
+		UnusableVotes:      a.unusableVotes.buildMessage(),
+	}
+	if options.OutageReserve != nil {
+		profile.OutageReserve = *options.OutageReserve
+	}
+	for index, histograms := range a.lineages {
+		profile.Lineages = append(profile.Lineages, &pb.LineageProfile{
+			Lineage:           a.weights.Lineages[index].Name,
+			WrongEndorsements: histograms.wrongEndorsements.buildMessage(),
+			WrongRejections:   histograms.wrongRejections.buildMessage(),
+			Abstentions:       histograms.abstentions.buildMessage(),
+		})
+	}
+	budgets, err := policy.DeriveBudgets(profile, a.weights)
+	if err != nil {
+		return nil, err
+	}
+	applyBudgets(profile, budgets)
+	report := newReport(profile, budgets, a.weights)
+	if !report.IsFeasible {
+		report.Supported = thinOperatingPoints(a.listOperatingPoints(profile.GetOutageReserve()))
+	}
+	return report, nil
+}
+
+// applyBudgets states the derived values in the profile and compacts its histograms around them.
+func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
+	profile.Threshold = budgets.MaxThreshold
+	profile.WrongEndorsements = compactHistogram(profile.WrongEndorsements, budgets.WrongEndorsements.Measured, maxJointBins)
+	profile.UnusableVotes = compactHistogram(profile.UnusableVotes, budgets.UnusableVotes.Measured, maxJointBins)
+	maxBins := max(2, maxLineageBins/len(profile.Lineages))
+	for index, lineage := range profile.Lineages {
+		derived := budgets.Lineages[index]
+		lineage.RejectionBudget, lineage.AbstentionBudget = derived.WrongRejections.Weight, derived.Abstentions.Weight
+		lineage.WrongEndorsements = compactHistogram(lineage.WrongEndorsements, derived.WrongEndorsements.Measured, maxBins)
+		lineage.WrongRejections = compactHistogram(lineage.WrongRejections, derived.WrongRejections.Measured, maxBins)
+		lineage.Abstentions = compactHistogram(lineage.Abstentions, derived.Abstentions.Measured, maxBins)
+	}
+}
+
+// CalibrateWithLooserRisks is for small development clusters. It returns the report for the default options if that
+// is feasible. Otherwise it raises the risks to what the cases support, preferring the smallest delta with an epsilon
+// of at most 0.005. If the floors alone exclude every threshold, it lowers the outage reserve to the largest lineage,
+// then to one validator, then to zero. It returns an error if the domain remains uncalibrated.
+func (a *Accumulator) CalibrateWithLooserRisks() (*Report, error) {
+	defaults := NewDefaultOptions()
+	report, err := a.Calibrate(defaults)
+	if err != nil || report.IsFeasible {
+		return report, err
+	}
+	for _, reserve := range []uint64{report.OutageReserve, a.getMaxLineageWeight(), a.weights.GetMaxValidatorWeight(), 0} {
+		var candidates []Options
+		for _, point := range a.listOperatingPoints(reserve) {
+			candidates = append(candidates, Options{
+				DeltaPPB:      max(ConvertToPPB(point.Delta), defaults.DeltaPPB),
+				EpsilonPPB:    max(ConvertToPPB(point.Epsilon), defaults.EpsilonPPB),
+				OutageReserve: &reserve,
+			})
+		}
+		if len(candidates) > 0 {
+			return a.Calibrate(slices.MinFunc(candidates, func(x, y Options) int {
+				return cmp.Or(
+					cmp.Compare(max(x.EpsilonPPB, maxLoosenedEpsilonPPB), max(y.EpsilonPPB, maxLoosenedEpsilonPPB)),
+					cmp.Compare(x.DeltaPPB, y.DeltaPPB),
+					cmp.Compare(x.EpsilonPPB, y.EpsilonPPB))
+			}))
+		}
+	}
+	return nil, fmt.Errorf("domain is uncalibrated at every risk: %s", report.Reason)
+}
+
+// OperatingPoint is a pair of risks at which the cases make a threshold feasible.
+type OperatingPoint struct {
+	Threshold uint64  `json:"threshold"`
+	Delta     float64 `json:"delta"`
+	Epsilon   float64 `json:"epsilon"`
+}
+
+// listOperatingPoints returns, by descending threshold, the points that no other point beats in both risks.
+func (a *Accumulator) listOperatingPoints(outageReserve uint64) []OperatingPoint {
+	w := a.weights
+	var points []OperatingPoint
+	for _, unusable := range slices.Sorted(maps.Keys(a.unusableVotes)) {
+		unusable = max(unusable, outageReserve)
+		lowest, threshold := policy.FindThresholdRange(w.TotalWeight, w.ByzantineWeight, w.FaultDomainWeight, unusable)
+		if threshold < lowest {
+			break
+		}
+		point := OperatingPoint{
+			Threshold: threshold,
+			Delta:     boundTailProbability(a.wrongEndorsements, threshold-w.ByzantineWeight),
+			Epsilon:   boundTailProbability(a.unusableVotes, unusable+1),
+		}
+		if ConvertToPPB(max(point.Delta, point.Epsilon)) > policy.MaxRiskPPB {
+			continue
+		}
+		if last := len(points) - 1; last < 0 || point.Epsilon < points[last].Epsilon {
+			points = append(slices.DeleteFunc(points, func(p OperatingPoint) bool { return p.Delta == point.Delta }), point)
+		}
+	}
+	return points
+}
+
+// thinOperatingPoints keeps the first and the last point and at most three evenly spaced ones in between.
+func thinOperatingPoints(points []OperatingPoint) []OperatingPoint {
+	const maxPoints = 5
+	if len(points) <= maxPoints {
+		return points
+	}
+	thinned := make([]OperatingPoint, maxPoints)
+	for index := range thinned {
+		thinned[index] = points[index*(len(points)-1)/(maxPoints-1)]
+	}
+	return thinned
+}
+
+// boundTailProbability returns the one-sided 95% Clopper-Pearson bound on the probability of a weight of at least
+// minWeight, raised to the next number with two significant digits. It only proposes risks: policy decides.
+func boundTailProbability(cases histogram, minWeight uint64) float64 {
+	eventCount, caseCount := cases.countFrom(minWeight), cases.countFrom(0)
+	if eventCount == caseCount {
+		return 1
+	}
+	boundPPB := distuv.Beta{Alpha: float64(eventCount + 1), Beta: float64(caseCount - eventCount)}.Quantile(0.95) * policy.Billion
+	step := math.Pow(10, math.Floor(math.Log10(boundPPB))-1)
+	return (math.Floor(boundPPB/step) + 1) * step / policy.Billion
+}
+
+// ConvertToPPB returns a fraction between 0 and 1 in parts per billion.
+func ConvertToPPB(fraction float64) uint64 { return uint64(math.Round(fraction * policy.Billion)) }

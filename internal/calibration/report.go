@@ -1,0 +1,158 @@
+package calibration
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// RiskNotice accompanies every report.
+const RiskNotice = "delta bounds the risk per harmful proposal drawn like the calibration cases. It is not a lifetime guarantee."
+
+// Report is the calibration result of one domain. Weights are effective weights.
+// A nil pointer means that the cases do not support the value.
+type Report struct {
+	IsFeasible bool    `json:"feasible"`
+	Threshold  *uint64 `json:"threshold"`
+	// Reason says why the domain is uncalibrated.
+	Reason string `json:"reason,omitempty"`
+	// Supported lists, for an uncalibrated domain, risks at which it would be feasible.
+	Supported []OperatingPoint `json:"supported,omitempty"`
+
+	MeasuredE    *uint64 `json:"measured_e"`
+	MeasuredU    *uint64 `json:"measured_u"`
+	E            *uint64 `json:"e"`
+	U            *uint64 `json:"u"`
+	MinThreshold *uint64 `json:"q_min"`
+	MaxThreshold *uint64 `json:"q_max"`
+
+	HarmfulCases      uint64          `json:"harmful_cases"`
+	ValidCases        uint64          `json:"valid_cases"`
+	Delta             float64         `json:"delta"`
+	Epsilon           float64         `json:"epsilon"`
+	MaxLineageShare   float64         `json:"max_lineage_share"`
+	TotalWeight       uint64          `json:"total_weight"`
+	ByzantineWeight   uint64          `json:"byzantine_weight"`
+	FaultDomainWeight uint64          `json:"largest_fault_domain"`
+	OutageReserve     uint64          `json:"outage_reserve"`
+	Lineages          []LineageReport `json:"lineages"`
+	// NeverExceeded names the lineage budgets that cover a whole lineage and therefore never block a commit.
+	NeverExceeded []string `json:"never_exceeded,omitempty"`
+	Warnings      []string `json:"warnings,omitempty"`
+	VotesDigest   string   `json:"votes_digest"`
+
+	profile *pb.Profile
+}
+
+// LineageReport holds the weight and the budgets of one lineage.
+type LineageReport struct {
+	Name              string  `json:"name"`
+	ValidatorCount    int     `json:"validators"`
+	Weight            uint64  `json:"weight"`
+	IsScaled          bool    `json:"scaled"`
+	WrongEndorsements *uint64 `json:"e"`
+	RejectionBudget   uint64  `json:"r"`
+	AbstentionBudget  uint64  `json:"u"`
+}
+
+func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Weights) *Report {
+	e, u := budgets.WrongEndorsements, budgets.UnusableVotes
+	report := &Report{
+		IsFeasible:        budgets.IsFeasible(),
+		Threshold:         getIfKnown(budgets.IsFeasible(), budgets.MaxThreshold),
+		MeasuredE:         getIfKnown(e.IsSupported, e.Measured),
+		MeasuredU:         getIfKnown(u.IsSupported, u.Measured),
+		E:                 getIfKnown(e.IsSupported, e.Weight),
+		U:                 getIfKnown(u.IsSupported, u.Weight),
+		MinThreshold:      getIfKnown(e.IsSupported, budgets.MinThreshold),
+		MaxThreshold:      getIfKnown(u.IsSupported, budgets.MaxThreshold),
+		HarmfulCases:      budgets.HarmfulCases,
+		ValidCases:        budgets.ValidCases,
+		Delta:             float64(profile.GetDeltaPpb()) / policy.Billion,
+		Epsilon:           float64(profile.GetEpsilonPpb()) / policy.Billion,
+		MaxLineageShare:   float64(profile.GetMaxLineageSharePpb()) / policy.Billion,
+		TotalWeight:       weights.TotalWeight,
+		ByzantineWeight:   weights.ByzantineWeight,
+		FaultDomainWeight: weights.FaultDomainWeight,
+		OutageReserve:     profile.GetOutageReserve(),
+		VotesDigest:       hex.EncodeToString(profile.GetVotesDigest()),
+		profile:           profile,
+	}
+	if !report.IsFeasible {
+		report.Reason = report.explainInfeasibility()
+	}
+	for index, lineage := range weights.Lineages {
+		report.addLineage(lineage, budgets.Lineages[index])
+	}
+	if u.IsSupported && !budgets.Lineages[0].WrongRejections.IsSupported {
+		report.Warnings = append(report.Warnings, fmt.Sprintf(
+			"lineage budgets at epsilon/%d need %d valid cases; they rest on the largest observed weights, so more than epsilon of the valid proposals may escalate",
+			len(weights.Lineages), countRequiredCases(report.Epsilon/float64(len(weights.Lineages)))))
+	}
+	return report
+}
+
+func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudgets) {
+	r.Lineages = append(r.Lineages, LineageReport{
+		Name:              lineage.Name,
+		ValidatorCount:    lineage.Members.Count(),
+		Weight:            lineage.Weight,
+		IsScaled:          lineage.IsScaled,
+		WrongEndorsements: getIfKnown(budgets.WrongEndorsements.IsSupported, budgets.WrongEndorsements.Weight),
+		RejectionBudget:   budgets.WrongRejections.Weight,
+		AbstentionBudget:  budgets.Abstentions.Weight,
+	})
+	if budgets.WrongRejections.Weight >= lineage.Weight {
+		r.NeverExceeded = append(r.NeverExceeded, "r of "+lineage.Name)
+	}
+	if budgets.Abstentions.Weight >= lineage.Weight {
+		r.NeverExceeded = append(r.NeverExceeded, "u of "+lineage.Name)
+	}
+}
+
+func (r *Report) explainInfeasibility() string {
+	if r.E == nil || r.U == nil {
+		return fmt.Sprintf("too few cases: delta %g needs %d harmful cases and there are %d; epsilon %g needs %d valid cases and there are %d",
+			r.Delta, countRequiredCases(r.Delta), r.HarmfulCases, r.Epsilon, countRequiredCases(r.Epsilon), r.ValidCases)
+	}
+	return fmt.Sprintf("no feasible threshold: safety needs q >= %d (e = %d) and liveness needs q <= %d (u = %d)",
+		*r.MinThreshold, *r.E, *r.MaxThreshold, *r.U)
+}
+
+// countRequiredCases returns the smallest number of cases that can support a risk, which is about 3/risk.
+func countRequiredCases(risk float64) uint64 { return uint64(math.Log(0.05)/math.Log1p(-risk)) + 1 }
+
+func getIfKnown(isKnown bool, value uint64) *uint64 {
+	if !isKnown {
+		return nil
+	}
+	return &value
+}
+
+// Summarize returns the result in one line.
+func (r *Report) Summarize() string {
+	if !r.IsFeasible {
+		return "uncalibrated, " + r.Reason
+	}
+	return fmt.Sprintf("threshold %d of %d (F = %d, e = %d, u = %d) at delta %g and epsilon %g",
+		*r.Threshold, r.TotalWeight, r.ByzantineWeight, *r.E, *r.U, r.Delta, r.Epsilon)
+}
+
+// BuildProfile returns the profile for the policy under which the cases were judged.
+// It returns an error if the domain is uncalibrated.
+func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs int64) (*pb.Profile, error) {
+	if !r.IsFeasible {
+		return nil, fmt.Errorf("domain %q is %s", source.GetDomain(), r.Summarize())
+	}
+	policyDigest := signing.HashPolicy(source)
+	profile := proto.CloneOf(r.profile)
+	profile.Domain, profile.PolicyDigest = source.GetDomain(), policyDigest[:]
+	profile.Provenance, profile.ExpiresAtMs = provenance, expiresAtMs
+	return profile, nil
+}
