@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"container/list"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxClockStepMs limits how far one block advances the clocks of timeouts, so that an outage consumes none.
+const maxClockStepMs = 500
+
+// clocks holds ledger time and the clocks derived from it.
+type clocks struct {
+	validators []validatorClock
+	timeMs     int64
+	// steadyMs advances with timeMs, by at most maxClockStepMs per block.
+	steadyMs int64
+	// evidenceMs advances with steadyMs while an ordering quorum is responsive.
+	evidenceMs int64
+	// responsive is judged by timeMs and awaited by steadyMs. They differ after an outage: awaited then keeps the
+	// validators whose next ballot is not ordered yet, so that rule 4 still waits for their votes.
+	responsive, awaited validatorset.Set
+	// isDegraded is set if hasResponsiveSupport is false for any domain.
+	isDegraded bool
+}
+
+// validatorClock describes a validator's ordered ballot with the highest sequence.
+type validatorClock struct {
+	sequence                       uint64
+	timestampMs                    int64
+	orderedAtMs, orderedAtSteadyMs int64
+}
+
+// domain holds the clock and the timers of one domain's available proposals.
+type domain struct {
+	*genesis.Domain
+	// voteMs advances with steadyMs while enough weight is responsive to reach the domain's threshold.
+	voteMs int64
+	// judgeTimers holds each *proposal before its judge timeout and deadlineTimers the others, in order of timeout.
+	judgeTimers, deadlineTimers list.List
+}
+
+func (l *Ledger) findDomain(source *genesis.Domain) *domain {
+	if index := slices.Index(l.log.ListDomains(), source); index >= 0 {
+		return l.domains[index]
+	}
+	return nil
+}
+
+// isCalibrated reports whether the domain, which may be nil, has a profile in force.
+func (l *Ledger) isCalibrated(d *domain) bool {
+	return d != nil && d.Rule != nil && d.Rule.IsInForce(l.timeMs)
+}
+
+// hasResponsiveSupport reports whether the responsive validators can decide a proposal of the domain, which may be nil.
+func (l *Ledger) hasResponsiveSupport(d *domain) bool {
+	return l.hasResponsiveQuorum() && (!l.isCalibrated(d) || d.Rule.SumWeight(l.responsive) >= d.Rule.Threshold)
+}
+
+func (l *Ledger) hasResponsiveQuorum() bool {
+	return l.responsive.Count() >= l.log.Committee.GetQuorumSize()
+}
+
+// advanceTime applies the timestamps of a block's ballots.
+func (l *Ledger) advanceTime(batch *Batch) {
+	var heard validatorset.Set
+	for _, record := range batch.Ballots {
+		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {
+			l.validators[validator].sequence = record.Ballot.GetSequence()
+			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
+			heard.Add(validator)
+		}
+	}
+	if heard.IsEmpty() {
+		return
+	}
+	previousTimeMs, previousAwaited := l.timeMs, l.awaited
+	l.timeMs = max(l.timeMs, l.selectTimestamp())
+	stepMs := min(l.timeMs-previousTimeMs, maxClockStepMs)
+	l.steadyMs += stepMs
+	for validator := range heard.All() {
+		l.validators[validator].orderedAtMs, l.validators[validator].orderedAtSteadyMs = l.timeMs, l.steadyMs
+	}
+	l.updateResponsive()
+	l.decidedKeys.prune(l.timeMs)
+	l.cooldown.prune(l.timeMs)
+
+	if l.hasResponsiveQuorum() {
+		l.evidenceMs += stepMs
+	}
+	for _, d := range l.domains {
+		rule := d.Rule
+		if rule == nil {
+			continue
+		}
+		// Up to F of the responsive weight may send heartbeats without voting, or may be silent to stop the clock.
+		if rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight) {
+			d.voteMs += stepMs
+		}
+		hasExpired := rule.IsInForce(previousTimeMs) && !rule.IsInForce(l.timeMs)
+		if hasExpired || l.awaited != previousAwaited {
+			l.markAllChanged(&d.judgeTimers)
+			l.markAllChanged(&d.deadlineTimers)
+		}
+	}
+}
+
+// selectTimestamp returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop.
+func (l *Ledger) selectTimestamp() int64 {
+	timestamps := make([]int64, 0, validatorset.MaxValidators)
+	for index := range l.validators {
+		timestamps = append(timestamps, l.validators[index].timestampMs)
+	}
+	slices.Sort(timestamps)
+	return timestamps[len(timestamps)-1-l.log.Committee.GetFaultTolerance()]
+}
+
+func (l *Ledger) updateResponsive() {
+	windowMs := l.log.Parameters.GetResponsiveWindowMs()
+	l.responsive, l.awaited = validatorset.Set{}, validatorset.Set{}
+	for index, validator := range l.validators {
+		if validator.sequence > 0 && l.timeMs-validator.orderedAtMs <= windowMs {
+			l.responsive.Add(index)
+		}
+		// At genesis every validator is awaited, so that the first decisions also hear a lineage that starts late.
+		if l.steadyMs-validator.orderedAtSteadyMs <= windowMs {
+			l.awaited.Add(index)
+		}
+	}
+	l.isDegraded = !l.hasResponsiveQuorum() || slices.ContainsFunc(l.domains, func(d *domain) bool { return !l.hasResponsiveSupport(d) })
+}
+
+// fireTimers drops what has timed out, and marks the proposals that a timer makes due for evaluation.
+func (l *Ledger) fireTimers() {
+	l.dropUnavailable()
+	l.expireDormant()
+	for _, d := range l.domains {
+		for p := range iterateList[*proposal](&d.judgeTimers) {
+			if !l.isPastJudgeTimeout(p) {
+				break
+			}
+			p.voteTimer.moveTo(&d.deadlineTimers, p)
+			l.markChanged(p)
+		}
+		for p := range iterateList[*proposal](&d.deadlineTimers) {
+			if !l.isPastDeadline(p) {
+				break
+			}
+			l.markChanged(p)
+		}
+	}
+	for p := range iterateList[*proposal](&l.blocked) {
+		if p.confirmAtMs <= l.steadyMs {
+			l.markChanged(p)
+		}
+	}
+}
+
+func (l *Ledger) isPastJudgeTimeout(p *proposal) bool {
+	return p.domain.voteMs-p.availableAtMs >= l.log.Parameters.GetJudgeTimeoutMs()
+}
+
+func (l *Ledger) isPastDeadline(p *proposal) bool {
+	return p.domain.voteMs-p.availableAtMs >= l.log.Parameters.GetDecisionDeadlineMs()
+}

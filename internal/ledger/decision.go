@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"container/list"
+	"fmt"
+	"slices"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	// confirmationDelayMs gives the votes that are still to come time to make a confirmation request unnecessary.
+	confirmationDelayMs = 100
+	// confirmationRepeatMs is the interval between requests for one proposal.
+	confirmationRepeatMs = 1000
+)
+
+// markChanged schedules the proposal's evaluation in the current block.
+func (l *Ledger) markChanged(p *proposal) {
+	if !p.isChanged {
+		p.isChanged = true
+		l.changed = append(l.changed, p)
+	}
+}
+
+func (l *Ledger) markAllChanged(proposals *list.List) {
+	for p := range iterateList[*proposal](proposals) {
+		l.markChanged(p)
+	}
+}
+
+// evaluateChanged evaluates the marked proposals in header order. Evaluating any other proposal would have no effect.
+func (l *Ledger) evaluateChanged() {
+	due := slices.DeleteFunc(l.changed, func(p *proposal) bool {
+		p.isChanged = false
+		return p.available == nil || l.isFarFromDecision(p)
+	})
+	slices.SortFunc(due, compareProposals)
+	for _, p := range due {
+		l.evaluateProposal(p)
+	}
+	clear(due)
+	l.changed = due[:0]
+}
+
+// isFarFromDecision is a shortcut for the common case that no validator rejects and too few have endorsed yet.
+func (l *Ledger) isFarFromDecision(p *proposal) bool {
+	return p.needsVotes() && p.votes.rejectedBy.IsEmpty() && l.isCalibrated(p.domain) && !l.isPastDeadline(p) &&
+		p.domain.Rule.SumWeight(p.votes.endorsedBy) < p.domain.Rule.Threshold
+}
+
+func (l *Ledger) evaluateProposal(p *proposal) {
+	switch {
+	case !l.isCalibrated(p.domain):
+		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED})
+	case !p.needsVotes():
+		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
+	default:
+		l.evaluateVotes(p)
+	}
+}
+
+func (l *Ledger) evaluateVotes(p *proposal) {
+	var unanswered validatorset.Set
+	tally := policy.Tally{IsPastDeadline: l.isPastDeadline(p)}
+	tally.Endorsers, tally.Rejecters = p.votes.findValidVoters()
+	if !l.isPastJudgeTimeout(p) {
+		unanswered = l.awaited.Subtract(p.votes.getAnswered())
+		tally.Outstanding = unanswered.Union(p.votes.rejectedBy.Subtract(tally.Rejecters))
+	}
+	if result := p.domain.Rule.Evaluate(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		l.decideProposal(p, result)
+		return
+	}
+	if !l.needsConfirmation(p, tally, unanswered) {
+		p.confirmAtMs = 0
+		p.confirmTimer.remove()
+		return
+	}
+	if p.confirmAtMs == 0 {
+		p.confirmTimer.moveTo(&l.blocked, p)
+		if !unanswered.IsEmpty() {
+			p.confirmAtMs = l.steadyMs + confirmationDelayMs
+		}
+	}
+	if p.confirmAtMs <= l.steadyMs {
+		p.confirmAtMs = l.steadyMs + confirmationRepeatMs
+		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
+	}
+}
+
+// needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.
+func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered validatorset.Set) bool {
+	rule, endorsedBy, rejectedBy := p.domain.Rule, p.votes.endorsedBy, p.votes.rejectedBy
+	if tally.Endorsers == endorsedBy && tally.Rejecters == rejectedBy {
+		return false
+	}
+	if rule.Evaluate(policy.Tally{Endorsers: endorsedBy, Rejecters: rejectedBy, Outstanding: unanswered}).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		return true
+	}
+	// Rejections that rule out a commit must be valid before the judge timeout stops the wait for them.
+	others := validatorset.NewRange(len(l.validators)).Subtract(rejectedBy)
+	return tally.Rejecters != rejectedBy && rule.Evaluate(policy.Tally{Endorsers: others, Rejecters: rejectedBy}).Outcome != pb.Outcome_OUTCOME_COMMITTED
+}
+
+// decideProposal appends the proposal's entry to the log.
+func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
+	entry := &pb.Entry{
+		Version: signing.FormatVersion, Index: l.frontier.End(), Epoch: l.log.Committee.Epoch,
+		Height: l.header.GetHeight(), LedgerTimeMs: l.timeMs, Decision: l.buildDecision(p, result),
+	}
+	encoded := signing.Marshal(entry)
+	if err := l.frontier.Append(rfc6962.DefaultHasher.HashLeaf(encoded), nil); err != nil {
+		panic(fmt.Sprintf("append entry %d to the Merkle frontier: %v", entry.GetIndex(), err))
+	}
+	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, ProposalID: p.id, KeyID: p.keyID})
+	l.decidedKeys.addDigest(p.keyID, l.timeMs)
+	l.removeProposal(p, result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+}
+
+func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Decision {
+	decision := &pb.Decision{
+		SignedProposal: p.signed, Outcome: result.Outcome, EscalationReason: result.Reason, Lineages: result.Lineages,
+		PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, Encoding: p.available.Header.GetEncoding(),
+		StoredBy: p.available.StoredBy.Encode(), CheckedBy: p.available.CheckedBy.Encode(),
+	}
+	if p.domain != nil {
+		decision.Domain = p.domain.Name
+	}
+	if l.isCalibrated(p.domain) {
+		decision.ProfileDigest = p.domain.Rule.Digest[:]
+		if p.needsVotes() {
+			decision.Votes = p.votes.buildMessage()
+		}
+	}
+	return decision
+}

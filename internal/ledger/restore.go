@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Restore returns the ledger that produced the snapshot with the given parts, which it keeps. It verifies the other
+// parts against the first. For a peer's snapshot, the caller must compare Snapshot.Digest with a certified checkpoint.
+func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
+	state, buckets, err := decodeSnapshot(log, parts)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := New(log)
+	if err := l.restoreState(state, buckets); err != nil {
+		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
+	}
+	snapshot := l.wrapSnapshotParts(parts)
+	l.updateCheckpoint(snapshot)
+	return l, snapshot, nil
+}
+
+// decodeSnapshot returns the state, and the buckets without their times.
+func decodeSnapshot(log *genesis.Log, parts [][]byte) (*pb.SnapshotState, []bucket, error) {
+	if len(parts) == 0 {
+		return nil, nil, errors.New("snapshot has no parts")
+	}
+	index, digests, err := decodeSnapshotIndex(parts[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	if !bytes.Equal(index.GetLogId(), log.ID[:]) {
+		return nil, nil, fmt.Errorf("snapshot belongs to log %.32x, expected %s", index.GetLogId(), log.ID)
+	}
+	if len(parts)-1 != len(digests) {
+		return nil, nil, fmt.Errorf("snapshot has %d parts, expected %d", len(parts), len(digests)+1)
+	}
+	var encodedState []byte
+	var buckets []bucket
+	for number, part := range parts[1:] {
+		if actual := HashSnapshotPart(part); actual != digests[number] {
+			return nil, nil, fmt.Errorf("snapshot part %d has digest %s, expected %s", number+1, actual, digests[number])
+		}
+		if uint32(number) < index.GetStatePartCount() {
+			encodedState = append(encodedState, part...)
+		} else {
+			buckets = append(buckets, bucket{data: slices.Clip(part), digest: digests[number], hashedLength: len(part)})
+		}
+	}
+	state := &pb.SnapshotState{}
+	if err := signing.Unmarshal(encodedState, state); err != nil {
+		return nil, nil, fmt.Errorf("decode snapshot state: %w", err)
+	}
+	return state, buckets, nil
+}
+
+func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err error) {
+	l.header = state.GetHeader()
+	if l.frontier, err = rangeFactory.NewRange(0, state.GetLogSize(), state.GetFrontier()); err != nil {
+		return fmt.Errorf("frontier: %w", err)
+	}
+	if err := l.restoreClocks(state); err != nil {
+		return err
+	}
+	if err := l.restoreBuckets(state, buckets); err != nil {
+		return err
+	}
+	var attempts []*Attempt
+	for number, message := range state.GetProposals() {
+		restored, err := l.restoreProposal(message)
+		if err != nil {
+			return fmt.Errorf("proposal %d: %w", number, err)
+		}
+		attempts = append(attempts, restored...)
+	}
+	l.restoreAttempts(attempts)
+	return nil
+}
+
+func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
+	if len(state.GetValidators()) != len(l.validators) || len(state.GetVoteClocksMs()) != len(l.domains) {
+		return fmt.Errorf("state has %d validators and %d domains, expected %d and %d",
+			len(state.GetValidators()), len(state.GetVoteClocksMs()), len(l.validators), len(l.domains))
+	}
+	l.timeMs, l.steadyMs, l.evidenceMs = state.GetLedgerTimeMs(), state.GetSteadyClockMs(), state.GetEvidenceClockMs()
+	for index, voteMs := range state.GetVoteClocksMs() {
+		l.domains[index].voteMs = voteMs
+	}
+	for index, validator := range state.GetValidators() {
+		l.validators[index] = validatorClock{
+			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
+			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
+		}
+	}
+	l.updateResponsive()
+	return nil
+}
+
+func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
+	if expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()); len(buckets) != expected {
+		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
+	}
+	for _, table := range []struct {
+		messages      []*pb.SnapshotBucket
+		restoreBucket func(bucket) error
+	}{
+		{state.GetKeyBuckets(), l.decidedKeys.restoreBucket},
+		{state.GetCooldownBuckets(), l.cooldown.restoreBucket},
+		{state.GetPositionBuckets(), l.positions.restoreBucket},
+	} {
+		for _, message := range table.messages {
+			buckets[0].openedAtMs, buckets[0].usedAtMs = message.GetOpenedAtMs(), message.GetUsedAtMs()
+			if err := table.restoreBucket(buckets[0]); err != nil {
+				return err
+			}
+			buckets = buckets[1:]
+		}
+	}
+	return nil
+}
+
+// restoreProposal registers a proposal as dormant, and returns its attempts for restoreAttempts.
+func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, error) {
+	signed := message.GetSignedProposal()
+	p := &proposal{
+		identity: identifyProposal(signed.GetProposal()), signed: signed, domain: l.findDomain(l.log.FindDomainByPolicy(message.GetPolicyDigest())),
+		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
+		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
+	}
+	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil) {
+		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
+	}
+	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
+	p.votes.restoreMessage(message.GetVotes(), bitmaps)
+	var attempts []*Attempt
+	for index, source := range message.GetAttempts() {
+		header := &pb.Attempt{
+			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
+			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(),
+		}
+		attempts = append(attempts, &Attempt{
+			ID: signing.HashAttempt(header), ProposalID: p.id, Header: header, proposal: p,
+			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
+			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
+		})
+		if uint32(index+1) == message.GetAvailableAttempt() {
+			p.available = attempts[index]
+		}
+	}
+	if bitmaps.err != nil {
+		return nil, bitmaps.err
+	}
+	l.addProposal(p)
+	l.dormant[p] = struct{}{}
+	if p.confirmAtMs != 0 {
+		p.confirmTimer.moveTo(&l.blocked, p)
+	}
+	return attempts, nil
+}
+
+// restoreAttempts registers the attempts and rebuilds the timer lists, each in its own order.
+func (l *Ledger) restoreAttempts(attempts []*Attempt) {
+	slices.SortFunc(attempts, compareAttempts)
+	var voting []*proposal
+	for _, attempt := range attempts {
+		l.addAttempt(attempt)
+		attempt.isAvailable = l.hasDurableEvidence(attempt)
+		for ingress := range attempt.ingresses.All() {
+			l.attemptsByIngress[ingress]++
+		}
+		if p := attempt.proposal; p.available == attempt && p.needsVotes() {
+			voting = append(voting, p)
+		}
+	}
+	slices.SortFunc(attempts, func(a, b *Attempt) int { return cmp.Compare(a.admittedAtMs, b.admittedAtMs) })
+	for _, attempt := range attempts {
+		if !attempt.isAvailable {
+			attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
+		}
+	}
+	slices.SortFunc(voting, func(a, b *proposal) int { return cmp.Compare(a.availableAtMs, b.availableAtMs) })
+	for _, p := range voting {
+		if l.isPastJudgeTimeout(p) {
+			p.voteTimer.moveTo(&p.domain.deadlineTimers, p)
+		} else {
+			p.voteTimer.moveTo(&p.domain.judgeTimers, p)
+		}
+	}
+}
