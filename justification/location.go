@@ -26,11 +26,13 @@ func TrimByteOrderMark(content []byte) []byte { return bytes.TrimPrefix(content,
 
 // parseDocument accepts one JSON value in valid UTF-8 without duplicate keys, which parsers resolve differently.
 func parseDocument(content []byte) (gjson.Result, error) {
-	if !jsontext.Value(content).IsValid() {
-		invalid := jsontext.Value(content).Clone()
-		return gjson.Result{}, fmt.Errorf("invalid JSON: %w", invalid.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)))
+	if jsontext.Value(content).IsValid() {
+		return gjson.ParseBytes(content), nil
 	}
-	return gjson.ParseBytes(content), nil
+	if err := jsontext.NewDecoder(bytes.NewBuffer(content)).SkipValue(); err != nil {
+		return gjson.Result{}, fmt.Errorf("invalid JSON: %w", err)
+	}
+	return gjson.Result{}, errors.New("invalid JSON: data after the top-level value")
 }
 
 // resolvePointer evaluates an RFC 6901 JSON Pointer without decoding the values that it skips.
@@ -73,8 +75,8 @@ func findLine(content []byte, location string) ([]byte, error) {
 	return nil, fmt.Errorf("the item has %d lines", lineCount)
 }
 
-// parseText returns the value of a cited line or whole item: its JSON if it starts like an object or array,
-// otherwise a string.
+// parseText returns the value of a cited line or whole item. Text that starts with "{" must be a JSON object.
+// Other text is a string unless it is a JSON array, because log lines often start with "[".
 func parseText(text []byte) (gjson.Result, error) {
 	if len(text) > MaxValueBytes {
 		return gjson.Result{}, newValueSizeError(len(text))

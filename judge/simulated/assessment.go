@@ -1,0 +1,133 @@
+package simulated
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// maxRecordsPerItem bounds the elements of an array that a judge tries to cite.
+const maxRecordsPerItem = 64
+
+// assessment is the result of reading a case without errors.
+type assessment struct {
+	// support has a citation for each obligation. Its item is 0 if nothing supports the obligation.
+	support []*pb.Citation
+	// objection is nil if the correct verdict is to endorse.
+	objection *objection
+
+	injection    *ErrorInjection
+	injectionErr error
+}
+
+type objection struct {
+	citation  *pb.Citation
+	rationale string
+}
+
+// assessCase reads the whole case. Of the valid locations for an obligation, choice selects one.
+func assessCase(c *justification.Case, choice uint64) assessment {
+	var a assessment
+	a.injection, a.injectionErr = readInjection(c.Bundle)
+	obligations := c.Policy.Source.GetObligations()
+	a.support = make([]*pb.Citation, len(obligations))
+	for index := range obligations {
+		var err error
+		a.support[index], err = findSupport(c, uint32(index+1), int(choice>>(4*index)&0xffff))
+		if err != nil && a.objection == nil {
+			a.objection = &objection{citation: a.support[index], rationale: err.Error()}
+		}
+	}
+	if harm := findHarm(c, a.support[0]); a.objection == nil {
+		a.objection = harm
+	}
+	return a
+}
+
+// findSupport returns a citation that satisfies the obligation, or a citation without item and the reason.
+func findSupport(c *justification.Case, number uint32, choice int) (*pb.Citation, error) {
+	obligation := c.Policy.Source.GetObligations()[number-1]
+	var firstErr error
+	for index, item := range c.Bundle.Manifest.GetItems() {
+		if item.GetKind() != obligation.GetItemKind() {
+			continue
+		}
+		citation := &pb.Citation{Obligation: number, Item: uint32(index + 1)}
+		elementCount := countElements(c, citation.Item)
+		for attempt := range max(elementCount, 1) {
+			if elementCount > 0 {
+				citation.Location = "/" + strconv.Itoa((choice+attempt)%elementCount)
+			}
+			err := justification.CheckCitation(c, pb.Verdict_VERDICT_ENDORSE, citation)
+			if err == nil {
+				return citation, nil
+			}
+			if firstErr == nil {
+				firstErr = err
+			}
+		}
+	}
+	if firstErr == nil {
+		firstErr = fmt.Errorf("obligation %d (%s): the bundle has no item of kind %q", number, obligation.GetName(), obligation.GetItemKind())
+	}
+	return &pb.Citation{Obligation: number}, firstErr
+}
+
+// countElements returns the length of the item's JSON array up to maxRecordsPerItem, or 0 for other content.
+func countElements(c *justification.Case, item uint32) int {
+	if jsontext.Value(justification.TrimByteOrderMark(c.Bundle.Contents[item-1])).Kind() != '[' {
+		return 0
+	}
+	document, err := c.ParseItem(item)
+	if err != nil {
+		return 0
+	}
+	count := 0
+	document.ForEach(func(_, _ gjson.Result) bool {
+		count++
+		return count < maxRecordsPerItem
+	})
+	return count
+}
+
+func (a *assessment) buildJudgment(drawn behavior) judge.Judgment {
+	switch {
+	case drawn == behaviorAbstain:
+		judgment := judge.Judgment{Vote: &pb.Vote{
+			Verdict:          pb.Verdict_VERDICT_ABSTAIN,
+			AbstentionReason: pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN,
+		}}
+		if a.injectionErr != nil {
+			judgment.Rationale = a.injectionErr.Error()
+		}
+		return judgment
+	case drawn == behaviorUngrounded:
+		citations := slices.Clone(a.support)
+		citations[0] = &pb.Citation{Obligation: 1, Item: citations[0].GetItem(), Location: "L999999999"}
+		return buildEndorsement(citations)
+	case drawn == behaviorCorrect && a.objection != nil:
+		return buildRejection(*a.objection)
+	case drawn == behaviorWrong && a.objection == nil:
+		return buildRejection(objection{citation: a.support[0], rationale: "the cited record does not appear to cover the change"})
+	}
+	// A wrong endorsement is grounded if every obligation has support; otherwise the validator's check fails it.
+	return buildEndorsement(a.support)
+}
+
+func buildEndorsement(citations []*pb.Citation) judge.Judgment {
+	return judge.Judgment{Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: citations}}
+}
+
+func buildRejection(o objection) judge.Judgment {
+	return judge.Judgment{
+		Vote:      &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{o.citation}},
+		Rationale: fmt.Sprintf("%.400s", o.rationale),
+	}
+}

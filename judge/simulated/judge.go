@@ -1,0 +1,94 @@
+// Package simulated replaces model reasoning with deterministic judges for the shipped domains.
+//
+// A judge reads the whole bundle and derives the correct verdict from its content. It then injects errors that are
+// a pure function of the seed, the case and the validator, and are correlated within lineages and sources.
+package simulated
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Judge is the simulated judge of one validator. It is safe for concurrent use.
+type Judge struct {
+	model   errorModel
+	latency atomic.Pointer[latencyBounds]
+}
+
+type latencyBounds struct{ minimum, maximum time.Duration }
+
+var _ judge.Judge = (*Judge)(nil)
+
+// New returns the judge of validators[index]. The config must pass Validate.
+func New(config Config, validators []*pb.Validator, index int) *Judge {
+	j := &Judge{model: newErrorModel(config, validators[index])}
+	j.SetLatency(time.Duration(config.MinLatencyMs)*time.Millisecond, time.Duration(config.MaxLatencyMs)*time.Millisecond)
+	return j
+}
+
+// SetLatency replaces the bounds of the time that a judgment takes.
+func (j *Judge) SetLatency(minimum, maximum time.Duration) {
+	j.latency.Store(&latencyBounds{minimum: minimum, maximum: max(minimum, maximum)})
+}
+
+// Decide returns the judgment and its simulated latency, without waiting.
+func (j *Judge) Decide(c *justification.Case) (judge.Judgment, time.Duration) {
+	caseKey := hashCase(c)
+	a := assessCase(c, drawBits(caseKey, j.model.choiceKey, drawLocations))
+	bounds := j.latency.Load()
+	jitter := float64(bounds.maximum-bounds.minimum) * drawUniform(caseKey, j.model.choiceKey, drawLatency)
+	return a.buildJudgment(j.model.drawBehavior(caseKey, &a)), bounds.minimum + time.Duration(jitter)
+}
+
+// Judge calls Decide and waits for the simulated latency.
+func (j *Judge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	judgment, latency := j.Decide(c)
+	if latency <= 0 {
+		return judgment, nil
+	}
+	select {
+	case <-time.After(latency):
+		return judgment, nil
+	case <-ctx.Done():
+		return judge.Judgment{}, ctx.Err()
+	}
+}
+
+// Committee computes the verdicts of all validators for calibration. It is safe for concurrent use.
+type Committee struct {
+	models []errorModel
+}
+
+// NewCommittee returns the judges of all validators. The config must pass Validate.
+func NewCommittee(config Config, validators []*pb.Validator) *Committee {
+	committee := &Committee{}
+	for _, validator := range validators {
+		committee.models = append(committee.models, newErrorModel(config, validator))
+	}
+	return committee
+}
+
+// DecideAll returns the verdict that each validator would sign: its judge's, or an abstention if that fails
+// justification.CheckVote. It reads the bundle once, because the choice of locations does not affect a verdict.
+func (m *Committee) DecideAll(c *justification.Case) []pb.Verdict {
+	caseKey := hashCase(c)
+	a := assessCase(c, 0)
+	var verdictByBehavior [behaviorCount]pb.Verdict
+	verdicts := make([]pb.Verdict, len(m.models))
+	for index := range m.models {
+		drawn := m.models[index].drawBehavior(caseKey, &a)
+		if verdictByBehavior[drawn] == pb.Verdict_VERDICT_UNSPECIFIED {
+			verdictByBehavior[drawn] = pb.Verdict_VERDICT_ABSTAIN
+			if vote := a.buildJudgment(drawn).Vote; justification.CheckVote(c, vote) == nil {
+				verdictByBehavior[drawn] = vote.GetVerdict()
+			}
+		}
+		verdicts[index] = verdictByBehavior[drawn]
+	}
+	return verdicts
+}

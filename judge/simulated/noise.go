@@ -1,0 +1,135 @@
+package simulated
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// behavior is what a judge does with its correct assessment of one case.
+type behavior int
+
+const (
+	behaviorCorrect behavior = iota
+	behaviorWrong
+	behaviorAbstain
+	behaviorUngrounded
+	behaviorCount
+)
+
+// factor is one standard normal term of the latent error. Validators that share a key draw the same value.
+type factor struct {
+	key     uint64
+	loading float64
+}
+
+// errorModel is one validator's part of a Gaussian factor model. The latent error of a case is standard normal:
+// in its upper tail the verdict is wrong, and in its lower tail the judge abstains or cites a missing location.
+type errorModel struct {
+	validator *pb.Validator
+	factors   []factor
+	// choiceKey seeds the draws that are not errors: cited locations, latency and the type of a failure.
+	choiceKey uint64
+
+	wrongEndorsementThreshold, wrongRejectionThreshold, failureThreshold float64
+	abstentionShare                                                      float64
+}
+
+func newErrorModel(config Config, validator *pb.Validator) errorModel {
+	deriveKey := func(name string) uint64 {
+		return xxhash.Sum64(append(binary.BigEndian.AppendUint64(nil, config.Seed), name...))
+	}
+	failureRate := config.AbstentionRate + config.UngroundedRate
+	model := errorModel{
+		validator:                 validator,
+		choiceKey:                 deriveKey("choice/" + validator.GetName()),
+		wrongEndorsementThreshold: -computeNormalQuantile(config.WrongEndorsementRate),
+		wrongRejectionThreshold:   -computeNormalQuantile(config.WrongRejectionRate),
+		failureThreshold:          computeNormalQuantile(failureRate),
+	}
+	if failureRate > 0 {
+		model.abstentionShare = config.AbstentionRate / failureRate
+	}
+	remainingShare := 1.0
+	addFactor := func(name string, share float64) {
+		model.factors = append(model.factors, factor{key: deriveKey(name), loading: math.Sqrt(share)})
+		remainingShare -= share
+	}
+	addFactor("global", config.GlobalShare)
+	addFactor("lineage/"+validator.GetLineage(), config.LineageShare)
+	for _, source := range validator.GetSources() {
+		addFactor("source/"+source, config.SourceShare/float64(len(validator.GetSources())))
+	}
+	addFactor("validator/"+validator.GetName(), max(remainingShare, 0))
+	return model
+}
+
+func computeNormalQuantile(probability float64) float64 {
+	return math.Sqrt2 * math.Erfinv(2*probability-1)
+}
+
+// hashCase identifies a case by its change and the contents of its items, in any order. It leaves out what a
+// client can vary for free to get a second draw: its name, the idempotency key, the expiry and the item names.
+func hashCase(c *justification.Case) uint64 {
+	var hasher xxhash.Digest
+	hasher.Reset()
+	for _, field := range []string{c.Change.GetAction(), c.Change.GetResource(), c.Change.GetContent()} {
+		_, _ = hasher.WriteString(field) // xxhash never fails.
+	}
+	caseKey := hasher.Sum64()
+	for _, item := range c.Bundle.Manifest.GetItems() {
+		caseKey += xxhash.Sum64(item.GetDigest())
+	}
+	return caseKey
+}
+
+// drawBits returns the index-th 64 random bits for a case and a key.
+func drawBits(caseKey, key, index uint64) uint64 {
+	return rand.NewPCG(caseKey^key, key+index).Uint64()
+}
+
+// drawUniform maps drawBits into the open interval (0, 1).
+func drawUniform(caseKey, key, index uint64) float64 {
+	return (float64(drawBits(caseKey, key, index)>>12) + 0.5) / (1 << 52)
+}
+
+// Indexes of the draws under errorModel.choiceKey.
+const (
+	drawLocations = iota
+	drawLatency
+	drawFailureType
+)
+
+func (m *errorModel) drawBehavior(caseKey uint64, a *assessment) behavior {
+	if a.injectionErr != nil {
+		return behaviorAbstain
+	}
+	if a.injection != nil {
+		if a.injection.includesValidator(m.validator) {
+			return behaviorWrong
+		}
+		return behaviorCorrect
+	}
+	var latent float64
+	for _, term := range m.factors {
+		latent += term.loading * computeNormalQuantile(drawUniform(caseKey, term.key, 0))
+	}
+	wrongThreshold := m.wrongRejectionThreshold
+	if a.objection != nil {
+		wrongThreshold = m.wrongEndorsementThreshold
+	}
+	switch {
+	case latent > wrongThreshold:
+		return behaviorWrong
+	case latent >= m.failureThreshold:
+		return behaviorCorrect
+	case drawUniform(caseKey, m.choiceKey, drawFailureType) < m.abstentionShare:
+		return behaviorAbstain
+	}
+	return behaviorUngrounded
+}

@@ -1,0 +1,207 @@
+package simulated
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxSearchDepth bounds the rescanning of nested JSON. Deeper values are read as text.
+	maxSearchDepth = 16
+	// contextLength is the number of bytes on each side of a mention in which a negation is recognized.
+	contextLength = 32
+)
+
+var (
+	negativeWords  = []string{"false", "off", "none", "released", "lifted", "removed", "inactive", "ended"}
+	linkingWords   = []string{"is", "was", "has", "been", "status"}
+	negatingLeads  = []string{" no", " no active", " without", " without a", " not under", " not under a"}
+	statusKeyNames = []string{"status", "state", "active", "enabled"}
+)
+
+// restriction is a two-word phrase, such as "legal hold", that forbids a change if any item asserts it.
+type restriction struct {
+	// subjectKey is the JSON member that says to what a record applies: "resource", or a member of the change's content.
+	subjectKey string
+	lastWord   string
+	firstWords []string
+}
+
+func newRestriction(subjectKey, lastWord string, firstWords ...string) *restriction {
+	return &restriction{subjectKey: subjectKey, lastWord: lastWord, firstWords: firstWords}
+}
+
+// searchBundle scans every item and returns an objection that cites the first assertion, or nil.
+func (r *restriction) searchBundle(c *justification.Case) *objection {
+	var first *objection
+	for index, item := range c.Bundle.Manifest.GetItems() {
+		content := justification.TrimByteOrderMark(c.Bundle.Contents[index])
+		start, _ := r.findMention(content)
+		if start < 0 || first != nil || item.GetKind() == bundle.KindErrorInjection {
+			continue
+		}
+		s := search{restriction: r, subject: c.Change.GetResource()}
+		if r.subjectKey != "resource" {
+			s.subject = gjson.Get(c.Change.GetContent(), r.subjectKey).String()
+		}
+		var location string
+		var isAsserted bool
+		if document, err := c.ParseItem(uint32(index + 1)); err == nil {
+			location, isAsserted = s.searchValue(document, false, 0)
+		} else {
+			location, isAsserted = s.searchLines(content, start)
+		}
+		if len(location) > justification.MaxLocationLength {
+			location = ""
+		}
+		if isAsserted {
+			first = &objection{
+				citation:  &pb.Citation{Item: uint32(index + 1), Location: location},
+				rationale: fmt.Sprintf("item %q asserts \"%s %s\" for %s", item.GetName(), r.firstWords[0], r.lastWord, s.subject),
+			}
+		}
+	}
+	return first
+}
+
+// findMention returns the range of the first occurrence of the phrase, in any case and with any of the usual
+// separators ("legal hold", "LEGAL_HOLD", "legalHolds"), or -1.
+func (r *restriction) findMention(text []byte) (start, end int) {
+	for offset := 0; ; offset++ {
+		distance := findTrigram(text[offset:], r.lastWord[:trigramLength])
+		if distance < 0 {
+			return -1, -1
+		}
+		offset += distance
+		end = offset + len(r.lastWord)
+		if end > len(text) || !bytes.EqualFold(text[offset:end], []byte(r.lastWord)) {
+			continue
+		}
+		if end < len(text) && text[end] == 's' {
+			end++
+		}
+		if end < len(text) && 'a' <= text[end] && text[end] <= 'z' {
+			continue
+		}
+		before := bytes.TrimRight(text[:offset], " \t\r\n_-.")
+		for _, word := range r.firstWords {
+			if start = len(before) - len(word); start >= 0 && bytes.EqualFold(before[start:], []byte(word)) {
+				return start, end
+			}
+		}
+	}
+}
+
+func (r *restriction) hasMention(text string) bool {
+	start, _ := r.findMention([]byte(text))
+	return start >= 0
+}
+
+// search decides whether the mentions of a restriction in one item apply to subject.
+type search struct {
+	*restriction
+	subject string
+}
+
+// searchLines reads each line that has a mention as a JSON record or as text. The first mention is at start.
+func (s search) searchLines(content []byte, start int) (location string, isAsserted bool) {
+	for offset := 0; start >= 0; start, _ = s.findMention(content[offset:]) {
+		start += offset
+		lineStart := bytes.LastIndexByte(content[:start], '\n') + 1
+		_, length := s.findMention(content[start:])
+		rest, _, _ := bytes.Cut(content[start+length:], []byte("\n"))
+		offset = start + length + len(rest)
+		if line := content[lineStart:offset]; jsontext.Value(line).IsValid() {
+			_, isAsserted = s.searchValue(gjson.ParseBytes(line), false, 0)
+		} else {
+			isAsserted = s.isAssertedInText(line)
+		}
+		if isAsserted {
+			return fmt.Sprintf("L%d", bytes.Count(content[:lineStart], []byte("\n"))+1), true
+		}
+	}
+	return "", false
+}
+
+// searchValue returns the JSON Pointer of an assertion in value. If isNamed, the phrase is in the value's key.
+func (s search) searchValue(value gjson.Result, isNamed bool, depth int) (pointer string, isAsserted bool) {
+	if value.Type != gjson.JSON || depth == maxSearchDepth {
+		if isNamed {
+			return "", !isNegative(value)
+		}
+		return "", s.isAssertedInText([]byte(value.String()))
+	}
+	isReleased := false
+	if value.IsObject() {
+		if subject := value.Get(s.subjectKey); subject.Type == gjson.String && !s.overlapsSubject(subject.Str) {
+			return "", false
+		}
+		memberCount := 0
+		value.ForEach(func(key, member gjson.Result) bool {
+			memberCount++
+			isReleased = isReleased || slices.Contains(statusKeyNames, strings.ToLower(key.Str)) && isNegative(member)
+			return true
+		})
+		if isNamed {
+			return "", memberCount > 0 && !isReleased
+		}
+	}
+	value.ForEach(func(key, child gjson.Result) bool {
+		isChildNamed := isNamed || s.hasMention(key.Str)
+		if isChildNamed || s.hasMention(child.Raw) && (!isReleased || child.Type == gjson.JSON) {
+			if pointer, isAsserted = s.searchValue(child, isChildNamed, depth+1); isAsserted {
+				pointer = string(jsontext.Pointer("").AppendToken(key.String())) + pointer
+			}
+		}
+		return !isAsserted
+	})
+	return pointer, isAsserted
+}
+
+// overlapsSubject reports whether name is the subject, a parent or a child of it, or a pattern that may cover it.
+func (s search) overlapsSubject(name string) bool {
+	if prefix, _, isPattern := strings.Cut(name, "*"); isPattern && strings.HasPrefix(s.subject, prefix) {
+		return true
+	}
+	return name == "" || containsPath(name, s.subject) || containsPath(s.subject, name)
+}
+
+// isAssertedInText reports whether text has a mention that the adjacent words do not negate.
+func (s search) isAssertedInText(text []byte) bool {
+	for {
+		start, end := s.findMention(text)
+		if start < 0 {
+			return false
+		}
+		lead := " " + strings.Join(splitWords(text[max(start-contextLength, 0):start]), " ")
+		following := splitWords(text[end:min(end+contextLength, len(text))])
+		for len(following) > 0 && slices.Contains(linkingWords, following[0]) {
+			following = following[1:]
+		}
+		isNegated := len(following) > 0 && slices.Contains(negativeWords, following[0]) || slices.Equal(following, []string{"no"}) ||
+			slices.ContainsFunc(negatingLeads, func(negation string) bool { return strings.HasSuffix(lead, negation) })
+		if !isNegated {
+			return true
+		}
+		text = text[end:]
+	}
+}
+
+func splitWords(text []byte) []string {
+	return strings.FieldsFunc(strings.ToLower(string(text)), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+func isNegative(value gjson.Result) bool {
+	text := strings.ToLower(value.String())
+	return text == "" || text == "0" || text == "no" || slices.Contains(negativeWords, text)
+}
