@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// Decision is a verified entry. Only the outcome OUTCOME_COMMITTED authorizes its change.
+type Decision struct {
+	Index      uint64
+	ProposalID signing.Digest
+	Outcome    pb.Outcome
+	Entry      *pb.Entry
+	// Certificate is nil in the result of VerifyEntry.
+	Certificate *pb.Certificate
+	// IsFull is set if the ballots and the justifications were verified too.
+	IsFull bool
+	// IsSimulation is set if genesis admits simulated judges and injected errors.
+	IsSimulation bool
+
+	// Rule is nil if no profile was in force. The fields below it are then zero.
+	Rule *policy.Rule
+	// Endorsers and Rejecters cast votes whose citations are confirmed.
+	Endorsers, Rejecters validatorset.Set
+	// The weights are effective weights.
+	EndorsingWeight, RejectingWeight, Threshold, TotalWeight uint64
+
+	change *justification.Change
+	client *genesis.Client
+	domain *genesis.Domain
+	votes  voteTable
+}
+
+// GetProposal returns the proposal that was decided.
+func (d *Decision) GetProposal() *pb.Proposal {
+	return d.Entry.GetDecision().GetSignedProposal().GetProposal()
+}
+
+// CheckProposal returns an error unless the decision is about exactly this proposal.
+func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
+	if err := d.CheckChange(proposal.GetChange()); err != nil {
+		return err
+	}
+	decided := d.GetProposal()
+	if !bytes.Equal(proposal.GetManifestDigest(), decided.GetManifestDigest()) {
+		return fmt.Errorf("decision is about other evidence: manifest digest %x, expected %.32x", decided.GetManifestDigest(), proposal.GetManifestDigest())
+	}
+	if !proto.Equal(proposal, decided) {
+		return fmt.Errorf("decision is about another proposal: client %q with idempotency key %q, expected %q with %q",
+			decided.GetClient(), decided.GetIdempotencyKey(), proposal.GetClient(), proposal.GetIdempotencyKey())
+	}
+	return nil
+}
+
+// CheckChange returns an error unless the decision is about this change, whose content must be canonical.
+func (d *Decision) CheckChange(change *pb.Change) error {
+	decided := d.GetProposal().GetChange()
+	if decided.GetAction() != change.GetAction() || decided.GetResource() != change.GetResource() {
+		return fmt.Errorf("decision is about another change: %q on %q, expected %q on %q",
+			decided.GetAction(), decided.GetResource(), change.GetAction(), change.GetResource())
+	}
+	if decided.GetContent() != change.GetContent() {
+		return fmt.Errorf("decision is about another change: content %.200s, expected %.200s", decided.GetContent(), change.GetContent())
+	}
+	return nil
+}
+
+// Describe returns the reason for the outcome in one line. It may quote the client's text.
+func (d *Decision) Describe() string {
+	record := d.Entry.GetDecision()
+	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
+	switch d.Outcome {
+	case pb.Outcome_OUTCOME_COMMITTED:
+		return endorsements + "; no lineage exceeds its budget"
+	case pb.Outcome_OUTCOME_REFUSED:
+		return fmt.Sprintf("valid rejections weigh %d of %d, so the threshold of %d is out of reach; %s",
+			d.RejectingWeight, d.TotalWeight, d.Threshold, d.describeObjection())
+	}
+	switch record.GetEscalationReason() {
+	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
+		return "uncalibrated: " + d.describeMissingRule()
+	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
+		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
+	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:
+		return fmt.Sprintf("lineage dissent: %s%s; %s", endorsements, d.describeLineages(), d.describeObjection())
+	case pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET:
+		return fmt.Sprintf("share budget exceeded by lineage %s: %s, which they reach only in unscaled weights",
+			strings.Join(record.GetLineages(), ", "), endorsements)
+	default:
+		return "deadline passed: " + endorsements + d.describeLineages()
+	}
+}
+
+func (d *Decision) describeMissingRule() string {
+	switch {
+	case d.domain == nil:
+		return fmt.Sprintf("no single domain covers this %q change", d.change.GetAction())
+	case d.domain.Rule == nil:
+		return fmt.Sprintf("domain %q has no profile for the current policy and validators", d.domain.Name)
+	default:
+		return fmt.Sprintf("the profile of domain %q has expired", d.domain.Name)
+	}
+}
+
+// describeLineages returns one clause for each lineage that the entry names.
+func (d *Decision) describeLineages() string {
+	var clauses strings.Builder
+	for index, lineage := range d.Rule.Lineages {
+		if !slices.Contains(d.Entry.GetDecision().GetLineages(), lineage.Name) {
+			continue
+		}
+		budgets := d.Rule.Profile.GetLineages()[index]
+		rejecting := d.Rule.SumWeight(lineage.Members.Intersect(d.Rejecters))
+		abstaining := lineage.Weight - rejecting - d.Rule.SumWeight(lineage.Members.Intersect(d.Endorsers))
+		if rejecting > budgets.GetRejectionBudget() {
+			fmt.Fprintf(&clauses, "; lineage %s rejects with weight %d, above its budget of %d", lineage.Name, rejecting, budgets.GetRejectionBudget())
+		} else {
+			fmt.Fprintf(&clauses, "; lineage %s abstains with weight %d, above its budget of %d", lineage.Name, abstaining, budgets.GetAbstentionBudget())
+		}
+	}
+	return clauses.String()
+}
+
+// describeObjection returns the citation that most valid rejections make.
+func (d *Decision) describeObjection() string {
+	var citation *pb.Citation
+	var rejecterCount int
+	for index, support := range d.votes.citations {
+		if count := support.CitedBy.Intersect(d.Rejecters).Count(); count > rejecterCount {
+			citation, rejecterCount = d.Entry.GetDecision().GetVotes().GetCitations()[index].GetCitation(), count
+		}
+	}
+	obligation := "the change"
+	if obligations, number := d.domain.Policy.Source.GetObligations(), int(citation.GetObligation()); number >= 1 && number <= len(obligations) {
+		obligation = fmt.Sprintf("obligation %q", obligations[number-1].GetName())
+	}
+	prefix := fmt.Sprintf("%d of %d rejecters", rejecterCount, d.Rejecters.Count())
+	switch {
+	case citation.GetItem() == 0:
+		return fmt.Sprintf("%s find no support for %s", prefix, obligation)
+	case citation.GetLocation() == "":
+		return fmt.Sprintf("%s cite evidence item %d against %s", prefix, citation.GetItem(), obligation)
+	default:
+		return fmt.Sprintf("%s cite evidence item %d at %q against %s", prefix, citation.GetItem(), citation.GetLocation(), obligation)
+	}
+}

@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// VerifyEntry checks that the entry's outcome follows from its change and votes under the commit rule.
+// It verifies no signature: the caller must have proved that the entry is in the log, as VerifyEntryRange does.
+func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
+	decision, err := v.decodeEntry(entry)
+	if err == nil {
+		err = v.verifyOutcome(decision)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+	}
+	return decision, nil
+}
+
+// decodeEntry validates the entry's form, and derives its domain, rule and valid votes.
+func (v *Verifier) decodeEntry(entry *pb.Entry) (*Decision, error) {
+	if entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != v.log.Committee.Epoch {
+		return nil, fmt.Errorf("version is %d and epoch is %d, expected %d and %d",
+			entry.GetVersion(), entry.GetEpoch(), signing.FormatVersion, v.log.Committee.Epoch)
+	}
+	record := entry.GetDecision()
+	proposal := record.GetSignedProposal().GetProposal()
+	change, err := genesis.ValidateProposal(proposal)
+	if err != nil {
+		return nil, err
+	}
+	decision := &Decision{
+		Index:        entry.GetIndex(),
+		ProposalID:   signing.HashProposal(proposal),
+		Outcome:      record.GetOutcome(),
+		Entry:        entry,
+		IsSimulation: v.log.Genesis.GetSimulation(),
+		change:       change,
+		client:       v.log.FindClient(proposal.GetClient()),
+		domain:       v.log.MatchDomain(change),
+	}
+	if !decision.client.HasRole(pb.Role_ROLE_PROPOSER) {
+		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
+	}
+	if err := bindDomain(decision); err != nil {
+		return nil, err
+	}
+	if decision.votes, err = decodeVoteTable(record, len(v.log.Validators)); err != nil {
+		return nil, err
+	}
+	if decision.Rule != nil {
+		votes := &decision.votes
+		decision.Endorsers, decision.Rejecters = policy.FindValidVoters(votes.endorsedBy, votes.rejectedBy, votes.citations,
+			len(decision.domain.Policy.Source.GetObligations()), v.log.ByzantineCount)
+		decision.EndorsingWeight, decision.RejectingWeight = decision.Rule.SumWeight(decision.Endorsers), decision.Rule.SumWeight(decision.Rejecters)
+		decision.Threshold, decision.TotalWeight = decision.Rule.Threshold, decision.Rule.TotalWeight
+	}
+	return decision, nil
+}
+
+// bindDomain selects the rule in force for the derived domain, and checks that the entry names both.
+func bindDomain(decision *Decision) error {
+	var name string
+	var policyDigest, profileDigest []byte
+	if domain := decision.domain; domain != nil {
+		name, policyDigest = domain.Name, domain.Policy.Digest[:]
+		if domain.Rule != nil && domain.Rule.IsInForce(decision.Entry.GetLedgerTimeMs()) {
+			decision.Rule, profileDigest = domain.Rule, domain.Rule.Digest[:]
+		}
+	}
+	record := decision.Entry.GetDecision()
+	if record.GetDomain() != name || !bytes.Equal(record.GetPolicyDigest(), policyDigest) {
+		return fmt.Errorf("domain is %q with policy [%.32x], but the change belongs to %q with policy [%x]",
+			record.GetDomain(), record.GetPolicyDigest(), name, policyDigest)
+	}
+	if !bytes.Equal(record.GetProfileDigest(), profileDigest) {
+		return fmt.Errorf("profile is [%.32x], but the profile in force at ledger time %d ms is [%x]",
+			record.GetProfileDigest(), decision.Entry.GetLedgerTimeMs(), profileDigest)
+	}
+	return nil
+}
+
+func (v *Verifier) verifyOutcome(decision *Decision) error {
+	storedCount, checkedCount := decision.votes.storedBy.Count(), decision.votes.checkedBy.Count()
+	if quorumSize := v.log.Committee.GetQuorumSize(); storedCount < quorumSize || checkedCount <= v.log.ByzantineCount {
+		return fmt.Errorf("%d validators stored the evidence and %d checked it, expected at least %d and %d",
+			storedCount, checkedCount, quorumSize, v.log.ByzantineCount+1)
+	}
+	record := decision.Entry.GetDecision()
+	expected := policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED}
+	switch {
+	case decision.Rule == nil:
+		expected.Reason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
+	case record.GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
+		// The limit depends on earlier entries, so only the checkpoint vouches for it. It authorizes nothing.
+		expected.Reason = record.GetEscalationReason()
+	default:
+		expected = decision.Rule.Evaluate(policy.Tally{Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true})
+	}
+	if record.GetOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {
+		return fmt.Errorf("outcome is %v (%v, lineages %q), but the commit rule gives %v (%v, lineages %q)",
+			record.GetOutcome(), record.GetEscalationReason(), record.GetLineages(), expected.Outcome, expected.Reason, expected.Lineages)
+	}
+	return nil
+}

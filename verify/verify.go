@@ -1,0 +1,124 @@
+// Package verify checks certificates and log entries offline, trusting only genesis.
+// docs/certificates.md lists the checks.
+package verify
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// checkpointCacheSize covers several seconds of blocks. All receipts of one block share a checkpoint.
+const checkpointCacheSize = 256
+
+// Verifier verifies the certificates of one log. It is safe for concurrent use.
+type Verifier struct {
+	log *genesis.Log
+	// checkpoints maps the digest of a whole quorum certificate, signatures included, to its verification.
+	checkpoints *lru.Cache[signing.Digest, func() error]
+}
+
+// New returns a verifier that trusts log.
+func New(log *genesis.Log) *Verifier {
+	checkpoints, _ := lru.New[signing.Digest, func() error](checkpointCacheSize) // Fails only for a size below 1.
+	return &Verifier{log: log, checkpoints: checkpoints}
+}
+
+// VerifyCertificate verifies a receipt, or a full certificate if it has evidence, ballots or attempts.
+// Success proves the returned outcome, which may be a refusal, for some proposal: the caller must also
+// check Decision.Outcome and call Decision.CheckProposal or Decision.CheckChange.
+func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, error) {
+	if certificate.GetVersion() != signing.FormatVersion {
+		return nil, fmt.Errorf("certificate has version %d, expected %d", certificate.GetVersion(), signing.FormatVersion)
+	}
+	if !bytes.Equal(certificate.GetLogId(), v.log.ID[:]) {
+		return nil, fmt.Errorf("certificate is for log %.32x, expected log %s", certificate.GetLogId(), v.log.ID)
+	}
+	if err := v.VerifyCheckpoint(certificate.GetCheckpoint()); err != nil {
+		return nil, err
+	}
+	if err := verifyInclusion(certificate); err != nil {
+		return nil, err
+	}
+	decision, err := v.VerifyEntry(certificate.GetEntry())
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyProfile(certificate.GetProfile(), decision); err != nil {
+		return nil, err
+	}
+	if err := v.verifyClientSignature(decision, decision.Entry.GetDecision().GetSignedProposal()); err != nil {
+		return nil, err
+	}
+	decision.Certificate = certificate
+	decision.IsFull = certificate.GetEvidence() != nil || len(certificate.GetBallots()) > 0 || len(certificate.GetAttempts()) > 0
+	if decision.IsFull {
+		if err := v.verifyFull(certificate, decision); err != nil {
+			return nil, fmt.Errorf("full certificate: %w", err)
+		}
+	}
+	return decision, nil
+}
+
+// VerifyCheckpoint checks that an ordering quorum signed the checkpoint in the certificate's header.
+// Repeated and concurrent calls with an equal certificate verify its signatures once.
+func (v *Verifier) VerifyCheckpoint(certificate *pb.QuorumCertificate) error {
+	key := signing.Hash("checkpoint-cache", signing.Marshal(certificate))
+	getResult, isCached := v.checkpoints.Get(key)
+	if !isCached {
+		getResult = sync.OnceValue(func() error { return v.log.Committee.VerifyCertificate(certificate) })
+		if concurrent, isPresent, _ := v.checkpoints.PeekOrAdd(key, getResult); isPresent {
+			getResult = concurrent
+		}
+	}
+	return getResult()
+}
+
+// verifyProfile checks that the certificate carries exactly the profile under which the entry was verified.
+func verifyProfile(profile *pb.Profile, decision *Decision) error {
+	switch {
+	case decision.Rule == nil && profile != nil:
+		return errors.New("certificate has a profile, but its entry names none")
+	case decision.Rule != nil && signing.HashProfile(profile) != decision.Rule.Digest:
+		return fmt.Errorf("certificate does not carry profile %s, which its entry names", decision.Rule.Digest)
+	}
+	return nil
+}
+
+// verifyClientSignature checks that signed is the decision's proposal, signed by its client.
+func (v *Verifier) verifyClientSignature(decision *Decision, signed *pb.SignedProposal) error {
+	if err := decision.CheckProposal(signed.GetProposal()); err != nil {
+		return err
+	}
+	claim := signing.Claim{
+		Key:       decision.client.Key,
+		Message:   signing.BuildProposalMessage(v.log.ID, decision.ProposalID, signed.GetExpiresAtMs()),
+		Signature: signed.GetSignature(),
+	}
+	if !v.log.Committee.Verifier.Verify(claim)[0] {
+		return fmt.Errorf("signature of client %q on proposal %s is invalid", decision.client.Name, decision.ProposalID)
+	}
+	return nil
+}
+
+// ReadCertificateFile loads a certificate in JSON. It does not verify it.
+func ReadCertificateFile(path string) (*pb.Certificate, error) {
+	certificate := &pb.Certificate{}
+	if err := textfile.ReadMessage(path, certificate); err != nil {
+		return nil, fmt.Errorf("read certificate: %w", err)
+	}
+	return certificate, nil
+}
+
+// WriteCertificateFile stores a certificate as JSON.
+func WriteCertificateFile(path string, certificate *pb.Certificate) error {
+	return textfile.WriteMessage(path, certificate)
+}

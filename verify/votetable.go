@@ -1,0 +1,69 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// voteTable holds the decoded bitmaps of a decision. Its slices are parallel to the rows of pb.VoteTable.
+type voteTable struct {
+	storedBy, checkedBy, endorsedBy, rejectedBy validatorset.Set
+	abstentions                                 []validatorset.Set
+	citations                                   []policy.CitationSupport
+}
+
+// decodeVoteTable checks that each validator has at most one verdict and cites only in support of it.
+func decodeVoteTable(record *pb.Decision, validatorCount int) (voteTable, error) {
+	var firstError error
+	decodeBitmap := func(field string, bitmap []byte) validatorset.Set {
+		set, err := validatorset.Decode(bitmap, validatorCount)
+		if err != nil {
+			firstError = cmp.Or(firstError, fmt.Errorf("%s: %w", field, err))
+		}
+		return set
+	}
+	var voters validatorset.Set
+	decodeVoters := func(field string, bitmap []byte) validatorset.Set {
+		set := decodeBitmap(field, bitmap)
+		if repeated := set.Intersect(voters); !repeated.IsEmpty() {
+			firstError = cmp.Or(firstError, fmt.Errorf("%s has %d validators that also have another verdict", field, repeated.Count()))
+		}
+		voters = voters.Union(set)
+		return set
+	}
+	votes := record.GetVotes()
+	table := voteTable{
+		storedBy:   decodeBitmap("stored_by", record.GetStoredBy()),
+		checkedBy:  decodeBitmap("checked_by", record.GetCheckedBy()),
+		endorsedBy: decodeVoters("endorsed_by", votes.GetEndorsedBy()),
+		rejectedBy: decodeVoters("rejected_by", votes.GetRejectedBy()),
+		citations:  make([]policy.CitationSupport, len(votes.GetCitations())),
+	}
+	for _, row := range votes.GetAbstentions() {
+		table.abstentions = append(table.abstentions, decodeVoters("abstentions", row.GetValidators()))
+	}
+	for index, row := range votes.GetCitations() {
+		citedBy := decodeBitmap("cited_by", row.GetCitedBy())
+		var verdictVoters validatorset.Set
+		switch row.GetVerdict() {
+		case pb.Verdict_VERDICT_ENDORSE:
+			verdictVoters = table.endorsedBy
+		case pb.Verdict_VERDICT_REJECT:
+			verdictVoters = table.rejectedBy
+		}
+		if !citedBy.Subtract(verdictVoters).IsEmpty() {
+			firstError = cmp.Or(firstError, fmt.Errorf("citation row %d has verdict %v, but is cited by a validator without that verdict", index, row.GetVerdict()))
+		}
+		table.citations[index] = policy.CitationSupport{
+			Verdict:     row.GetVerdict(),
+			Obligation:  row.GetCitation().GetObligation(),
+			CitedBy:     citedBy,
+			ConfirmedBy: decodeBitmap("confirmed_by", row.GetConfirmedBy()),
+		}
+	}
+	return table, firstError
+}
