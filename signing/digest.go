@@ -2,6 +2,7 @@
 package signing
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -97,3 +98,6 @@ func HashPayload(payload []byte) Digest { return Hash("payload", payload) }
 
 // HashBlockHeader returns the block ID.
 func HashBlockHeader(header *pb.BlockHeader) Digest { return Hash("block", Marshal(header)) }
+
+// CompareDigests orders digests by their bytes.
+func CompareDigests(left, right Digest) int { return bytes.Compare(left[:], right[:]) }

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Admission control watches how long this validator's own attempts take to become available. That delay
+// includes every queue of a quorum (network, CPU, disk, ordering) and no judge time, and no faulty
+// ingress can raise it merely by withholding its own evidence.
+const (
+	// minUnstoredAttempts are admitted whatever the delay, so that one lost push does not stop admission.
+	minUnstoredAttempts = 4
+	maxUnstoredAttempts = 1024
+	maxUnstoredBytes    = 48 << 20
+	// maxHeldEvidenceBytes bounds the memory of bundles that wait for slow judges.
+	maxHeldEvidenceBytes = 1 << 30
+)
+
+// CheckCapacity returns the error that Submit is likely to give, so that the caller can refuse a request
+// before it reads the evidence. It is safe for concurrent use.
+func (r *Replica) CheckCapacity() error {
+	if err := r.ingress.capacityError.Load(); err != nil {
+		return *err
+	}
+	return errCatchingUp
+}
+
+var errCatchingUp = fmt.Errorf("%w: it is catching up", ErrUnavailable)
+
+func (in *ingress) updateCapacity() {
+	in.unstored = slices.DeleteFunc(in.unstored, func(entered *admission) bool { return entered.isClosed || entered.isStored })
+	err := in.checkCapacity()
+	in.capacityError.Store(&err)
+}
+
+// checkReadiness returns an error unless the replica is up to date with a chain that makes progress.
+func (in *ingress) checkReadiness() error {
+	if in.GetView() == nil || !in.isParticipating() {
+		return errCatchingUp
+	}
+	if stall := in.getElapsed() - in.chain.finalizedAt; stall > 2*in.getOrderingTimeout() {
+		return fmt.Errorf("%w: no block was finalized for %v", ErrUnavailable, stall)
+	}
+	return nil
+}
+
+func (in *ingress) checkCapacity() error {
+	if err := in.checkReadiness(); err != nil {
+		return err
+	}
+	if heldBytes, _ := in.evidence.GetBacklog(); heldBytes > maxHeldEvidenceBytes {
+		return fmt.Errorf("%w: %d bytes of evidence await a decision", ErrOverloaded, heldBytes)
+	}
+	var unstoredBytes uint64
+	for _, entered := range in.unstored {
+		unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
+	}
+	if len(in.unstored) >= maxUnstoredAttempts || unstoredBytes >= maxUnstoredBytes {
+		return fmt.Errorf("%w: %d bundles of %d bytes await storage", ErrOverloaded, len(in.unstored), unstoredBytes)
+	}
+	if len(in.unstored) >= minUnstoredAttempts {
+		if delay := in.getElapsed() - in.unstored[minUnstoredAttempts-1].startedAt; delay > in.getLeaderTimeout() {
+			return fmt.Errorf("%w: evidence has awaited storage for %v", ErrOverloaded, delay)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxDecodedBlocks bounds the unfinalized blocks that are kept in decoded form.
+const maxDecodedBlocks = 16
+
+// chain implements consensus.Host: it carries out the core's effects and executes finalized blocks.
+type chain struct {
+	*Replica
+	leader int
+	// decoded holds proposed blocks, so that each is decoded and verified once, ahead of its execution.
+	decoded map[signing.Digest]decodedBlock
+	// unverified holds the batches whose signature verification starts after the next vote.
+	unverified []*ledger.Batch
+	// contentHeight is the highest block with attempts or statements.
+	contentHeight uint64
+	// certificate is the latest certified checkpoint that the ledger has reached.
+	certificate *pb.QuorumCertificate
+	finalizedAt time.Duration
+	// servedPeers have a block read in progress.
+	servedPeers validatorset.Set
+}
+
+type decodedBlock struct {
+	height uint64
+	batch  *ledger.Batch
+}
+
+func newChain(r *Replica) *chain {
+	return &chain{Replica: r, leader: r.config.Log.Leaders[0], decoded: map[signing.Digest]decodedBlock{}}
+}
+
+func wrapConsensusMessage(message *pb.ConsensusMessage) *pb.PeerMessage {
+	return &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: message}}
+}
+
+func (c *chain) Send(peer int, message *pb.ConsensusMessage) {
+	c.config.Network.Send(peer, runloop.LaneOrdering, wrapConsensusMessage(message))
+}
+
+func (c *chain) Broadcast(message *pb.ConsensusMessage) {
+	c.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(message))
+}
+
+func (c *chain) SendBlocks(peer int, firstHeight uint64, build func([]*pb.Block) *pb.ConsensusMessage) {
+	if c.servedPeers.Contains(peer) {
+		return
+	}
+	c.servedPeers.Add(peer)
+	var blocks []*pb.Block
+	c.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		blocks = readBlocks(c.config.Store, firstHeight, maxBlocksPerResponse, ascending)
+	}, func() {
+		c.servedPeers.Remove(peer)
+		c.config.Network.Send(peer, runloop.LaneBulk, wrapConsensusMessage(build(blocks)))
+	})
+}
+
+func (c *chain) StoreBlock(id signing.Digest, block *pb.Block) {
+	c.config.Store.AppendBlock(id, block)
+	height := block.GetHeader().GetHeight()
+	if len(c.decoded) >= maxDecodedBlocks {
+		c.contentHeight = max(c.contentHeight, height)
+		return
+	}
+	batch := ledger.DecodeBatch(block.GetPayload())
+	c.decoded[id] = decodedBlock{height: height, batch: batch}
+	for _, included := range batch.Ballots {
+		if hasContent(included.Ballot) {
+			c.contentHeight = max(c.contentHeight, height)
+		}
+	}
+	if c.isParticipating() {
+		c.unverified = append(c.unverified, batch)
+		for offset, attempt := range batch.Attempts {
+			c.voter.handleProposed(attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
+		}
+	}
+}
+
+func (c *chain) Persist(state *pb.SafetyState, token uint64) {
+	c.config.Store.AppendSafety(state)
+	c.syncer.runAfterSync(func() {
+		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
+		c.outbox.sendBallot()
+		c.core.HandlePersisted(c.getElapsed(), token)
+		c.tickCore()
+	})
+	c.verifyAhead()
+}
+
+// verifyAhead checks the signatures of proposed blocks while the replica waits for the disk and the next round.
+func (c *chain) verifyAhead() {
+	for _, batch := range c.unverified {
+		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(c.config.Log) }, func() {})
+	}
+	c.unverified = nil
+}
+
+func (c *chain) HasWork() bool { return c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight() }
+
+func (c *chain) BuildPayload() []byte { return ballot.EncodePayload(c.pool.takeBallots()) }
+
+func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	header := block.GetHeader()
+	batch := c.decoded[id].batch
+	if batch == nil {
+		batch = ledger.DecodeBatch(block.GetPayload())
+	}
+	maps.DeleteFunc(c.decoded, func(_ signing.Digest, other decodedBlock) bool { return other.height <= header.GetHeight() })
+	if len(c.unverified) > maxDecodedBlocks {
+		c.unverified = nil // The replica follows without voting; Execute verifies each batch.
+	}
+
+	firstIndex := c.ledger.GetCheckpoint().GetLogSize()
+	result := c.ledger.Execute(header, batch)
+	entries := make([]storage.Entry, len(result.Entries))
+	for offset, entry := range result.Entries {
+		entries[offset] = storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
+	}
+	c.config.Store.Finalize(header.GetHeight(), id, firstIndex, entries)
+	c.finalizedAt = c.getElapsed()
+
+	c.outbox.handleExecuted(batch)
+	c.voter.handleExecuted(result)
+	c.ingress.handleExecuted(result)
+	if result.Snapshot != nil {
+		c.snapshots.add(result.Snapshot)
+	}
+	return result.Checkpoint
+}
+
+func (c *chain) Certify(certificate *pb.QuorumCertificate) { c.certificate = certificate }
+
+func (c *chain) EnterTerm(_ uint64, leader int) {
+	c.leader = leader
+	c.pool.resetOverdue()
+	c.watcher.reset()
+	c.voter.forgetProposedPositions()
+	c.outbox.restart()
+}
+
+func (c *chain) RequestSnapshot(certificate *pb.QuorumCertificate) {
+	c.snapshots.download(certificate.GetHeader().GetCheckpoint())
+}

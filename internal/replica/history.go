@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// historyRepair fills the store's gaps from peers: entries and blocks that a snapshot skipped or that are corrupt.
+// It also scrubs the store, which turns latent corruption into gaps.
+type historyRepair struct {
+	*Replica
+	isFetchingEntries, isFetchingBlocks, isScrubbing bool
+	scrubCursor                                      storage.ScrubCursor
+}
+
+func (h *historyRepair) isComplete() bool {
+	_, hasEntryGap := h.config.Store.GetEntryGap()
+	_, hasBlockGap := h.config.Store.GetBlockGap()
+	return !hasEntryGap && !hasBlockGap
+}
+
+func (h *historyRepair) advance() {
+	h.fetchEntries()
+	h.fetchBlocks()
+	h.scrub()
+}
+
+func (h *historyRepair) fetchEntries() {
+	gap, hasGap := h.config.Store.GetEntryGap()
+	checkpoint := h.chain.certificate.GetHeader().GetCheckpoint()
+	logSize := checkpoint.GetLogSize()
+	if h.isFetchingEntries || !hasGap || gap.First >= logSize {
+		return
+	}
+	h.isFetchingEntries = true
+	request := &pb.EntryRangeRequest{FirstIndex: gap.First, Count: min(gap.End, logSize) - gap.First, LogSize: logSize}
+	var entries *pb.EntryRange
+	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Entries{Entries: request}}, func(response *pb.SyncResponse) bool {
+		entries = response.GetEntries()
+		return entries.GetFirstIndex() == gap.First && len(entries.GetEntries()) > 0 &&
+			verify.VerifyEntryRange(entries, logSize, checkpoint.GetLogRoot()) == nil
+	}, func(isAccepted bool) {
+		h.writeAccepted(isAccepted, "repair entries", func() error { return h.config.Store.RepairEntries(entries, logSize) }, func() {
+			h.isFetchingEntries = false
+			h.fetchEntries()
+		})
+	})
+}
+
+// fetchBlocks works downwards from the block above the gap, whose parent ID authenticates the next one.
+func (h *historyRepair) fetchBlocks() {
+	gap, hasGap := h.config.Store.GetBlockGap()
+	if h.isFetchingBlocks || !hasGap || gap.End > h.getFinalizedHeight() {
+		return
+	}
+	h.isFetchingBlocks = true
+	request := &pb.BlockRangeRequest{LastHeight: gap.End - 1, Count: gap.End - gap.First}
+	var blocks []*pb.Block
+	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Blocks{Blocks: request}}, func(response *pb.SyncResponse) bool {
+		child, err := h.config.Store.GetBlock(gap.End)
+		if err == nil {
+			blocks = h.selectAncestors(child, response.GetBlocks())
+		}
+		return len(blocks) > 0
+	}, func(isAccepted bool) {
+		h.writeAccepted(isAccepted, "repair blocks", func() error { return h.config.Store.RepairBlocks(blocks) }, func() {
+			h.isFetchingBlocks = false
+			h.fetchBlocks()
+		})
+	})
+}
+
+// selectAncestors returns the leading candidates that are, in descending order, intact ancestors of child.
+func (h *historyRepair) selectAncestors(child *pb.Block, candidates []*pb.Block) []*pb.Block {
+	for index, block := range candidates {
+		if !isParent(block.GetHeader(), child) || !h.matchesHeader(block) {
+			return candidates[:index]
+		}
+		child = block
+	}
+	return candidates
+}
+
+func isParent(header *pb.BlockHeader, child *pb.Block) bool {
+	id := signing.HashBlockHeader(header)
+	return bytes.Equal(id[:], child.GetHeader().GetParentId())
+}
+
+// matchesHeader checks the parts of a block that its ID does not cover directly.
+func (h *historyRepair) matchesHeader(block *pb.Block) bool {
+	if digest := signing.HashPayload(block.GetPayload()); !bytes.Equal(digest[:], block.GetHeader().GetPayloadDigest()) {
+		return false
+	}
+	certificate := block.GetParentCertificate()
+	if block.GetHeader().GetHeight() == 1 {
+		return certificate == nil
+	}
+	return isParent(certificate.GetHeader(), block) && h.config.Log.Committee.VerifyCertificate(certificate) == nil
+}
+
+func (h *historyRepair) writeAccepted(isAccepted bool, operation string, write func() error, done func()) {
+	if isAccepted {
+		h.runWrite(runloop.PoolDisk, operation, write, done)
+	} else {
+		done()
+	}
+}
+
+func (h *historyRepair) scrub() {
+	if h.isScrubbing {
+		return
+	}
+	h.isScrubbing = true
+	cursor := h.scrubCursor
+	h.runWrite(runloop.PoolDisk, "scrub the log", func() (err error) {
+		cursor, err = h.config.Store.Scrub(cursor)
+		return err
+	}, func() { h.isScrubbing, h.scrubCursor = false, cursor })
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/evidence"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxRationaleBytes is the length beyond which a judge's rationale is not stored.
+	maxRationaleBytes = 64 << 10
+	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
+	maxConfirmationsPerStatement = 64
+)
+
+// judgment is the part of a task that concerns verdicts.
+type judgment struct {
+	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
+	judged         *justification.Case
+	isJudgeStarted bool
+	judgeStartedAt time.Duration
+	vote           *pb.Vote
+
+	confirmationRequestCount int
+	isConfirming             bool
+	// confirmations passed the check and wait for a ballot.
+	confirmations []ballot.Confirmation
+	// failedCitations did not pass, and are not checked again.
+	failedCitations map[citationKey]bool
+}
+
+type citationKey struct {
+	verdict          pb.Verdict
+	obligation, item uint32
+	location         string
+}
+
+func newCitationKey(confirmation ballot.Confirmation) citationKey {
+	citation := confirmation.Citation
+	return citationKey{confirmation.Verdict, citation.GetObligation(), citation.GetItem(), citation.GetLocation()}
+}
+
+func newAbstention(reason pb.AbstentionReason) *pb.Vote {
+	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: reason}
+}
+
+func (v *voter) needsVote(t *task) bool {
+	return t.admitted == nil || (t.admitted.NeedsVotes() && !isFinal(t.admitted.GetVerdict(v.config.Self)))
+}
+
+// startJudging asks the judge once per attempt. The judge is not trusted: its justification is checked before signing.
+func (v *voter) startJudging(t *task) {
+	if t.judged == nil || t.isJudgeStarted || !v.needsVote(t) || !v.isParticipating() {
+		return
+	}
+	t.isJudgeStarted, t.judgeStartedAt = true, v.getElapsed()
+	v.judgeCallCount++
+	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
+		if t.isRemoved {
+			return
+		}
+		if err != nil {
+			v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+			return
+		}
+		judged := t.judged
+		v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+			if err != nil {
+				v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+				return
+			}
+			v.setVote(t, v.storeRationale(result))
+		})
+	})
+}
+
+// storeRationale returns the judgment's vote with the digest of its stored rationale.
+func (v *voter) storeRationale(result judge.Judgment) *pb.Vote {
+	vote := &pb.Vote{
+		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
+		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
+	}
+	if result.Rationale != "" && len(result.Rationale) <= maxRationaleBytes {
+		digest := sha256.Sum256([]byte(result.Rationale))
+		v.config.Store.AppendRationale(digest, []byte(result.Rationale))
+		vote.RationaleDigest = digest[:]
+	}
+	return vote
+}
+
+func (v *voter) setVote(t *task, vote *pb.Vote) {
+	t.vote = vote
+	v.markUnsent(t)
+}
+
+// checkJudgeTimeout abstains if the evidence or the judge is late. A later verdict replaces the abstention.
+func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
+	if t.vote != nil || !v.needsVote(t) {
+		return
+	}
+	timeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+	switch {
+	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
+		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
+	case !t.hasBundle && now-t.admittedAt >= timeout:
+		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
+	}
+}
+
+// startConfirming checks the citations of other validators that too few have made or confirmed.
+// The attempt's checkers answer the ledger's first request, and every validator answers later ones.
+func (v *voter) startConfirming(t *task) {
+	t.confirmationRequestCount++
+	isAssigned := t.confirmationRequestCount > 1 || evidence.IsChecker(v.config.Log, t.id, v.config.Self)
+	if !isAssigned || t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 {
+		return
+	}
+	candidates := slices.DeleteFunc(t.admitted.ListUnconfirmed(v.config.Self), func(candidate ballot.Confirmation) bool {
+		return t.failedCitations[newCitationKey(candidate)]
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
+	t.isConfirming = true
+	judged, errs := t.judged, make([]error, len(candidates))
+	v.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
+		for index, candidate := range candidates {
+			errs[index] = justification.CheckCitation(judged, candidate.Verdict, candidate.Citation)
+		}
+	}, func() {
+		t.isConfirming = false
+		if t.failedCitations == nil {
+			t.failedCitations = map[citationKey]bool{}
+		}
+		for index, candidate := range candidates {
+			if errs[index] == nil {
+				t.confirmations = append(t.confirmations, candidate)
+			} else {
+				t.failedCitations[newCitationKey(candidate)] = true
+			}
+		}
+		v.markUnsent(t)
+	})
+}

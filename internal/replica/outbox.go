@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// ballotContentBytes leaves room in a ballot for its fixed fields.
+const ballotContentBytes = ballot.MaxBytes - 256
+
+// outbox signs this validator's ballots, sends them to the leader and tracks them until they are finalized.
+//
+// Under load a ballot leaves with each block vote, so that one fsync covers the block and the acknowledged
+// shards. A timer sends one when no block does.
+type outbox struct {
+	*Replica
+	sequence   uint64
+	sentAt     time.Duration
+	isTimerSet bool
+	// inFlight holds the ballots that are not yet finalized, oldest first.
+	inFlight []sentBallot
+	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
+	// otherwise the leader could satisfy the watchers with a later ballot.
+	overdue *pb.SignedBallot
+}
+
+type sentBallot struct {
+	sequence uint64
+	sentAt   time.Duration
+	// finalizedHeight is the finalized height at sentAt.
+	finalizedHeight uint64
+}
+
+// isSettled reports whether the ballot with this sequence was finalized or given up.
+func (o *outbox) isSettled(sequence uint64) bool {
+	return len(o.inFlight) == 0 || sequence < o.inFlight[0].sequence
+}
+
+func (o *outbox) getHeartbeatInterval() time.Duration {
+	return time.Duration(o.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond / 4
+}
+
+// requestBallot makes sure that queued attempts and statements leave even if no block arrives.
+func (o *outbox) requestBallot() {
+	if o.isTimerSet {
+		return
+	}
+	o.isTimerSet = true
+	sequence := o.sequence
+	o.config.Scheduler.RunAfter(max(o.sentAt+2*o.getBlockInterval()-o.getElapsed(), time.Millisecond), func() {
+		o.isTimerSet = false
+		switch {
+		case o.sequence == sequence && o.canSend():
+			o.syncer.runAfterSync(func() {
+				o.sendBallot()
+				o.tickCore()
+			})
+		case o.sequence != sequence && o.hasQueuedContent():
+			o.requestBallot()
+		}
+	})
+}
+
+func (o *outbox) hasQueuedContent() bool { return o.ingress.hasUnsent() || o.voter.hasUnsent() }
+
+func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() }
+
+// sendBallot sends the queued content, or a heartbeat if one is due.
+func (o *outbox) sendBallot() {
+	if !o.canSend() {
+		return
+	}
+	signed := o.signBallot(o.sentAt == 0 || o.getElapsed()-o.sentAt >= o.getHeartbeatInterval())
+	switch {
+	case signed == nil:
+	case o.chain.leader == o.config.Self:
+		o.pool.add(o.config.Self, signed, o.getElapsed())
+	default:
+		o.config.Network.Send(o.chain.leader, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
+	}
+	if o.hasQueuedContent() {
+		o.requestBallot()
+	}
+}
+
+// signBallot returns nil if there is no content and allowsEmpty is false.
+func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
+	sequence := max(o.sequence, o.ledger.GetSequence(o.config.Self)) + 1
+	attempts, attemptBytes := o.ingress.takeUnsent(sequence, ballotContentBytes/2)
+	statements := o.voter.takeStatements(sequence, ballotContentBytes-attemptBytes)
+	if len(attempts) == 0 && len(statements) == 0 && !allowsEmpty {
+		return nil
+	}
+	o.sequence, o.sentAt = sequence, o.getElapsed()
+	o.inFlight = append(o.inFlight, sentBallot{sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight()})
+	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
+		Validator:   uint32(o.config.Self),
+		Sequence:    sequence,
+		TimestampMs: o.config.Scheduler.GetWallClockMs(),
+		Attempts:    attempts,
+	}, statements)
+}
+
+func (o *outbox) handleExecuted(batch *ledger.Batch) {
+	for _, included := range batch.Ballots {
+		if included.IsValid && int(included.Ballot.GetValidator()) == o.config.Self {
+			o.inFlight = slices.DeleteFunc(o.inFlight, func(sent sentBallot) bool { return sent.sequence == included.Ballot.GetSequence() })
+		}
+	}
+	// Watchers stop timing at any sequence that reaches the overdue one, such as one from before a restart.
+	if o.overdue != nil && o.ledger.GetSequence(o.config.Self) >= o.sequence {
+		o.overdue, o.inFlight = nil, nil
+		o.requestBallot()
+	}
+}
+
+// restart gives up all ballots in flight and queues again whatever the ledger lacks.
+func (o *outbox) restart() {
+	o.inFlight, o.overdue, o.sentAt = nil, nil, 0
+	o.ingress.requeueLost()
+	o.voter.requeueLost()
+	o.requestBallot()
+}
+
+// checkTimeouts sends a due heartbeat and reacts to a ballot that the leader has not finalized in time.
+func (o *outbox) checkTimeouts() {
+	if !o.isParticipating() {
+		o.inFlight, o.overdue = nil, nil
+		return
+	}
+	now := o.getElapsed()
+	if len(o.inFlight) == 0 || now-o.inFlight[0].sentAt < o.getOrderingTimeout() {
+		if o.hasQueuedContent() || now-o.sentAt >= o.getHeartbeatInterval()+maintenanceInterval {
+			o.requestBallot()
+		}
+		return
+	}
+	o.core.SuspectLeader(now)
+	hasProgress := o.getFinalizedHeight() > o.inFlight[0].finalizedHeight
+	if o.overdue == nil {
+		o.restart()
+		if !hasProgress {
+			return // Every replica sees a stalled chain by itself.
+		}
+		o.overdue = o.signBallot(true)
+	}
+	o.inFlight[0].sentAt = now
+	o.config.Logger.Warn("leader did not order a ballot in time", "sequence", o.sequence, "timeout", o.getOrderingTimeout())
+	o.config.Network.Broadcast(runloop.LaneOrdering, wrapOverdueBallot(o.overdue))
+	o.watcher.handleOverdueBallot(o.config.Self, o.overdue)
+}

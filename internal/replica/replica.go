@@ -1,0 +1,236 @@
+// Package replica joins consensus, the ledger, evidence and storage into one validator.
+// All of its state belongs to one run loop, so the deterministic simulator runs the same code as a process.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/consensus"
+	"github.com/pilgrim-cloud/declog/internal/evidence"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maintenanceInterval is the period of timeout checks, retransmission and background repair.
+const maintenanceInterval = 200 * time.Millisecond
+
+// JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
+// The replica applies the judge timeout and checks the justification.
+type JudgeFunc func(judged *justification.Case, done func(judge.Judgment, error))
+
+// Config holds a replica's identity and environment.
+type Config struct {
+	Log       *genesis.Log
+	Self      int
+	Signer    signing.Signer
+	Store     *storage.Store
+	Recovered *storage.Recovered
+	Scheduler runloop.Scheduler
+	Network   runloop.Network
+	Judge     JudgeFunc
+	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
+	Nonce  [32]byte
+	Logger *slog.Logger
+	// Fail reports a storage failure. The owner must stop the loop, reopen the store and start a new Replica.
+	Fail func(error)
+}
+
+// Replica is one validator. Methods must be called on the loop unless their comment says otherwise.
+type Replica struct {
+	config   Config
+	core     *consensus.Core
+	ledger   *ledger.Ledger
+	evidence *evidence.Service
+
+	chain       *chain
+	syncer      *syncer
+	pool        *ballotPool
+	outbox      *outbox
+	watcher     *watcher
+	voter       *voter
+	ingress     *ingress
+	snapshots   *snapshots
+	transfer    *transfer
+	history     *historyRepair
+	shardRepair *shardRepair
+
+	// tickAt is the time of the earliest scheduled call of tickCore, or 0.
+	tickAt time.Duration
+	view   atomic.Pointer[View]
+}
+
+// Start restores a replica from its store and begins recovery.
+func Start(config Config) (*Replica, error) {
+	r := &Replica{config: config}
+	r.chain = newChain(r)
+	r.syncer = &syncer{Replica: r}
+	r.pool = newBallotPool(config.Log.Committee.GetSize())
+	r.outbox = &outbox{Replica: r}
+	r.watcher = newWatcher(r)
+	r.voter = newVoter(r)
+	r.ingress = newIngress(r)
+	r.snapshots = &snapshots{Replica: r}
+	r.transfer = newTransfer(r)
+	r.history = &historyRepair{Replica: r}
+	r.shardRepair = &shardRepair{Replica: r}
+	r.evidence = evidence.NewService(evidence.Config{
+		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
+		Store: config.Store, Handler: r.voter, Logger: config.Logger,
+	})
+	if err := r.snapshots.restore(config.Recovered.SnapshotParts); err != nil {
+		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
+	}
+	r.voter.adoptLedger()
+	r.core = consensus.New(consensus.Config{
+		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders,
+		BlockInterval: r.getBlockInterval(), LeaderTimeout: r.getLeaderTimeout(),
+		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
+	}, r.chain, r.getBase())
+	r.core.Restore(config.Recovered.Blocks, config.Recovered.Safety)
+	r.config.Recovered = nil
+	r.tickCore()
+	// The offset keeps validators that share a machine from doing their maintenance at the same moment.
+	config.Scheduler.RunAfter(r.getStaggerDelay(maintenanceInterval), r.runMaintenance)
+	return r, nil
+}
+
+// HandleMessage processes a message from an authenticated peer.
+func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
+	switch body := message.GetBody().(type) {
+	case *pb.PeerMessage_Consensus:
+		r.core.HandleMessage(r.getElapsed(), peer, body.Consensus)
+		r.tickCore()
+	case *pb.PeerMessage_Evidence:
+		r.evidence.HandleMessage(peer, body.Evidence)
+	case *pb.PeerMessage_Ballot:
+		r.pool.add(peer, body.Ballot, r.getElapsed())
+		r.tickCore()
+	case *pb.PeerMessage_OverdueBallot:
+		r.watcher.handleOverdueBallot(peer, body.OverdueBallot)
+		r.tickCore()
+	case *pb.PeerMessage_SyncRequest:
+		r.transfer.handleRequest(peer, body.SyncRequest)
+	case *pb.PeerMessage_SyncResponse:
+		r.transfer.handleResponse(peer, body.SyncResponse)
+	}
+}
+
+// HandleDisconnect reports that the ordering connection to peer was lost.
+func (r *Replica) HandleDisconnect(peer int) {
+	r.core.HandleDisconnect(r.getElapsed(), peer)
+	r.tickCore()
+}
+
+// IsPending reports whether the proposal is ordered, or admitted by this validator, and not yet decided.
+func (r *Replica) IsPending(proposalID signing.Digest) bool {
+	return r.ledger.IsPending(proposalID) || r.ingress.hasProposal(proposalID)
+}
+
+// IsAvailable reports whether the proposal is pending and a quorum has stored its evidence.
+func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
+	return r.ledger.IsAvailable(proposalID)
+}
+
+// RetrieveBundle restores the evidence of a decision from its shards and runs done on the loop.
+func (r *Replica) RetrieveBundle(decision *pb.Decision, done func(*bundle.Bundle, error)) {
+	r.evidence.Retrieve(decision.GetEncoding(), decision.GetSignedProposal().GetProposal().GetManifestDigest(), done)
+}
+
+// GetStatus returns the replica's state. Of the usage counters it sets only judge_calls and stored_bytes.
+func (r *Replica) GetStatus() *pb.GetStatusResponse {
+	validators := r.config.Log.Validators
+	coreStatus := r.core.GetStatus()
+	status := &pb.GetStatusResponse{
+		Validator:        validators[r.config.Self].GetName(),
+		Ready:            r.ingress.checkReadiness() == nil,
+		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete(),
+		Term:             coreStatus.Term,
+		Leader:           validators[coreStatus.Leader].GetName(),
+		Height:           coreStatus.FinalizedHeight,
+		LogSize:          r.GetView().getLogSize(),
+		LedgerTimeMs:     r.ledger.GetTimeMs(),
+		PendingProposals: uint64(r.ledger.CountPending()),
+		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.judgeCallCount, StoredBytes: r.config.Store.GetStoredBytes()},
+	}
+	responsive := r.ledger.GetResponsive()
+	for index, validator := range validators {
+		if !responsive.Contains(index) {
+			status.UnresponsiveValidators = append(status.UnresponsiveValidators, validator.GetName())
+		}
+	}
+	return status
+}
+
+// tickCore lets the consensus core act on its timers and on new work, and schedules its next tick.
+func (r *Replica) tickCore() {
+	now := r.getElapsed()
+	next := r.core.Tick(now)
+	r.publishView()
+	if r.tickAt != 0 && r.tickAt <= next {
+		return
+	}
+	r.tickAt = next
+	r.config.Scheduler.RunAfter(next-now, func() {
+		if r.tickAt == next {
+			r.tickAt = 0
+			r.tickCore()
+		}
+	})
+}
+
+func (r *Replica) runMaintenance() {
+	r.pool.dropOlderThan(r.getElapsed() - r.getOrderingTimeout())
+	r.voter.reconcile()
+	r.ingress.reconcile()
+	r.outbox.checkTimeouts()
+	r.watcher.checkTimeouts()
+	r.syncer.flushDerivedData()
+	r.history.advance()
+	r.shardRepair.advance()
+	r.tickCore()
+	r.config.Scheduler.RunAfter(maintenanceInterval, r.runMaintenance)
+}
+
+// isParticipating reports whether the replica may send ballots: it has recovered and is not behind.
+func (r *Replica) isParticipating() bool {
+	if r.core == nil {
+		return false
+	}
+	status := r.core.GetStatus()
+	return status.IsRecovered && status.IsCaughtUp
+}
+
+func (r *Replica) getBase() consensus.Base {
+	return consensus.Base{Header: r.ledger.GetHeader(), Checkpoint: r.ledger.GetCheckpoint()}
+}
+
+func (r *Replica) getFinalizedHeight() uint64 { return r.ledger.GetCheckpoint().GetHeight() }
+
+func (r *Replica) getElapsed() time.Duration { return r.config.Scheduler.GetElapsed() }
+
+func (r *Replica) getBlockInterval() time.Duration {
+	return time.Duration(r.config.Log.Parameters.GetBlockIntervalMs()) * time.Millisecond
+}
+
+func (r *Replica) getLeaderTimeout() time.Duration {
+	return time.Duration(r.config.Log.Parameters.GetLeaderTimeoutMs()) * time.Millisecond
+}
+
+// getOrderingTimeout returns the time in which a leader must finalize a ballot. Finality takes more than
+// two rounds, so a leader that stays just under the leader timeout in each round exceeds it.
+func (r *Replica) getOrderingTimeout() time.Duration { return 2 * r.getLeaderTimeout() }
+
+// getStaggerDelay returns this validator's offset within period.
+func (r *Replica) getStaggerDelay(period time.Duration) time.Duration {
+	return period * time.Duration(r.config.Self) / time.Duration(r.config.Log.Committee.GetSize())
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/evidence"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Errors of Prepare and Submit, each wrapped with its cause.
+var (
+	// ErrInvalid means that no validator accepts the request as it is.
+	ErrInvalid = errors.New("invalid proposal")
+	// ErrTooLarge means that the bundle exceeds max_bundle_bytes.
+	ErrTooLarge = bundle.ErrTooLarge
+	// ErrPermission means that the signer is not a registered proposer.
+	ErrPermission = errors.New("permission denied")
+	// ErrKeyConflict means that the client has used the idempotency key for another proposal.
+	ErrKeyConflict = errors.New("idempotency key was used for a different proposal")
+	// ErrExpired means that the expiry is outside the admissible interval. Sign the proposal again.
+	ErrExpired = errors.New("proposal expiry is not admissible")
+	// ErrOverloaded means that nothing was admitted. Retry after a backoff.
+	ErrOverloaded = errors.New("validator is overloaded")
+	// ErrUnavailable means that this validator cannot obtain the decision now. Retry, preferably at another.
+	ErrUnavailable = errors.New("validator is unavailable")
+)
+
+// Submission is a validated and encoded proposal.
+type Submission struct {
+	ProposalID signing.Digest
+
+	keyID signing.Digest
+	// decidedIndex is set, and the fields below are not, if the log already has the decision.
+	decidedIndex *uint64
+	attempt      *pb.Attempt
+	attemptID    signing.Digest
+	encoded      *evidence.Encoded
+}
+
+// Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
+func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
+	log, signed := r.config.Log, request.GetSignedProposal()
+	proposal := signed.GetProposal()
+	change, err := genesis.ValidateProposal(proposal)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
+	if err := verifyProposer(log, signed, submission.ProposalID); err != nil {
+		return nil, err
+	}
+
+	// The ledger remembers a key for one proposal lifetime after its decision. This time is read before the
+	// lookup, so a decision that the lookup misses is still remembered when the proposal expires.
+	ledgerTimeMs := r.ingress.ledgerTimeMs.Load()
+	if submission.decidedIndex, err = r.findDecision(submission.keyID, submission.ProposalID); err != nil {
+		return nil, err
+	} else if submission.decidedIndex != nil {
+		return submission, nil
+	}
+	if latestMs := ledgerTimeMs + log.Parameters.GetMaxProposalLifetimeMs(); signed.GetExpiresAtMs() > latestMs {
+		return nil, fmt.Errorf("%w: expires_at_ms %d is after %d, this validator's ledger time plus the maximum lifetime",
+			ErrExpired, signed.GetExpiresAtMs(), latestMs)
+	}
+
+	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
+	if err == nil {
+		submission.encoded, err = r.evidence.Encode(opened)
+	}
+	if errors.Is(err, ErrTooLarge) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding}
+	if domain := log.MatchDomain(change); domain != nil {
+		submission.attempt.PolicyDigest = domain.Policy.Digest[:]
+	}
+	submission.attemptID = signing.HashAttempt(submission.attempt)
+	return submission, nil
+}
+
+func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {
+	name := signed.GetProposal().GetClient()
+	client := log.FindClient(name)
+	if client == nil || !client.HasRole(pb.Role_ROLE_PROPOSER) {
+		return fmt.Errorf("%w: client %q is not a registered proposer", ErrPermission, name)
+	}
+	message := signing.BuildProposalMessage(log.ID, proposalID, signed.GetExpiresAtMs())
+	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0] {
+		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, name)
+	}
+	return nil
+}
+
+// findDecision returns the index of the entry with the idempotency key, or nil if the log has none.
+func (r *Replica) findDecision(keyID, proposalID signing.Digest) (*uint64, error) {
+	if r.GetView() == nil {
+		return nil, errCatchingUp
+	}
+	store := r.config.Store
+	_, hadGap := store.GetEntryGap()
+	index, err := store.FindKey(keyID)
+	if errors.Is(err, storage.ErrNotFound) {
+		if _, hasGap := store.GetEntryGap(); hadGap || hasGap {
+			return nil, fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
+		}
+		return nil, nil
+	}
+	var entries []*pb.Entry
+	if err == nil {
+		entries, err = readEntries(store, index, 1)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if signing.HashProposal(entries[0].GetDecision().GetSignedProposal().GetProposal()) != proposalID {
+		return nil, newKeyConflict(index)
+	}
+	return &index, nil
+}
+
+func newKeyConflict(index uint64) error {
+	return fmt.Errorf("%w, decided at index %d", ErrKeyConflict, index)
+}
+
+// readEntries returns between one and maxCount entries from index first.
+func readEntries(store *storage.Store, first, maxCount uint64) ([]*pb.Entry, error) {
+	encodedEntries, err := store.GetEntries(first, maxCount, maxResponseBytes)
+	if err != nil {
+		return nil, err
+	} else if len(encodedEntries) == 0 {
+		return nil, fmt.Errorf("entry %d: %w", first, storage.ErrNotFound)
+	}
+	entries := make([]*pb.Entry, len(encodedEntries))
+	for offset, encoded := range encodedEntries {
+		entries[offset] = &pb.Entry{}
+		if err := signing.Unmarshal(encoded, entries[offset]); err != nil {
+			return nil, fmt.Errorf("decode entry %d: %w", first+uint64(offset), err)
+		}
+	}
+	return entries, nil
+}

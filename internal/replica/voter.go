@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/evidence"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
+	pullDelay = 400 * time.Millisecond
+	// checkWideningDelay is the time after which every validator checks an attempt that lacks only checks.
+	checkWideningDelay = 300 * time.Millisecond
+)
+
+// voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
+//
+// The fast path issues statements as soon as an attempt is in a proposed block. Periodic reconciliation with
+// the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
+type voter struct {
+	*Replica
+	tasks map[signing.Digest]*task
+	// orderedTasks lists the tasks by age, for deterministic iteration. It may contain removed ones.
+	orderedTasks []*task
+	// unsent lists the tasks that may have something new to state.
+	unsent         []*task
+	judgeCallCount uint64
+}
+
+// task is this validator's work on one attempt.
+type task struct {
+	id        signing.Digest
+	createdAt time.Duration
+	// admitted is the ledger's record, once the attempt is in a finalized block.
+	admitted   *ledger.Attempt
+	admittedAt time.Duration
+	// proposedAt is the attempt's position in an unfinalized block, if its height is above the finalized height.
+	proposedAt ballot.Position
+
+	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
+	shardSyncNumber uint64
+	hasBundle       bool
+	isChecked       bool
+	judgment
+
+	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
+	sent         ballot.Statement
+	sentSequence uint64
+	isUnsent     bool
+	isRemoved    bool
+}
+
+func newVoter(r *Replica) *voter { return &voter{Replica: r, tasks: map[signing.Digest]*task{}} }
+
+func (v *voter) ensureTask(id signing.Digest) *task {
+	t := v.tasks[id]
+	if t == nil {
+		t = &task{id: id, createdAt: v.getElapsed()}
+		v.tasks[id] = t
+		v.orderedTasks = append(v.orderedTasks, t)
+	}
+	return t
+}
+
+func (v *voter) removeTask(id signing.Digest) {
+	if t := v.tasks[id]; t != nil {
+		t.isRemoved, t.judged = true, nil
+		delete(v.tasks, id)
+	}
+}
+
+func (v *voter) HandleShard(attemptID signing.Digest) {
+	t := v.ensureTask(attemptID)
+	t.shardSyncNumber = v.syncer.getNextSyncNumber()
+	v.markUnsent(t)
+}
+
+func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
+	t := v.ensureTask(attemptID)
+	t.hasBundle = true
+	proposal := attempt.GetSignedProposal().GetProposal()
+	domain := v.config.Log.FindDomainByPolicy(attempt.GetPolicyDigest())
+	change, err := justification.ParseChange(proposal.GetChange())
+	if domain == nil || domain.Rule == nil || err != nil {
+		return // The ledger escalates or ignores the attempt without votes.
+	}
+	t.judged = &justification.Case{
+		ProposalID: signing.HashProposal(proposal), Change: change, Bundle: received, Policy: domain.Policy,
+		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(),
+	}
+	v.startJudging(t)
+}
+
+func (v *voter) HandleCheck(attemptID signing.Digest) {
+	t := v.ensureTask(attemptID)
+	t.isChecked = true
+	v.markUnsent(t)
+}
+
+func (v *voter) HandleExpiry(attemptID signing.Digest) { v.removeTask(attemptID) }
+
+func (v *voter) handleProposed(attemptID signing.Digest, position ballot.Position) {
+	t := v.ensureTask(attemptID)
+	t.proposedAt = position
+	v.markUnsent(t)
+}
+
+// forgetProposedPositions is called when unfinalized blocks may be orphaned:
+// one wrong position would void all statements of a ballot.
+func (v *voter) forgetProposedPositions() {
+	for _, t := range v.orderedTasks {
+		t.proposedAt = ballot.Position{}
+	}
+}
+
+func (v *voter) handleExecuted(result *ledger.Result) {
+	for _, id := range result.Admitted {
+		if attempt := v.ledger.FindAttempt(id); attempt != nil {
+			v.adoptAttempt(attempt)
+		}
+	}
+	storedRoots := make(map[string]bool, len(result.Closed))
+	for _, id := range result.Closed {
+		if t := v.tasks[id]; t != nil && t.shardSyncNumber != 0 && t.admitted != nil {
+			storedRoots[string(t.admitted.Header.GetEncoding().GetShardRoot())] = true
+		}
+		v.removeTask(id)
+		v.evidence.Release(id)
+	}
+	for _, entry := range result.Entries {
+		if !storedRoots[string(entry.Entry.GetDecision().GetEncoding().GetShardRoot())] {
+			v.shardRepair.addRange(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
+		}
+	}
+	for _, id := range result.NeedConfirmation {
+		if t := v.tasks[id]; t != nil {
+			v.startConfirming(t)
+		}
+	}
+}
+
+func (v *voter) adoptAttempt(attempt *ledger.Attempt) {
+	t := v.ensureTask(attempt.ID)
+	if t.admitted == nil {
+		t.admittedAt = v.getElapsed()
+		v.evidence.Retain(attempt.ID)
+	}
+	t.admitted = attempt
+	if t.sentSequence == 0 {
+		v.markUnsent(t)
+	}
+}
+
+// adoptLedger replaces all tasks by those of a restored ledger.
+func (v *voter) adoptLedger() {
+	for _, t := range v.orderedTasks {
+		if !t.isRemoved && t.admitted != nil && v.ledger.FindAttempt(t.id) == nil {
+			v.removeTask(t.id)
+			v.evidence.Release(t.id)
+		}
+	}
+	v.forgetProposedPositions()
+	for attempt := range v.ledger.ListAttempts() {
+		v.adoptAttempt(attempt)
+	}
+}
+
+// reconcile fetches missing evidence, applies timeouts and queues again what did not reach the ledger.
+func (v *voter) reconcile() {
+	now := v.getElapsed()
+	evidenceTimeout := time.Duration(v.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+	isParticipating := v.isParticipating()
+	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
+	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
+	for _, t := range v.orderedTasks {
+		switch {
+		case t.admitted != nil && isParticipating:
+			v.requireEvidence(t, now-t.admittedAt)
+			v.startJudging(t)
+			v.checkJudgeTimeout(t, now)
+		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && !t.hasBundle:
+			// With evidence, the task ends through HandleExpiry.
+			v.removeTask(t.id)
+		}
+	}
+	v.requeueLost()
+}
+
+func (v *voter) requireEvidence(t *task, age time.Duration) {
+	attempt := t.admitted
+	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && age >= checkWideningDelay
+	needsCheck := !t.isChecked && !attempt.IsAvailable() && (lacksOnlyChecks || evidence.IsChecker(v.config.Log, t.id, v.config.Self))
+	lacksEvidence := t.shardSyncNumber == 0 || !t.hasBundle
+	if (lacksEvidence && age >= pullDelay) || (needsCheck && !lacksEvidence) {
+		v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck)
+	}
+}
