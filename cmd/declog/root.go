@@ -55,7 +55,12 @@ func newRootCommand(app *application) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&app.jsonOutput, "json", false, "print JSON")
 	root.AddCommand(
-	// REGISTER: one line per command.
+		newCalibrateCommand(app),
+		// REGISTER: one line per command.
+		newDemoCommand(app),
+		newDevCommand(app),
+		newInitCommand(app),
+		newNodeCommand(app),
 	)
 	return root
 }

@@ -68,6 +68,8 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	}
 	applyBudgets(profile, budgets)
 	report := newReport(profile, budgets, a.weights)
+	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
+	report.PlainQuorum = a.boundRisks(plainThreshold)
 	if !report.IsFeasible {
 		report.Supported = thinOperatingPoints(a.listOperatingPoints(profile.GetOutageReserve()))
 	}
@@ -120,7 +122,7 @@ func (a *Accumulator) CalibrateWithLooserRisks() (*Report, error) {
 	return nil, fmt.Errorf("domain is uncalibrated at every risk: %s", report.Reason)
 }
 
-// OperatingPoint is a pair of risks at which the cases make a threshold feasible.
+// OperatingPoint is a threshold with the smallest risks that the cases support for it.
 type OperatingPoint struct {
 	Threshold uint64  `json:"threshold"`
 	Delta     float64 `json:"delta"`
@@ -132,16 +134,11 @@ func (a *Accumulator) listOperatingPoints(outageReserve uint64) []OperatingPoint
 	w := a.weights
 	var points []OperatingPoint
 	for _, unusable := range slices.Sorted(maps.Keys(a.unusableVotes)) {
-		unusable = max(unusable, outageReserve)
-		lowest, threshold := policy.FindThresholdRange(w.TotalWeight, w.ByzantineWeight, w.FaultDomainWeight, unusable)
+		lowest, threshold := policy.FindThresholdRange(w.TotalWeight, w.ByzantineWeight, w.FaultDomainWeight, max(unusable, outageReserve))
 		if threshold < lowest {
 			break
 		}
-		point := OperatingPoint{
-			Threshold: threshold,
-			Delta:     boundTailProbability(a.wrongEndorsements, threshold-w.ByzantineWeight),
-			Epsilon:   boundTailProbability(a.unusableVotes, unusable+1),
-		}
+		point := a.boundRisks(threshold)
 		if ConvertToPPB(max(point.Delta, point.Epsilon)) > policy.MaxRiskPPB {
 			continue
 		}
@@ -150,6 +147,16 @@ func (a *Accumulator) listOperatingPoints(outageReserve uint64) []OperatingPoint
 		}
 	}
 	return points
+}
+
+// boundRisks returns the risks that the cases support for a threshold above F and up to W, regardless of the floors.
+func (a *Accumulator) boundRisks(threshold uint64) OperatingPoint {
+	slack := a.weights.TotalWeight - threshold + 1
+	return OperatingPoint{
+		Threshold: threshold,
+		Delta:     boundTailProbability(a.wrongEndorsements, threshold-a.weights.ByzantineWeight),
+		Epsilon:   boundTailProbability(a.unusableVotes, slack-min(slack, a.weights.ByzantineWeight)),
+	}
 }
 
 // thinOperatingPoints keeps the first and the last point and at most three evenly spaced ones in between.
@@ -174,7 +181,7 @@ func boundTailProbability(cases histogram, minWeight uint64) float64 {
 	}
 	boundPPB := distuv.Beta{Alpha: float64(eventCount + 1), Beta: float64(caseCount - eventCount)}.Quantile(0.95) * policy.Billion
 	step := math.Pow(10, math.Floor(math.Log10(boundPPB))-1)
-	return (math.Floor(boundPPB/step) + 1) * step / policy.Billion
+	return min((math.Floor(boundPPB/step)+1)*step/policy.Billion, 1)
 }
 
 // ConvertToPPB returns a fraction between 0 and 1 in parts per billion.

@@ -24,6 +24,8 @@ type Report struct {
 	Reason string `json:"reason,omitempty"`
 	// Supported lists, for an uncalibrated domain, risks at which it would be feasible.
 	Supported []OperatingPoint `json:"supported,omitempty"`
+	// PlainQuorum holds the risks of the lowest threshold that BFT allows, for comparison.
+	PlainQuorum OperatingPoint `json:"plain_quorum"`
 
 	MeasuredE    *uint64 `json:"measured_e"`
 	MeasuredU    *uint64 `json:"measured_u"`
@@ -90,7 +92,7 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 	for index, lineage := range weights.Lineages {
 		report.addLineage(lineage, budgets.Lineages[index])
 	}
-	if u.IsSupported && !budgets.Lineages[0].WrongRejections.IsSupported {
+	if report.IsFeasible && !budgets.Lineages[0].WrongRejections.IsSupported {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
 			"lineage budgets at epsilon/%d need %d valid cases; they rest on the largest observed weights, so more than epsilon of the valid proposals may escalate",
 			len(weights.Lineages), countRequiredCases(report.Epsilon/float64(len(weights.Lineages)))))

@@ -1,0 +1,157 @@
+package calibration
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+)
+
+// Columns of a votes file. The last two are optional.
+const (
+	columnItem = iota
+	columnDomain
+	columnTruth
+	columnValidator
+	columnLineage
+	columnVerdict
+	columnWeight
+	columnSource
+	columnCount
+
+	requiredColumnCount = columnWeight
+)
+
+var columnNames = [columnCount]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source"}
+
+// maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.
+const maxHeaderLine = 20
+
+// row holds the trimmed cells of one line by column. An absent optional column is empty.
+type row struct {
+	line  int
+	cells [columnCount]string
+}
+
+// header describes the layout of a votes file.
+type header struct {
+	line      int
+	delimiter rune
+	// fieldIndexes maps each column to its index in a record, or to -1.
+	fieldIndexes [columnCount]int
+	fieldCount   int
+}
+
+// readRows calls handleRow for each non-blank line below the header, and adds the line number to its error.
+func readRows(source io.Reader, handleRow func(row) error) error {
+	content, err := io.ReadAll(textfile.NewReader(source))
+	if err != nil {
+		return err
+	}
+	content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	layout, body, err := findHeader(content)
+	if err != nil {
+		return err
+	}
+	// Blank lines in place of the lines up to the header keep the reader's line numbers right.
+	reader := newRecordReader(io.MultiReader(strings.NewReader(strings.Repeat("\n", layout.line)), bytes.NewReader(body)), layout.delimiter)
+	for {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if strings.TrimSpace(strings.Join(record, "")) == "" {
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		parsed, err := layout.parseRow(line, record)
+		if err == nil {
+			err = handleRow(parsed)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func newRecordReader(source io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(source)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t'
+	return reader
+}
+
+// findHeader returns the first line that names two or more columns, and the content below it.
+func findHeader(content []byte) (header, []byte, error) {
+	for line := 1; line <= maxHeaderLine && len(content) > 0; line++ {
+		var text []byte
+		text, content, _ = bytes.Cut(content, []byte("\n"))
+		for _, delimiter := range ",;\t|" {
+			names, _ := newRecordReader(bytes.NewReader(text), delimiter).Read() // A title need not be valid CSV.
+			knownCount := 0
+			for index, name := range names {
+				names[index] = strings.ToLower(strings.Join(strings.Fields(name), "_"))
+				if slices.Contains(columnNames[:], names[index]) {
+					knownCount++
+				}
+			}
+			if knownCount >= 2 {
+				layout, err := parseHeader(line, delimiter, names)
+				return layout, content, err
+			}
+		}
+	}
+	return header{}, nil, fmt.Errorf("no header with the columns %s in the first %d lines",
+		strings.Join(columnNames[:requiredColumnCount], ","), maxHeaderLine)
+}
+
+func parseHeader(line int, delimiter rune, names []string) (header, error) {
+	layout := header{line: line, delimiter: delimiter, fieldCount: len(names)}
+	// Other columns are ignored, which would silently drop these two spellings of the optional columns.
+	for _, column := range []int{columnWeight, columnSource} {
+		if index := slices.Index(names, columnNames[column]+"s"); index >= 0 {
+			names[index] = columnNames[column]
+		}
+	}
+	for column, name := range columnNames {
+		index := slices.Index(names, name)
+		if index < 0 && column < requiredColumnCount {
+			return header{}, fmt.Errorf("line %d: header has no column %q", line, name)
+		}
+		if index >= 0 && slices.Contains(names[index+1:], name) {
+			return header{}, fmt.Errorf("line %d: header has column %q twice", line, name)
+		}
+		layout.fieldIndexes[column] = index
+	}
+	return layout, nil
+}
+
+func (h header) parseRow(line int, record []string) (row, error) {
+	if len(record) > h.fieldCount && strings.TrimSpace(strings.Join(record[h.fieldCount:], "")) != "" {
+		return row{}, fmt.Errorf("row has %d fields, but the header has %d", len(record), h.fieldCount)
+	}
+	parsed := row{line: line}
+	for column, index := range h.fieldIndexes {
+		var cell string
+		if index >= 0 && index < len(record) {
+			cell = strings.TrimSpace(record[index])
+		}
+		if !utf8.ValidString(cell) {
+			return row{}, fmt.Errorf("%s %q is not UTF-8; save the file as UTF-8", columnNames[column], cell)
+		}
+		if cell == "" && index >= 0 && column != columnSource {
+			return row{}, fmt.Errorf("%s is empty", columnNames[column])
+		}
+		parsed.cells[column] = cell
+	}
+	return parsed, nil
+}

@@ -1,0 +1,212 @@
+package calibration
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+var (
+	truthValues   = map[string]bool{"valid": true, "invalid": false}
+	verdictValues = map[string]pb.Verdict{
+		"endorse": pb.Verdict_VERDICT_ENDORSE, "reject": pb.Verdict_VERDICT_REJECT, "abstain": pb.Verdict_VERDICT_ABSTAIN,
+	}
+)
+
+// Votes is a complete table of labelled votes: every validator has one verdict on every case.
+type Votes struct {
+	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
+	Validators []*pb.Validator
+	cases      []*labelledCase
+}
+
+type caseKey struct{ domain, item string }
+
+type labelledCase struct {
+	caseKey
+	firstLine int
+	isValid   bool
+	// verdicts is indexed by validator, and is VERDICT_UNSPECIFIED where the file has no vote.
+	verdicts []pb.Verdict
+}
+
+// votesReader holds the state of ReadVotes.
+type votesReader struct {
+	Votes
+	hasFixedCommittee bool
+	validatorIndexes  map[string]int
+	// validatorOrigins says where each validator's attributes come from, for error messages.
+	validatorOrigins []string
+	casesByKey       map[caseKey]*labelledCase
+}
+
+// ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
+// optionally weight and source. If committee is not nil, the file must agree with it.
+func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
+	r := &votesReader{hasFixedCommittee: committee != nil, validatorIndexes: map[string]int{}, casesByKey: map[caseKey]*labelledCase{}}
+	for _, validator := range committee {
+		r.addValidator(validator, "in genesis")
+	}
+	if err := readRows(source, r.addRow); err != nil {
+		return nil, err
+	}
+	if len(r.cases) == 0 {
+		return nil, errors.New("file has a header but no votes")
+	}
+	for _, labelled := range r.cases {
+		for index, validator := range r.Validators {
+			if labelled.getVerdict(index) == pb.Verdict_VERDICT_UNSPECIFIED {
+				return nil, fmt.Errorf("line %d: item %q of domain %q has no vote of validator %q; record a judge that did not answer as abstain",
+					labelled.firstLine, labelled.item, labelled.domain, validator.GetName())
+			}
+		}
+	}
+	if !r.hasFixedCommittee {
+		r.sortValidators()
+	}
+	return &r.Votes, nil
+}
+
+func (c *labelledCase) getVerdict(validator int) pb.Verdict {
+	if validator >= len(c.verdicts) {
+		return pb.Verdict_VERDICT_UNSPECIFIED
+	}
+	return c.verdicts[validator]
+}
+
+func (r *votesReader) addRow(source row) error {
+	isValid, isKnown := truthValues[strings.ToLower(source.cells[columnTruth])]
+	if !isKnown {
+		return fmt.Errorf("truth is %q, expected valid or invalid", source.cells[columnTruth])
+	}
+	verdict, isKnown := verdictValues[strings.ToLower(source.cells[columnVerdict])]
+	if !isKnown {
+		return fmt.Errorf("verdict is %q, expected endorse, reject or abstain", source.cells[columnVerdict])
+	}
+	validator, err := r.resolveValidator(source)
+	if err != nil {
+		return err
+	}
+	key := caseKey{domain: source.cells[columnDomain], item: source.cells[columnItem]}
+	labelled := r.casesByKey[key]
+	if labelled == nil {
+		labelled = &labelledCase{caseKey: key, firstLine: source.line, isValid: isValid}
+		r.casesByKey[key], r.cases = labelled, append(r.cases, labelled)
+	}
+	if labelled.isValid != isValid {
+		return fmt.Errorf("item %q has truth %q, which contradicts line %d", key.item, source.cells[columnTruth], labelled.firstLine)
+	}
+	if labelled.getVerdict(validator) != pb.Verdict_VERDICT_UNSPECIFIED {
+		return fmt.Errorf("duplicate vote of validator %q on item %q of domain %q", source.cells[columnValidator], key.item, key.domain)
+	}
+	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
+	labelled.verdicts[validator] = verdict
+	return nil
+}
+
+// resolveValidator returns the index of the row's validator, whose attributes must be the same in every row.
+func (r *votesReader) resolveValidator(source row) (int, error) {
+	name, lineage, sources := source.cells[columnValidator], source.cells[columnLineage], parseSources(source.cells[columnSource])
+	weight, err := parseWeight(source.cells[columnWeight])
+	if err != nil {
+		return 0, err
+	}
+	index, isKnown := r.validatorIndexes[name]
+	switch {
+	case isKnown:
+	case r.hasFixedCommittee:
+		return 0, fmt.Errorf("validator %q is not in genesis", name)
+	case len(r.Validators) == validatorset.MaxValidators:
+		return 0, fmt.Errorf("validator %q exceeds the limit of %d validators", name, validatorset.MaxValidators)
+	default:
+		r.addValidator(&pb.Validator{Name: name, Lineage: lineage, Weight: max(weight, 1), Sources: sources}, fmt.Sprintf("on line %d", source.line))
+		return len(r.Validators) - 1, nil
+	}
+	known, origin := r.Validators[index], r.validatorOrigins[index]
+	isSourceOmitted := r.hasFixedCommittee && len(sources) == 0
+	switch {
+	case lineage != known.GetLineage():
+		return 0, fmt.Errorf("validator %q has lineage %q, but %q %s", name, lineage, known.GetLineage(), origin)
+	case weight != 0 && weight != known.GetWeight():
+		return 0, fmt.Errorf("validator %q has weight %d, but %d %s", name, weight, known.GetWeight(), origin)
+	case !isSourceOmitted && !slices.Equal(sources, slices.Sorted(slices.Values(known.GetSources()))):
+		return 0, fmt.Errorf("validator %q has sources %q, but %q %s", name, sources, known.GetSources(), origin)
+	}
+	return index, nil
+}
+
+func (r *votesReader) addValidator(validator *pb.Validator, origin string) {
+	r.validatorIndexes[validator.GetName()] = len(r.Validators)
+	r.Validators, r.validatorOrigins = append(r.Validators, validator), append(r.validatorOrigins, origin)
+}
+
+// parseWeight returns 0 for the empty cell of an absent column. It accepts "2.0", but not the ambiguous "2.000".
+func parseWeight(cell string) (uint32, error) {
+	if cell == "" {
+		return 0, nil
+	}
+	digits := cell
+	if whole, fraction, hasFraction := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); hasFraction && (fraction == "0" || fraction == "00") {
+		digits = whole
+	}
+	weight, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil || weight == 0 || weight > policy.MaxWeight {
+		return 0, fmt.Errorf("weight is %q, expected an integer from 1 to %d without separators", cell, policy.MaxWeight)
+	}
+	return uint32(weight), nil
+}
+
+// parseSources splits a cell at commas, semicolons and vertical bars, and sorts the names.
+func parseSources(cell string) []string {
+	var sources []string
+	for name := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(",;|", character) }) {
+		if name = strings.TrimSpace(name); name != "" {
+			sources = append(sources, name)
+		}
+	}
+	slices.Sort(sources)
+	return sources
+}
+
+// sortValidators makes the result independent of the order of the rows.
+func (r *votesReader) sortValidators() {
+	slices.SortFunc(r.Validators, func(x, y *pb.Validator) int { return cmp.Compare(x.GetName(), y.GetName()) })
+	for _, labelled := range r.cases {
+		unsorted := slices.Clone(labelled.verdicts)
+		for index, validator := range r.Validators {
+			labelled.verdicts[index] = unsorted[r.validatorIndexes[validator.GetName()]]
+		}
+	}
+}
+
+// CalibrateDomains returns the report of each domain in the table.
+func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options Options) (map[string]*Report, error) {
+	accumulators := map[string]*Accumulator{}
+	for _, labelled := range v.cases {
+		if accumulators[labelled.domain] == nil {
+			accumulator, err := NewAccumulator(v.Validators, byzantineCount, maxSharePPB)
+			if err != nil {
+				return nil, err
+			}
+			accumulators[labelled.domain] = accumulator
+		}
+		accumulators[labelled.domain].AddCase(labelled.item, labelled.isValid, labelled.verdicts)
+	}
+	reports := map[string]*Report{}
+	for domain, accumulator := range accumulators {
+		report, err := accumulator.Calibrate(options)
+		if err != nil {
+			return nil, err
+		}
+		reports[domain] = report
+	}
+	return reports, nil
+}
