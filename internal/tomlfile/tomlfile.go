@@ -9,12 +9,13 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 // Decode parses content into target. Keys that content lacks keep their values. Errors begin with name and a line.
 func Decode(name string, content []byte, target any) error {
-	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
+	err := toml.NewDecoder(textfile.NewReader(bytes.NewReader(content))).DisallowUnknownFields().Decode(target)
 	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
 		line, _ := missing.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", name, line, strings.Join(missing.Errors[0].Key(), "."))

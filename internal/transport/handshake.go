@@ -38,7 +38,7 @@ func newHandshaker(config Config) (*handshaker, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.serverConfig = specializeConfig(serverConfig, h.protocols...)
+	h.serverConfig = cloneWithProtocols(serverConfig, h.protocols...)
 	for index := config.Self + 1; index < len(config.Peers); index++ {
 		peer := config.Peers[index]
 		clientConfig, err := identity.NewClientConfig(config.Key, func(publicKey []byte) error {
@@ -51,17 +51,15 @@ func newHandshaker(config Config) (*handshaker, error) {
 			return nil, err
 		}
 		for lane, protocol := range h.protocols {
-			h.clientConfigs[index][lane] = specializeConfig(clientConfig, protocol)
+			h.clientConfigs[index][lane] = cloneWithProtocols(clientConfig, protocol)
 		}
 	}
 	return h, nil
 }
 
-func specializeConfig(base *tls.Config, protocols ...string) *tls.Config {
+func cloneWithProtocols(base *tls.Config, protocols ...string) *tls.Config {
 	config := base.Clone()
 	config.NextProtos = protocols
-	config.DynamicRecordSizingDisabled = true
-	config.SessionTicketsDisabled = true
 	return config
 }
 

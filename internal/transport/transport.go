@@ -25,12 +25,12 @@ const (
 	// minBulkFrameLimit fits a state transfer response, however small the bundle limit is.
 	minBulkFrameLimit = 16 << 20
 	// bulkHeaderBytes fits the manifest and the attempt that accompany a bundle.
-	bulkHeaderBytes = 1 << 20
+	bulkHeaderBytes = 2 << 20
 )
 
 var (
 	laneNames     = [laneCount]string{"ordering", "bulk"}
-	maxQueueBytes = [laneCount]int{8 << 20, 32 << 20}
+	maxQueueBytes = [laneCount]int{8 << 20, 48 << 20}
 )
 
 // Handler receives the events of a Transport on the loop.

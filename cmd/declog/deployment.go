@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// getDefaultValidatorCount returns two validators for each core, as a multiple of the 8 lineages, up to 64.
+func getDefaultValidatorCount() int { return min(max(2*runtime.GOMAXPROCS(0)/8*8, 8), 64) }
+
+func checkValidatorCount(flagName string, validatorCount int) error {
+	if validatorCount < scenario.MinValidators || validatorCount > validatorset.MaxValidators {
+		return newUsageError("%s gives %d validators, expected %d to %d", flagName, validatorCount, scenario.MinValidators, validatorset.MaxValidators)
+	}
+	return nil
+}
+
+// addDeploymentFlags defines the flags that dev and init share.
+func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, scenarioName *string) {
+	flags.StringVar(&options.Directory, "dir", "", "directory for keys and configuration")
+	flags.IntVar(&options.LoadClientCount, "load-clients", 100, "number of client keys for bench")
+	flags.StringVar(scenarioName, "scenario", scenario.DefaultName, "a scenario file, or one of "+strings.Join(scenario.ListNames(), ", "))
+}
+
+// startCluster runs the validators of deployment with this executable.
+func startCluster(ctx context.Context, deployment *devnet.Deployment) (*devnet.Cluster, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return devnet.Start(ctx, deployment, executable)
+}
+
+// printText writes a line to standard output unless --json is set.
+func (app *application) printText(format string, arguments ...any) {
+	if !app.jsonOutput {
+		fmt.Fprintf(app.stdout, format+"\n", arguments...)
+	}
+}
+
+// profileSummary is a domain's commit threshold and the risks at which it was calibrated.
+type profileSummary struct {
+	Threshold   uint64  `json:"threshold"`
+	TotalWeight uint64  `json:"total_weight"`
+	Delta       float64 `json:"delta"`
+	Epsilon     float64 `json:"epsilon"`
+}
+
+// reportProfiles prints the thresholds and risks of log as text, and returns them by domain for JSON output.
+func (app *application) reportProfiles(log *genesis.Log) map[string]profileSummary {
+	app.printText("%d validators, of which f = %d may lie; ordering quorum %d", len(log.Validators), log.ByzantineCount, log.Committee.GetQuorumSize())
+	summaries := map[string]profileSummary{}
+	for _, domain := range log.ListDomains() {
+		if domain.Rule == nil {
+			app.printText("  %-9s uncalibrated", domain.Name)
+			continue
+		}
+		summary := profileSummary{
+			Threshold: domain.Rule.Threshold, TotalWeight: domain.Rule.TotalWeight,
+			Delta:   float64(domain.Rule.Profile.GetDeltaPpb()) / policy.Billion,
+			Epsilon: float64(domain.Rule.Profile.GetEpsilonPpb()) / policy.Billion,
+		}
+		summaries[domain.Name] = summary
+		app.printText("  %-9s commits at %d of %d effective weight (delta %.2g, epsilon %.2g)",
+			domain.Name, summary.Threshold, summary.TotalWeight, summary.Delta, summary.Epsilon)
+	}
+	app.printText("  %s", calibration.RiskNotice)
+	return summaries
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+)
+
+func newDevCommand(app *application) *cobra.Command {
+	var options devnet.Options
+	var scenarioName string
+	var scenarioDuration time.Duration
+	command := &cobra.Command{
+		Use:   "dev --dir DIRECTORY",
+		Short: "Run a local cluster with simulated judges until SIGTERM",
+		Long: "Generate keys, calibrate the simulated judges, start one process for each validator on loopback and print \"ready\".\n" +
+			"A directory that holds a cluster is reused with its keys, ports and log.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := checkValidatorCount("--validators", options.ValidatorCount); err != nil {
+				return err
+			}
+			if options.Scenario, err = scenario.Load(scenarioName); err != nil {
+				return &exitError{code: exitUsage, err: err}
+			}
+			deployment, err := openDeployment(app, command, options)
+			if err == nil {
+				err = runDevCluster(command.Context(), app, deployment, options.Scenario, scenarioDuration)
+			}
+			if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
+				return nil
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	addDeploymentFlags(flags, &options, &scenarioName)
+	flags.IntVar(&options.ValidatorCount, "validators", getDefaultValidatorCount(), "number of validators")
+	flags.IntVar(&options.BasePort, "base-port", 0, "first of two consecutive ports for each validator (default free ports)")
+	flags.DurationVar(&scenarioDuration, "scenario-duration", time.Minute, "time over which the scenario's steps are applied")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+// openDeployment creates the deployment, or reuses an existing one if it agrees with the flags that were given.
+func openDeployment(app *application, command *cobra.Command, options devnet.Options) (*devnet.Deployment, error) {
+	deployment, err := devnet.Load(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		app.printText("calibrating the simulated judges of %d validators", options.ValidatorCount)
+		return devnet.Create(command.Context(), options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if existing := len(deployment.Log.Validators); command.Flags().Changed("validators") && existing != options.ValidatorCount {
+		return nil, newUsageError("--validators is %d, but %s holds a cluster of %d", options.ValidatorCount, options.Directory, existing)
+	}
+	if command.Flags().Changed("scenario") {
+		if err := deployment.CheckShape(options.Scenario); err != nil {
+			return nil, &exitError{code: exitUsage, err: err}
+		}
+	}
+	app.printText("reusing the keys, ports, judges and log in %s", deployment.Directory)
+	return deployment, deployment.RefreshExamples()
+}
+
+func runDevCluster(ctx context.Context, app *application, deployment *devnet.Deployment, s *scenario.Scenario, duration time.Duration) (err error) {
+	profiles := app.reportProfiles(deployment.Log)
+	cluster, err := startCluster(ctx, deployment)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+
+	app.printText("try: declog submit %s --config %s", deployment.GetExamplePath("commit"), deployment.GetClientConfigPath())
+	app.printText("ready")
+	if app.jsonOutput {
+		if err := app.printJSON(map[string]any{
+			"status": "ready", "validators": len(deployment.Log.Validators), "domains": profiles,
+			"genesis": deployment.GetGenesisPath(), "client_config": deployment.GetClientConfigPath(),
+		}); err != nil {
+			return err
+		}
+	}
+	target := scenario.Target{Log: deployment.Log, Client: cluster.Client, Processes: cluster}
+	if err := s.Run(ctx, target, duration, app.newLogger(slog.LevelInfo)); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}

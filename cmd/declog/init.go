@@ -1,0 +1,53 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+)
+
+func newInitCommand(app *application) *cobra.Command {
+	var options devnet.Options
+	var scenarioName string
+	command := &cobra.Command{
+		Use:   "init --dir DIRECTORY --hosts HOST,HOST,...",
+		Short: "Write keys and configuration for validators on separate machines",
+		Long: "Generate keys, calibrate the simulated judges, and write DIRECTORY/nodes/NAME for each validator and DIRECTORY/client.\n" +
+			"Copy each validator's directory to its host and run \"declog node --config node.toml\" there.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := checkValidatorCount("--hosts", len(options.Hosts)); err != nil {
+				return err
+			}
+			if options.Scenario, err = scenario.Load(scenarioName); err != nil {
+				return &exitError{code: exitUsage, err: err}
+			}
+			deployment, err := devnet.Create(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			profiles := app.reportProfiles(deployment.Log)
+			var nodes []map[string]string
+			for index, host := range options.Hosts {
+				directory := deployment.GetNodeDirectory(index)
+				nodes = append(nodes, map[string]string{"name": deployment.Log.Validators[index].GetName(), "host": host, "directory": directory})
+				app.printText("copy %s to %s", directory, host)
+			}
+			app.printText("clients use %s", deployment.GetClientConfigPath())
+			if !app.jsonOutput {
+				return nil
+			}
+			return app.printJSON(map[string]any{
+				"nodes": nodes, "domains": profiles, "genesis": deployment.GetGenesisPath(), "client_config": deployment.GetClientConfigPath(),
+			})
+		},
+	}
+	flags := command.Flags()
+	addDeploymentFlags(flags, &options, &scenarioName)
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "host name or IP address of each validator; a repeated host gets the next ports")
+	flags.IntVar(&options.BasePort, "base-port", 7400, "peer port on each host; the API port is the next one")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	cobra.CheckErr(command.MarkFlagRequired("hosts"))
+	return command
+}

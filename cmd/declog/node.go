@@ -1,0 +1,53 @@
+package main
+
+import (
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/node"
+)
+
+func newNodeCommand(app *application) *cobra.Command {
+	var configPath, dataDirectory string
+	var coreCount int
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "node --config NODE.toml",
+		Short: "Run one validator until SIGTERM",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if coreCount < 0 {
+				return newUsageError("--cores is %d, expected 0 or more", coreCount)
+			}
+			config, err := node.ReadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			if dataDirectory != "" {
+				config.DataDirectory = dataDirectory
+			}
+			runtime.GOMAXPROCS(coreCount)
+			node.TuneGarbageCollector()
+			return node.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "the validator's node.toml")
+	flags.StringVar(&dataDirectory, "data-dir", "", "use this data directory instead of the configured one")
+	flags.IntVar(&coreCount, "cores", 0, "number of cores to use (default all)")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "minimum `level` of log records: debug, info, warn or error")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+// newLogger returns a logger that writes to standard error, in JSON if --json is set.
+func (app *application) newLogger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if app.jsonOutput {
+		return slog.New(slog.NewJSONHandler(app.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(app.stderr, options))
+}

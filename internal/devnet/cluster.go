@@ -1,0 +1,188 @@
+package devnet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/node"
+)
+
+const (
+	readyTimeout       = 2 * time.Minute
+	statusPollInterval = 100 * time.Millisecond
+	// minCoresPerNode lets a validator's loop run while another thread is in a system call or a long job.
+	minCoresPerNode = 2
+)
+
+// NodeInfo is one element of "nodes" in cluster.json. Argv restarts the validator from any working directory.
+type NodeInfo struct {
+	Name          string   `json:"name"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Argv          []string `json:"argv"`
+}
+
+// Cluster is the validators of a deployment as child processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	// Client has all roles.
+	Client     *client.Client
+	deployment *Deployment
+
+	mutex     sync.Mutex
+	nodes     []NodeInfo
+	processes []*process
+}
+
+// Start runs `executable node` for each validator, and returns when all are ready.
+func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, error) {
+	clientConfig, err := client.ReadConfig(d.GetClientConfigPath())
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{deployment: d}
+	if c.Client, err = client.Open(clientConfig); err != nil {
+		return nil, err
+	}
+	if err = c.startNodes(executable); err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func (c *Cluster) startNodes(executable string) error {
+	validators := c.deployment.Log.Validators
+	// More threads than a validator's share of the cores only add scheduler and garbage collector overhead.
+	coreCount := max(runtime.GOMAXPROCS(0)/len(validators), minCoresPerNode)
+	for index, validator := range validators {
+		configPath := c.deployment.GetNodeConfigPath(index)
+		config, err := node.ReadConfig(configPath)
+		if err != nil {
+			return err
+		}
+		// Otherwise WaitReady could take the answer of a validator that is already running for that of the child.
+		if err := checkAddress(config.APIListen); err != nil {
+			return fmt.Errorf("%s cannot start; is the cluster still running? %w", validator.GetName(), err)
+		}
+		c.nodes = append(c.nodes, NodeInfo{
+			Name: validator.GetName(), DataDirectory: config.DataDirectory,
+			Argv: []string{executable, "node", "--config", configPath, "--cores", strconv.Itoa(coreCount)},
+		})
+	}
+	for index := range c.nodes {
+		started, err := c.startNode(index)
+		if err != nil {
+			return err
+		}
+		c.processes = append(c.processes, started)
+	}
+	return c.writeClusterFile()
+}
+
+func (c *Cluster) startNode(validator int) (*process, error) {
+	info := &c.nodes[validator]
+	started, err := startProcess(info.Argv, filepath.Join(c.deployment.GetNodeDirectory(validator), nodeLogFile))
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", info.Name, err)
+	}
+	info.PID = started.command.Process.Pid
+	return started, nil
+}
+
+// writeClusterFile replaces cluster.json atomically, because scripts read it at any time.
+func (c *Cluster) writeClusterFile() error {
+	content, err := json.MarshalIndent(map[string][]NodeInfo{"nodes": c.nodes}, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(c.deployment.Directory, clusterFile)
+	if err := os.WriteFile(path+".tmp", append(content, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+func (c *Cluster) getProcess(validator int) *process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.processes[validator]
+}
+
+// WaitReady returns when every validator has reported that it is ready, or fails as soon as one has exited.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for index, validator := range c.deployment.Log.Validators {
+		group.Go(func() error {
+			p := c.getProcess(index)
+			for {
+				if status, err := c.Client.GetStatus(ctx, index); err == nil && status.GetReady() {
+					return nil
+				}
+				select {
+				case <-time.After(statusPollInterval):
+				case <-p.exited:
+					return fmt.Errorf("%s stopped with %s", validator.GetName(), p.describeExit())
+				case <-ctx.Done():
+					return fmt.Errorf("%s did not finish its recovery; see %s: %w", validator.GetName(), p.logPath, ctx.Err())
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+// Kill sends SIGKILL to a validator and waits for its exit.
+func (c *Cluster) Kill(validator int) error { return c.getProcess(validator).kill() }
+
+// Pause sends SIGSTOP to a validator.
+func (c *Cluster) Pause(validator int) error {
+	return c.getProcess(validator).sendSignal(syscall.SIGSTOP)
+}
+
+// Resume sends SIGCONT to a validator.
+func (c *Cluster) Resume(validator int) error {
+	return c.getProcess(validator).sendSignal(syscall.SIGCONT)
+}
+
+// Restart starts a validator that has exited. It does not wait until the validator is ready.
+func (c *Cluster) Restart(validator int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.processes[validator].hasExited() {
+		return fmt.Errorf("restart %s: it is still running", c.nodes[validator].Name)
+	}
+	started, err := c.startNode(validator)
+	if err != nil {
+		return err
+	}
+	c.processes[validator] = started
+	return c.writeClusterFile()
+}
+
+// Stop closes Client, terminates all validators and waits for their exit.
+func (c *Cluster) Stop() error {
+	c.Client.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var group errgroup.Group
+	for _, p := range c.processes {
+		group.Go(p.terminate)
+	}
+	return group.Wait()
+}

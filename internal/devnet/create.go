@@ -1,0 +1,184 @@
+package devnet
+
+import (
+	"context"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const maxLoadClients = 10_000
+
+// Options configures Create.
+type Options struct {
+	Directory string
+	// ValidatorCount is ignored if Hosts is set.
+	ValidatorCount  int
+	LoadClientCount int
+	// Hosts lists the host of each validator, for separate machines. If it is empty, all run on loopback.
+	Hosts []string
+	// BasePort is the first port on each host. On loopback, 0 selects free ports.
+	BasePort int
+	// Scenario determines the validators and judges. nil means scenario.DefaultName.
+	Scenario *scenario.Scenario
+}
+
+// secrets holds the private keys of a new log.
+type secrets struct {
+	validators []signing.PrivateKey
+	clients    map[string]signing.PrivateKey
+	attestors  map[string]signing.PrivateKey
+}
+
+// Create calibrates the scenario's judges and writes a new deployment. It overwrites no other deployment.
+func Create(ctx context.Context, options Options) (*Deployment, error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	d := &Deployment{Directory: directory, ClientDirectory: directory}
+	if len(options.Hosts) > 0 {
+		d.ClientDirectory, options.ValidatorCount = filepath.Join(directory, "client"), len(options.Hosts)
+	}
+	for _, path := range []string{d.GetGenesisPath(), filepath.Join(directory, nodesDirectory)} {
+		if _, err := os.Stat(path); err == nil {
+			return nil, fmt.Errorf("%s exists; choose another directory", path)
+		}
+	}
+	if options.Scenario == nil {
+		if options.Scenario, err = scenario.Load(scenario.DefaultName); err != nil {
+			return nil, err
+		}
+	}
+	source, keys, err := generateGenesis(options)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := assignAddresses(options)
+	if err != nil {
+		return nil, err
+	}
+	if source.Configuration.Profiles, err = measureProfiles(ctx, source, options.Scenario); err != nil {
+		return nil, err
+	}
+	if d.Log, err = genesis.New(source, signing.Ed25519Verifier{}); err != nil {
+		return nil, err
+	}
+	if err := d.writeNodeFiles(keys, addresses, options.Scenario); err != nil {
+		return nil, err
+	}
+	if err := d.writeClientFiles(keys, addresses); err != nil {
+		return nil, err
+	}
+	// Load looks for this file, so it is written last.
+	return d, genesis.WriteFile(d.GetGenesisPath(), source)
+}
+
+// generateGenesis returns a genesis without profiles, and its keys.
+func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
+	if options.LoadClientCount < 0 || options.LoadClientCount > maxLoadClients {
+		return nil, nil, fmt.Errorf("load client count is %d, expected 0 to %d", options.LoadClientCount, maxLoadClients)
+	}
+	validators, err := options.Scenario.Cluster.BuildValidators(options.ValidatorCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	configuration := &pb.Configuration{
+		Validators:     validators,
+		ByzantineCount: uint32(genesis.GetDefaultByzantineCount(len(validators))),
+		Policies:       domains.ListPolicies(),
+		Parameters:     genesis.NewDefaultParameters(),
+	}
+	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}}
+	for _, validator := range validators {
+		key := signing.GenerateKey()
+		validator.PublicKey = key.GetPublicKey()
+		keys.validators = append(keys.validators, key)
+	}
+	addClient := func(name string, roles ...pb.Role) {
+		keys.clients[name] = signing.GenerateKey()
+		configuration.Clients = append(configuration.Clients, &pb.Client{Name: name, PublicKey: keys.clients[name].GetPublicKey(), Roles: roles})
+	}
+	addClient(AdminName, pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR)
+	for index := range options.LoadClientCount {
+		addClient(fmt.Sprintf("%s%04d", loadClientPrefix, index), pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER)
+	}
+	for _, name := range domains.ListAttestors() {
+		keys.attestors[name] = signing.GenerateKey()
+		configuration.Attestors = append(configuration.Attestors, &pb.Attestor{Name: name, PublicKey: keys.attestors[name].GetPublicKey()})
+	}
+	return &pb.Genesis{
+		Version: signing.FormatVersion, Name: "declog-simulation", CreatedAtMs: time.Now().UnixMilli(),
+		Simulation: true, Configuration: configuration,
+	}, keys, nil
+}
+
+// writeNodeFiles gives each validator a self-contained directory with no secret but its own.
+func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, s *scenario.Scenario) error {
+	peers := map[string]string{}
+	for index, validator := range d.Log.Validators {
+		peers[validator.GetName()] = addresses[index].peer
+	}
+	for index, key := range keys.validators {
+		directory := d.GetNodeDirectory(index)
+		if err := writeKey(filepath.Join(directory, nodeKeyFile), key); err != nil {
+			return err
+		}
+		if err := genesis.WriteFile(filepath.Join(directory, genesisFile), d.Log.Genesis); err != nil {
+			return err
+		}
+		if err := tomlfile.Write(d.GetNodeConfigPath(index), node.Config{
+			Genesis: genesisFile, KeyFile: nodeKeyFile, DataDirectory: dataDirectory,
+			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen,
+			SimulatedJudge: s.Judge, Peers: peers,
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Deployment) writeClientFiles(keys *secrets, addresses []nodeAddresses) error {
+	for subdirectory, namedKeys := range map[string]map[string]signing.PrivateKey{clientsDirectory: keys.clients, attestorsDirectory: keys.attestors} {
+		for name, key := range namedKeys {
+			if err := writeKey(getKeyPath(d.ClientDirectory, subdirectory, name), key); err != nil {
+				return err
+			}
+		}
+	}
+	certificate, err := identity.NewCertificate(keys.clients[AdminName])
+	if err != nil {
+		return err
+	}
+	certificatePath := filepath.Join(d.ClientDirectory, clientsDirectory, AdminName+".crt")
+	if err := os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644); err != nil {
+		return err
+	}
+	config := client.Config{Genesis: genesisFile, Client: AdminName, KeyFile: getKeyPath("", clientsDirectory, AdminName)}
+	for _, address := range addresses {
+		config.Endpoints = append(config.Endpoints, address.api)
+	}
+	if err := client.WriteConfig(d.GetClientConfigPath(), config); err != nil {
+		return err
+	}
+	return d.RefreshExamples()
+}
+
+func writeKey(path string, key signing.PrivateKey) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return signing.WriteKeyFile(path, key)
+}

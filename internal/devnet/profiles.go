@@ -1,0 +1,118 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	profileLifetime = 365 * 24 * time.Hour
+	// calibrationSeed differs from the small seeds of load generators, so that a load is new data.
+	calibrationSeed = 0xca11b8a7e
+	// A committee of largeCommitteeSize or more gets enough cases of each label for the default risks.
+	// A smaller one rarely meets those risks, and starts sooner with fewer cases.
+	largeCommitteeSize       = 48
+	largeCommitteeLabelCases = 30_000
+	smallCommitteeLabelCases = 3_000
+)
+
+// blankSigner signs the evidence of calibration cases. Judges read attestations but do not verify them.
+type blankSigner struct{}
+
+func (blankSigner) Sign(signing.Digest) []byte { return make([]byte, signing.SignatureSize) }
+
+// calibrationRun has a committee's simulated judges vote on labelled cases.
+type calibrationRun struct {
+	configuration *pb.Configuration
+	maxSharePPB   uint64
+	caseCount     int
+	generator     *workload.Generator
+	judges        *simulated.Committee
+}
+
+// measureProfiles returns a profile for each policy of source.
+func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenario) ([]*pb.Profile, error) {
+	signers := map[string]signing.Signer{}
+	for _, name := range domains.ListAttestors() {
+		signers[name] = blankSigner{}
+	}
+	generator, err := workload.New(workload.Config{Seed: calibrationSeed, Signers: signers, Shape: workload.Small, NowMs: source.GetCreatedAtMs()})
+	if err != nil {
+		return nil, err
+	}
+	validators := source.GetConfiguration().GetValidators()
+	run := &calibrationRun{
+		configuration: source.GetConfiguration(), maxSharePPB: s.Cluster.GetMaxSharePPB(len(validators)),
+		caseCount: 2 * smallCommitteeLabelCases, generator: generator, judges: simulated.NewCommittee(s.Judge, validators),
+	}
+	if len(validators) >= largeCommitteeSize {
+		run.caseCount = 2 * largeCommitteeLabelCases
+	}
+	provenance := fmt.Sprintf("simulated judges on %d generated cases", run.caseCount)
+	var profiles []*pb.Profile
+	for index, policy := range source.GetConfiguration().GetPolicies() {
+		report, err := run.calibrateDomain(ctx, policy.GetDomain(), index*run.caseCount)
+		if err != nil {
+			return nil, fmt.Errorf("calibrate domain %s for %d validators: %w", policy.GetDomain(), len(validators), err)
+		}
+		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+profileLifetime.Milliseconds())
+		if err != nil {
+			return nil, err
+		}
+		profiles = append(profiles, profile)
+	}
+	return profiles, nil
+}
+
+// calibrateDomain uses all cores. The result does not depend on their number.
+func (r *calibrationRun) calibrateDomain(ctx context.Context, domain string, firstCase int) (*calibration.Report, error) {
+	accumulators := make([]*calibration.Accumulator, runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range accumulators {
+		group.Go(func() (err error) {
+			accumulators[worker], err = calibration.NewAccumulator(r.configuration.GetValidators(), int(r.configuration.GetByzantineCount()), r.maxSharePPB)
+			for offset := worker; offset < r.caseCount && err == nil; offset += len(accumulators) {
+				err = r.judgeCase(ctx, accumulators[worker], domain, firstCase+offset)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, other := range accumulators[1:] {
+		accumulators[0].Merge(other)
+	}
+	return accumulators[0].CalibrateWithLooserRisks()
+}
+
+// judgeCase alternates between valid cases and harmful ones that meet every obligation, which are the hardest.
+func (r *calibrationRun) judgeCase(ctx context.Context, accumulator *calibration.Accumulator, domain string, index int) error {
+	options := workload.Options{Kind: workload.Valid, Domain: domain}
+	if index%2 == 1 {
+		options.Kind = workload.Harmful
+	}
+	labelled, err := r.generator.Generate(uint64(index), options)
+	if err != nil {
+		return err
+	}
+	judgeCase, err := r.generator.BuildJudgeCase(labelled)
+	if err != nil {
+		return err
+	}
+	accumulator.AddCase(strconv.Itoa(index), !labelled.IsHarmful, r.judges.DecideAll(judgeCase))
+	return ctx.Err()
+}

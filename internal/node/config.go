@@ -1,0 +1,87 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Config is the content of a validator's node.toml. The key determines which validator it is.
+type Config struct {
+	Genesis       string `toml:"genesis"`
+	KeyFile       string `toml:"key_file"`
+	DataDirectory string `toml:"data_directory"`
+	// PeerListen and APIListen are the host:port addresses for validators and for clients.
+	PeerListen string `toml:"peer_listen"`
+	APIListen  string `toml:"api_listen"`
+	// PprofListen is an optional loopback address for Go's profiling handlers, which have no authentication.
+	PprofListen string `toml:"pprof_listen,omitempty"`
+	// SimulatedJudge needs a genesis with simulation set.
+	SimulatedJudge simulated.Config `toml:"simulated_judge"`
+	// Peers maps the name of each other validator to its peer address.
+	Peers map[string]string `toml:"peers"`
+}
+
+// ReadConfig reads a node.toml and resolves its paths against the file's directory.
+func ReadConfig(path string) (Config, error) {
+	config := Config{SimulatedJudge: simulated.NewDefaultConfig()}
+	if err := tomlfile.Read(path, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.DataDirectory} {
+		if !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+func (c *Config) validate() error {
+	required := map[string]string{
+		"genesis": c.Genesis, "key_file": c.KeyFile, "data_directory": c.DataDirectory,
+		"peer_listen": c.PeerListen, "api_listen": c.APIListen,
+	}
+	for _, key := range slices.Sorted(maps.Keys(required)) {
+		if required[key] == "" {
+			return fmt.Errorf("key %s is missing or empty", key)
+		}
+	}
+	if c.PprofListen != "" {
+		if address, err := netip.ParseAddrPort(c.PprofListen); err != nil || !address.Addr().IsLoopback() {
+			return fmt.Errorf("pprof_listen is %q, expected a loopback address such as 127.0.0.1:6060", c.PprofListen)
+		}
+	}
+	return c.SimulatedJudge.Validate()
+}
+
+// listPeers joins the configured addresses with the validators of log.
+func (c *Config) listPeers(log *genesis.Log, self int) ([]transport.Peer, error) {
+	var errs []error
+	for _, name := range slices.Sorted(maps.Keys(c.Peers)) {
+		if !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool { return validator.GetName() == name }) {
+			errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, c.Genesis))
+		}
+	}
+	peers := make([]transport.Peer, len(log.Validators))
+	for index, validator := range log.Validators {
+		address := c.Peers[validator.GetName()]
+		if _, _, err := net.SplitHostPort(address); err != nil && index != self {
+			errs = append(errs, fmt.Errorf("peers.%s is %q, expected host:port", validator.GetName(), address))
+		}
+		peers[index] = transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address}
+	}
+	return peers, errors.Join(errs...)
+}

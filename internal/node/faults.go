@@ -1,0 +1,101 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/transport"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const maxInjectedDelayMs = 600_000
+
+// faults is the immutable set of injected network faults.
+type faults struct {
+	blockedPeers  validatorset.Set
+	evidenceDelay time.Duration
+}
+
+// setFaults replaces all injected faults. The API calls it only in a simulation log.
+func (n *node) setFaults(request *pb.Faults) error {
+	next, err := parseFaults(request, len(n.peers))
+	if err != nil {
+		return err
+	}
+	minLatencyMs, maxLatencyMs := n.config.SimulatedJudge.MinLatencyMs, n.config.SimulatedJudge.MaxLatencyMs
+	if request.GetMaxJudgeLatencyMs() > 0 {
+		minLatencyMs, maxLatencyMs = request.GetMinJudgeLatencyMs(), request.GetMaxJudgeLatencyMs()
+	}
+	n.judge.SetLatency(time.Duration(minLatencyMs)*time.Millisecond, time.Duration(maxLatencyMs)*time.Millisecond)
+	n.faults.Store(next)
+	n.logger.Warn("injected faults changed", "faults", request.String())
+	return nil
+}
+
+func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
+	if behaviors := request.GetBehaviors(); len(behaviors) > 0 {
+		return nil, fmt.Errorf("behavior %q is unknown", behaviors[0])
+	}
+	if err := cmp.Or(
+		checkDelay("evidence_delay_ms", request.GetEvidenceDelayMs(), maxInjectedDelayMs),
+		checkDelay("max_judge_latency_ms", request.GetMaxJudgeLatencyMs(), maxInjectedDelayMs),
+		checkDelay("min_judge_latency_ms", request.GetMinJudgeLatencyMs(), request.GetMaxJudgeLatencyMs()),
+	); err != nil {
+		return nil, err
+	}
+	parsed := &faults{evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond}
+	for _, peer := range request.GetBlockedPeers() {
+		if int(peer) >= validatorCount {
+			return nil, fmt.Errorf("blocked_peers contains %d, expected indexes below %d", peer, validatorCount)
+		}
+		parsed.blockedPeers.Add(int(peer))
+	}
+	return parsed, nil
+}
+
+func checkDelay(name string, delayMs, maxDelayMs int64) error {
+	if delayMs < 0 || delayMs > maxDelayMs {
+		return fmt.Errorf("%s is %d, expected 0 to %d", name, delayMs, maxDelayMs)
+	}
+	return nil
+}
+
+// faultyNetwork applies the injected faults between the transport and the replica, in both directions.
+type faultyNetwork struct {
+	network   runloop.Network
+	handler   transport.Handler
+	scheduler runloop.Scheduler
+	peerCount int
+	getFaults func() *faults
+}
+
+func (f *faultyNetwork) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if !f.getFaults().blockedPeers.Contains(peer) {
+		f.network.Send(peer, lane, message)
+	}
+}
+
+func (f *faultyNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
+	if f.getFaults().blockedPeers.IsEmpty() {
+		f.network.Broadcast(lane, message)
+		return
+	}
+	for peer := range f.peerCount {
+		f.Send(peer, lane, message) // The transport has no connection to the sender itself.
+	}
+}
+
+func (f *faultyNetwork) HandleMessage(peer int, message *pb.PeerMessage) {
+	switch current := f.getFaults(); {
+	case current.blockedPeers.Contains(peer):
+	case current.evidenceDelay > 0 && message.GetEvidence() != nil:
+		f.scheduler.RunAfter(current.evidenceDelay, func() { f.handler.HandleMessage(peer, message) })
+	default:
+		f.handler.HandleMessage(peer, message)
+	}
+}
+
+func (f *faultyNetwork) HandleDisconnect(peer int) { f.handler.HandleDisconnect(peer) }

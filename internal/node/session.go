@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/api"
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+)
+
+const reopenInterval = time.Second
+
+// superviseSessions runs one session after another until ctx ends. A session is one opening of the store with
+// its own loop, replica and peer connections. To its peers, a new session is a restarted validator.
+func (n *node) superviseSessions(ctx context.Context) error {
+	hasStarted := false
+	for {
+		err := n.runSession(ctx, func() { hasStarted = true })
+		if ctx.Err() != nil {
+			return nil
+		}
+		// Before the first start, any error but a disk failure is a mistake in the configuration.
+		if !hasStarted && !isDiskFailure(err) {
+			return err
+		}
+		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
+		select {
+		case <-time.After(reopenInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func isDiskFailure(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+}
+
+// runSession returns the reason for the session's end, after it has released all its resources.
+func (n *node) runSession(ctx context.Context, onStart func()) error {
+	store, recovered, err := storage.Open(storage.Options{
+		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.self, Logger: n.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
+	}
+	loop := runloop.Start()
+	defer func() {
+		n.backend.Store(nil)
+		loop.Stop()
+		loop.Wait()
+		if err := store.Close(); err != nil {
+			n.logger.Error("closing the store failed", "error", err)
+		}
+	}()
+	peerTransport, err := transport.New(transport.Config{
+		LogID: n.log.ID, Peers: n.peers, Self: n.self, Key: n.key, MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()),
+		Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	network := &faultyNetwork{network: peerTransport, scheduler: loop, peerCount: len(n.peers), getFaults: n.faults.Load}
+
+	ctx, endSession := context.WithCancelCause(ctx)
+	defer endSession(nil)
+	config := replica.Config{
+		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
+		Scheduler: loop, Network: network, Judge: newJudgeFunc(loop, n.judge),
+		Fail: func(err error) {
+			loop.Stop()
+			endSession(err)
+		},
+	}
+	started, err := startReplica(loop, config)
+	if err != nil {
+		return err
+	}
+	network.handler = started
+	listener, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
+	n.backend.Store(&api.Backend{
+		Log: n.log, Replica: started, Store: store, Stopped: loop.GetStopped(),
+		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
+	})
+	onStart()
+	peerTransport.Run(ctx, listener.(*net.TCPListener), network)
+	return context.Cause(ctx)
+}
+
+// startReplica starts a replica with a fresh nonce on loop, and waits for it.
+func startReplica(loop *runloop.Loop, config replica.Config) (started *replica.Replica, err error) {
+	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
+	done := make(chan struct{})
+	loop.Post(runloop.LaneOrdering, func() {
+		defer close(done)
+		started, err = replica.Start(config)
+	})
+	<-done
+	return started, err
+}
+
+// newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
+func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) replica.JudgeFunc {
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		var judgment judge.Judgment
+		var latency time.Duration
+		scheduler.RunJob(runloop.PoolEvidence, func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
+			if latency == 0 {
+				done(judgment, nil)
+				return
+			}
+			scheduler.RunAfter(latency, func() { done(judgment, nil) })
+		})
+	}
+}

@@ -1,0 +1,117 @@
+// Package scenario describes experiments on a simulation cluster: its shape, its judges, the load's harmful cases
+// and a schedule of faults. docs/clusters.md documents the file format.
+package scenario
+
+import (
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+)
+
+// DefaultName is the built-in scenario without faults.
+const DefaultName = "healthy"
+
+//go:embed builtin/*.toml
+var builtinFiles embed.FS
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Name        string           `toml:"-"`
+	Description string           `toml:"description"`
+	Cluster     Shape            `toml:"cluster"`
+	Judge       simulated.Config `toml:"judge"`
+	Load        LoadMix          `toml:"load"`
+	Steps       []Step           `toml:"steps"`
+}
+
+// LoadMix tells a load generator which harmful cases to send.
+type LoadMix struct {
+	HarmfulFraction float64 `toml:"harmful_fraction"`
+	// InjectErrors selects the validators whose judges endorse every harmful case.
+	InjectErrors []Selector `toml:"inject_errors"`
+}
+
+// ListNames returns the sorted names of the built-in scenarios.
+func ListNames() []string {
+	entries, _ := builtinFiles.ReadDir("builtin") // The compiler has checked that the directory exists.
+	var names []string
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), ".toml"))
+	}
+	return names
+}
+
+// Load returns the built-in scenario with the given name, or else reads the file at that path.
+func Load(nameOrPath string) (*Scenario, error) {
+	var content []byte
+	var err error
+	if slices.Contains(ListNames(), nameOrPath) {
+		content, err = builtinFiles.ReadFile(path.Join("builtin", nameOrPath+".toml"))
+	} else {
+		content, err = os.ReadFile(nameOrPath)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", nameOrPath, strings.Join(ListNames(), ", "))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parseScenario(nameOrPath, content)
+}
+
+func parseScenario(name string, content []byte) (*Scenario, error) {
+	s := &Scenario{
+		Name:    name,
+		Cluster: Shape{LineageCount: 8, ShareBudgetFactor: 1.5},
+		Judge:   simulated.NewDefaultConfig(),
+		Load:    LoadMix{HarmfulFraction: 0.05},
+	}
+	if err := tomlfile.Decode(name, content, s); err != nil {
+		return nil, err
+	}
+	if err := s.validate(); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", name, err)
+	}
+	return s, nil
+}
+
+func (s *Scenario) validate() error {
+	if err := errors.Join(s.Cluster.validate(), s.Judge.Validate(), validateSelectors(s.Load.InjectErrors)); err != nil {
+		return err
+	}
+	if !isBetween(s.Load.HarmfulFraction, 0, 1) {
+		return fmt.Errorf("load.harmful_fraction is %v, expected 0 to 1", s.Load.HarmfulFraction)
+	}
+	if slices.Contains(s.Load.InjectErrors, selectLeader) {
+		return fmt.Errorf("load.inject_errors contains %q, which is valid only in a step", selectLeader)
+	}
+	previousAt := 0.0
+	for index, step := range s.Steps {
+		if err := step.validate(previousAt); err != nil {
+			return fmt.Errorf("step %d: %w", index+1, err)
+		}
+		previousAt = step.At
+	}
+	return nil
+}
+
+// BuildErrorInjection returns the injection for each harmful case of the load, or nil if it selects no validator.
+func (s *Scenario) BuildErrorInjection(log *genesis.Log) (*simulated.ErrorInjection, error) {
+	selected, err := selectValidators(s.Load.InjectErrors, log, -1)
+	if err != nil || selected.IsEmpty() {
+		return nil, err
+	}
+	return &simulated.ErrorInjection{Validators: listValidatorNames(log, selected)}, nil
+}
+
+// isBetween is false for NaN.
+func isBetween(value, lowest, highest float64) bool { return value >= lowest && value <= highest }

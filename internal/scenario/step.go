@@ -1,0 +1,62 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Action is what a step does.
+type Action string
+
+const (
+	// ActionSetFaults replaces the targets' evidence delay, judge latency and behaviors.
+	ActionSetFaults Action = "set-faults"
+	// ActionPartition drops all messages between the targets and the other validators.
+	ActionPartition Action = "partition"
+	// ActionHeal ends the partition and all faults of ActionSetFaults.
+	ActionHeal Action = "heal"
+	// ActionKill sends SIGKILL to the targets.
+	ActionKill Action = "kill"
+	// ActionRestart starts all killed validators.
+	ActionRestart Action = "restart"
+	// ActionPause sends SIGSTOP to the targets.
+	ActionPause Action = "pause"
+	// ActionResume sends SIGCONT to all paused validators.
+	ActionResume Action = "resume"
+)
+
+var (
+	targetedActions = []Action{ActionSetFaults, ActionPartition, ActionKill, ActionPause}
+	recoveryActions = []Action{ActionHeal, ActionRestart, ActionResume}
+)
+
+// Step is one change of the faults.
+type Step struct {
+	// At is the step's time as a fraction of the run's duration.
+	At      float64    `toml:"at"`
+	Action  Action     `toml:"action"`
+	Targets []Selector `toml:"targets"`
+
+	// The remaining fields belong to ActionSetFaults. They have the meaning that they have in pb.Faults.
+	EvidenceDelayMs   int64    `toml:"evidence_delay_ms"`
+	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
+	MaxJudgeLatencyMs int64    `toml:"max_judge_latency_ms"`
+	Behaviors         []string `toml:"behaviors"`
+}
+
+func (s *Step) validate(previousAt float64) error {
+	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || len(s.Behaviors) > 0
+	switch isTargeted := slices.Contains(targetedActions, s.Action); {
+	case !isBetween(s.At, previousAt, 1):
+		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)
+	case !isTargeted && !slices.Contains(recoveryActions, s.Action):
+		return fmt.Errorf("action is %q, expected one of %q", s.Action, slices.Concat(targetedActions, recoveryActions))
+	case isTargeted && len(s.Targets) == 0:
+		return fmt.Errorf("action %q needs targets", s.Action)
+	case !isTargeted && len(s.Targets) > 0:
+		return fmt.Errorf("action %q takes no targets", s.Action)
+	case hasFaults && s.Action != ActionSetFaults:
+		return fmt.Errorf("action %q takes no delay, latency or behaviors; those belong to %q", s.Action, ActionSetFaults)
+	}
+	return validateSelectors(s.Targets)
+}
