@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -22,6 +23,8 @@ const (
 type fetcher struct {
 	// queue holds unverified blocks of consecutive heights.
 	queue []fetchedBlock
+	// nextHeight, unless zero, is where the search for the highest certified block continues.
+	nextHeight uint64
 	// asked holds the peers from which a response is accepted, also after their deadline.
 	asked validatorset.Set
 	// cursor is the index in peerTable.order of the peer that was asked last.
@@ -50,7 +53,7 @@ func (c *Core) advanceFetch() {
 	c.storeFetchedBlocks()
 	f := &c.fetcher
 	if !c.isMissingBlocks() && c.now >= f.pollUntil {
-		f.fruitlessCount, f.isAwaitingResponse = 0, false
+		f.queue, f.nextHeight, f.fruitlessCount, f.isAwaitingResponse = nil, 0, 0, false
 		return
 	}
 	c.requestSnapshot()
@@ -80,17 +83,20 @@ func (c *Core) requestSnapshot() {
 	}
 }
 
-// getFetchHeight returns the first height to request. If the tip is not the highest certified block, it may be an orphan.
+// getFetchHeight returns the first height to request.
 func (c *Core) getFetchHeight() uint64 {
 	switch queue := c.fetcher.queue; {
 	case len(queue) > 0:
 		return queue[len(queue)-1].block.GetHeader().GetHeight() + 1
-	case c.isMissingBlocks() && (c.fetcher.fruitlessCount > 0 || c.highest.getHeight() <= c.tree.tip.getHeight()):
-		return c.tree.root.getHeight() + 1
+	case c.isMissingBlocks() && c.fetcher.nextHeight > 0:
+		return max(c.fetcher.nextHeight, c.tree.root.getHeight()+1)
 	default:
 		return c.tree.tip.getHeight() + 1
 	}
 }
+
+// restartFetch discards the queue and continues above the last finalized block, because the tip may be an orphan.
+func (c *Core) restartFetch() { c.fetcher.queue, c.fetcher.nextHeight = nil, c.tree.root.getHeight()+1 }
 
 func (c *Core) requestBlocks() {
 	f := &c.fetcher
@@ -143,8 +149,8 @@ func (c *Core) handleBlockResponse(peer int, response *pb.BlockResponse) {
 	if isQueued && !c.isCaughtUp() {
 		f.requestAt = c.now
 	}
-	if len(response.GetBlocks()) == 0 && len(f.queue) == 1 {
-		f.queue = nil // Nothing certifies the remaining block.
+	if len(response.GetBlocks()) == 0 && len(f.queue) <= 1 {
+		c.restartFetch()
 	}
 }
 
@@ -159,7 +165,7 @@ func (c *Core) enqueueBlocks(peer int, response *pb.BlockResponse) bool {
 		return false
 	}
 	for _, block := range blocks {
-		if err := c.validateBlockForm(block); err != nil {
+		if err := validateBlockForm(c.committee, block); err != nil {
 			c.penalizePeer(peer, err)
 			return false
 		}
@@ -202,7 +208,11 @@ func (c *Core) processFirstQueuedBlock() bool {
 	first := f.queue[0]
 	id := signing.HashBlockHeader(first.block.GetHeader())
 	certificate, source := first.certificate, first.peer
+	height := first.block.GetHeader().GetHeight()
 	switch {
+	case height <= c.tree.root.getHeight():
+		f.queue = slices.Delete(f.queue, 0, 1)
+		return true
 	case id == c.highest.id:
 		certificate = c.highest.certificate
 	case certificate == nil && len(f.queue) > 1:
@@ -210,11 +220,7 @@ func (c *Core) processFirstQueuedBlock() bool {
 	case certificate == nil:
 		return false
 	}
-	f.queue[0] = fetchedBlock{}
-	f.queue = f.queue[1:]
-	if first.block.GetHeader().GetHeight() <= c.tree.root.getHeight() {
-		return true
-	}
+	f.queue, f.nextHeight = slices.Delete(f.queue, 0, 1), height+1
 
 	certified, err := c.verifyCertificate(certificate)
 	if err != nil {
@@ -222,14 +228,14 @@ func (c *Core) processFirstQueuedBlock() bool {
 	}
 	if err != nil || certified.id != id {
 		c.avoidPeer(first.peer)
-		f.queue = nil
+		c.restartFetch()
 		return true
 	}
 	if err := c.storeCertifiedBlock(first.block, certified); err != nil {
 		c.penalizePeer(first.peer, err)
 	}
 	if c.tree.find(id) == nil {
-		f.queue = nil
+		c.restartFetch()
 	}
 	return true
 }

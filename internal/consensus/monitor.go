@@ -15,8 +15,8 @@ type leaderMonitor struct {
 	slowestRecentRound time.Duration
 	// suspectedUntil is the time until which the replica complains despite progress.
 	suspectedUntil time.Duration
-	// successfulTerm is the last term that certified a new checkpoint.
-	successfulTerm uint64
+	// isEstablished reports that the term has certified a new checkpoint.
+	isEstablished bool
 }
 
 // SuspectLeader makes the replica complain for one leader timeout, although blocks may be certified.
@@ -29,13 +29,7 @@ func (c *Core) SuspectLeader(now time.Duration) {
 }
 
 func (c *Core) resetMonitor() {
-	successfulTerm := c.monitor.successfulTerm
-	failedTerms := max(c.term-successfulTerm, 1) - 1
-	c.monitor = leaderMonitor{
-		progressAt:     c.now,
-		deadline:       c.now + c.timers.getStartTimeout(failedTerms),
-		successfulTerm: successfulTerm,
-	}
+	c.monitor = leaderMonitor{progressAt: c.now, deadline: c.now + c.timers.getStartTimeout(c.term)}
 }
 
 // recordProgress restarts the timer after a new certificate of the current term. The first rounds share one
@@ -45,10 +39,10 @@ func (c *Core) recordProgress(certified view) {
 		return
 	}
 	m := &c.monitor
-	if m.successfulTerm == c.term {
+	if m.isEstablished {
 		m.slowestRecentRound = max(min(c.now-m.progressAt, c.timers.leader), m.slowestRecentRound*7/8)
 	}
-	m.successfulTerm, m.progressAt, m.extensionCount = c.term, c.now, 0
+	m.isEstablished, m.progressAt, m.extensionCount = true, c.now, 0
 	m.deadline = c.now + c.timers.getRoundTimeout(m.slowestRecentRound)
 }
 

@@ -29,7 +29,7 @@ func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {
 		c.restoreBlock(block)
 	}
 	certificates := state.GetCertificates()
-	c.adoptQuorumCertificate(c.identifyCertificate(certificates.GetHighestCertificate()))
+	c.adoptQuorumCertificate(identifyCertificate(c.committee, certificates.GetHighestCertificate()))
 	c.certifyNode(c.highest)
 	c.adoptTimeoutCertificate(certificates.GetTimeoutCertificate())
 	c.adoptComplaintCertificate(certificates.GetComplaintCertificate())
@@ -37,7 +37,7 @@ func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {
 }
 
 func (c *Core) restoreBlock(block *pb.Block) {
-	certified := c.identifyCertificate(block.GetParentCertificate())
+	certified := identifyCertificate(c.committee, block.GetParentCertificate())
 	c.adoptQuorumCertificate(certified)
 	id := signing.HashBlockHeader(block.GetHeader())
 	if parent := c.tree.find(certified.id); parent != nil && c.tree.find(id) == nil {

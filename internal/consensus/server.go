@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -27,9 +29,9 @@ func (c *Core) handleBlockRequest(peer int, request *pb.BlockRequest) {
 // buildBlockResponse extends the finalized blocks, which start at firstHeight, with those of the tree that follow them.
 func (c *Core) buildBlockResponse(firstHeight uint64, targetID signing.Digest, finalized []*pb.Block) *pb.BlockResponse {
 	response := &pb.BlockResponse{Blocks: slices.Clip(finalized[:min(len(finalized), maxResponseBlocks)])}
-	payloadBytes := 0
+	responseBytes := 0
 	for _, block := range response.Blocks {
-		payloadBytes += len(block.GetPayload())
+		responseBytes += proto.Size(block)
 	}
 	last := c.tree.tip
 	if target := c.tree.find(targetID); target != nil && target.getView().isAfter(last.getView()) {
@@ -39,8 +41,8 @@ func (c *Core) buildBlockResponse(firstHeight uint64, targetID signing.Digest, f
 		if node.getHeight() != firstHeight+uint64(len(response.Blocks)) {
 			continue
 		}
-		payloadBytes += len(node.block.GetPayload())
-		if payloadBytes > MaxPayloadBytes || len(response.Blocks) == maxResponseBlocks {
+		responseBytes += proto.Size(node.block)
+		if responseBytes > MaxPayloadBytes && len(response.Blocks) > 0 || len(response.Blocks) == maxResponseBlocks {
 			break
 		}
 		response.Blocks, response.Certificate = append(response.Blocks, node.block), node.certificate

@@ -2,7 +2,7 @@ package consensus
 
 import "time"
 
-// longTermPeriod is the number of consecutive failed terms of which one gets the long start timeout.
+// longTermPeriod is the number of consecutive terms of which one gets the long start timeout.
 // It exceeds the six terms that the 10 s promise covers, so at most one of those is long.
 const longTermPeriod = 7
 
@@ -37,11 +37,11 @@ func deriveTimers(config Config) timers {
 	}
 }
 
-// getStartTimeout returns the time that a new leader has to certify its first new checkpoint. failedTerms counts the
-// terms since the last one that did. The timeout does not grow with it, so no outage lengthens the recovery from
-// it; the periodic long term lets a cluster with very slow rounds start nevertheless.
-func (t timers) getStartTimeout(failedTerms uint64) time.Duration {
-	if failedTerms%longTermPeriod == longTermPeriod-1 {
+// getStartTimeout returns the time that a new leader has to certify its first new checkpoint.
+// It does not grow with the number of failed terms, so no outage lengthens the recovery from it.
+// The periodic long term lets a cluster with very slow rounds start nevertheless.
+func (t timers) getStartTimeout(term uint64) time.Duration {
+	if term%longTermPeriod == longTermPeriod-1 {
 		return 3 * t.leader
 	}
 	return t.leader * 3 / 2

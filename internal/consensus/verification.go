@@ -21,9 +21,9 @@ func (b certifiedBlock) getView() view     { return getView(b.certificate.GetHea
 func (b certifiedBlock) getHeight() uint64 { return b.certificate.GetHeader().GetHeight() }
 
 // identifyCertificate returns the block that a certificate names, without verifying it.
-func (c *Core) identifyCertificate(certificate *pb.QuorumCertificate) certifiedBlock {
+func identifyCertificate(committee *signing.Committee, certificate *pb.QuorumCertificate) certifiedBlock {
 	if certificate == nil {
-		return certifiedBlock{id: c.committee.LogID}
+		return certifiedBlock{id: committee.LogID}
 	}
 	return certifiedBlock{id: signing.HashBlockHeader(certificate.GetHeader()), certificate: certificate}
 }
@@ -31,7 +31,7 @@ func (c *Core) identifyCertificate(certificate *pb.QuorumCertificate) certifiedB
 // verifyCertificate returns the block that a certificate certifies; nil stands for genesis. If the replica already
 // has a certificate for that block, the result holds that one, and the signatures of the argument are not examined.
 func (c *Core) verifyCertificate(certificate *pb.QuorumCertificate) (certifiedBlock, error) {
-	claimed := c.identifyCertificate(certificate)
+	claimed := identifyCertificate(c.committee, certificate)
 	if certificate == nil {
 		return claimed, nil
 	}
@@ -51,25 +51,34 @@ func (c *Core) verifyParent(block *pb.Block) (*pb.Block, certifiedBlock, error) 
 	if err != nil {
 		return nil, certifiedBlock{}, err
 	}
-	if !bytes.Equal(block.GetHeader().GetParentId(), parent.id[:]) {
-		return nil, certifiedBlock{}, fmt.Errorf("parent_id differs from the certified block %s", parent.id)
-	}
 	return &pb.Block{Header: block.GetHeader(), ParentCertificate: parent.certificate, Payload: block.GetPayload()}, parent, nil
 }
 
+// VerifyBlock checks a block's form, its payload digest and the certificate of its parent.
+// It does not show that the block itself is certified.
+func VerifyBlock(committee *signing.Committee, block *pb.Block) error {
+	if err := validateBlockForm(committee, block); err != nil || block.GetParentCertificate() == nil {
+		return err
+	}
+	return committee.VerifyCertificate(block.GetParentCertificate())
+}
+
 // validateBlockForm checks all that needs neither a signature nor the chain.
-func (c *Core) validateBlockForm(block *pb.Block) error {
+func validateBlockForm(committee *signing.Committee, block *pb.Block) error {
 	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
 	switch {
-	case header.GetVersion() != signing.FormatVersion || header.GetEpoch() != c.committee.Epoch:
+	case header.GetVersion() != signing.FormatVersion || header.GetEpoch() != committee.Epoch:
 		return fmt.Errorf("block has version %d and epoch %d, expected %d and %d",
-			header.GetVersion(), header.GetEpoch(), signing.FormatVersion, c.committee.Epoch)
+			header.GetVersion(), header.GetEpoch(), signing.FormatVersion, committee.Epoch)
 	case header.GetHeight() != parent.GetHeight()+1:
 		return fmt.Errorf("block has height %d, but its parent has height %d", header.GetHeight(), parent.GetHeight())
 	case header.GetTerm() < parent.GetTerm() || getView(header) != getView(parent).getSuccessor(header.GetTerm()):
 		return fmt.Errorf("block view %v does not follow the parent view %v", getView(header), getView(parent))
 	case len(block.GetPayload()) > MaxPayloadBytes:
 		return fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.GetPayload()), MaxPayloadBytes)
+	}
+	if parentID := identifyCertificate(committee, block.GetParentCertificate()).id; !bytes.Equal(header.GetParentId(), parentID[:]) {
+		return fmt.Errorf("parent_id differs from the ID %s in parent_certificate", parentID)
 	}
 	if digest := signing.HashPayload(block.GetPayload()); !bytes.Equal(header.GetPayloadDigest(), digest[:]) {
 		return errors.New("block payload does not match payload_digest")

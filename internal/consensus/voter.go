@@ -52,7 +52,7 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 		}
 		return nil
 	}
-	if err := c.validateBlockForm(proposal.GetBlock()); err != nil {
+	if err := validateBlockForm(c.committee, proposal.GetBlock()); err != nil {
 		return err
 	}
 	block, parent, err := c.verifyParent(proposal.GetBlock())
