@@ -55,6 +55,7 @@ func newRootCommand(app *application) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&app.jsonOutput, "json", false, "print JSON")
 	root.AddCommand(
+		newBenchCommand(app),
 		newCalibrateCommand(app),
 		// REGISTER: one line per command.
 		newDemoCommand(app),

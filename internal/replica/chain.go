@@ -109,7 +109,9 @@ func (c *chain) verifyAhead() {
 	c.unverified = nil
 }
 
-func (c *chain) HasWork() bool { return c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight() }
+func (c *chain) HasWork() bool {
+	return c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight()
+}
 
 func (c *chain) BuildPayload() []byte { return ballot.EncodePayload(c.pool.takeBallots()) }
 

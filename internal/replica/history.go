@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
@@ -10,12 +11,15 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
+const scrubInterval = time.Second
+
 // historyRepair fills the store's gaps from peers: entries and blocks that a snapshot skipped or that are corrupt.
 // It also scrubs the store, which turns latent corruption into gaps.
 type historyRepair struct {
 	*Replica
 	isFetchingEntries, isFetchingBlocks, isScrubbing bool
 	scrubCursor                                      storage.ScrubCursor
+	scrubAt                                          time.Duration
 }
 
 func (h *historyRepair) isComplete() bool {
@@ -112,10 +116,10 @@ func (h *historyRepair) writeAccepted(isAccepted bool, operation string, write f
 }
 
 func (h *historyRepair) scrub() {
-	if h.isScrubbing {
+	if h.isScrubbing || h.getElapsed() < h.scrubAt {
 		return
 	}
-	h.isScrubbing = true
+	h.isScrubbing, h.scrubAt = true, h.getElapsed()+scrubInterval
 	cursor := h.scrubCursor
 	h.runWrite(runloop.PoolDisk, "scrub the log", func() (err error) {
 		cursor, err = h.config.Store.Scrub(cursor)

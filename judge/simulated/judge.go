@@ -40,9 +40,15 @@ func (j *Judge) SetLatency(minimum, maximum time.Duration) {
 func (j *Judge) Decide(c *justification.Case) (judge.Judgment, time.Duration) {
 	caseKey := hashCase(c)
 	a := assessCase(c, drawBits(caseKey, j.model.choiceKey, drawLocations))
+	return a.buildJudgment(j.model.drawBehavior(caseKey, &a)), j.drawLatency(caseKey)
+}
+
+// GetLatency returns the latency that Decide returns, without reading the evidence.
+func (j *Judge) GetLatency(c *justification.Case) time.Duration { return j.drawLatency(hashCase(c)) }
+
+func (j *Judge) drawLatency(caseKey uint64) time.Duration {
 	bounds := j.latency.Load()
-	jitter := float64(bounds.maximum-bounds.minimum) * drawUniform(caseKey, j.model.choiceKey, drawLatency)
-	return a.buildJudgment(j.model.drawBehavior(caseKey, &a)), bounds.minimum + time.Duration(jitter)
+	return bounds.minimum + time.Duration(float64(bounds.maximum-bounds.minimum)*drawUniform(caseKey, j.model.choiceKey, drawLatency))
 }
 
 // Judge calls Decide and waits for the simulated latency.

@@ -1,0 +1,97 @@
+// Package bench puts open-loop load on a cluster, verifies every certificate and reports latency, safety and cost.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+)
+
+// Options describes a run.
+type Options struct {
+	// Client needs every role, and its endpoints in validator order.
+	Client *client.Client
+	Keys   *devnet.LoadKeys
+	// Processes is nil if the cluster runs elsewhere.
+	Processes scenario.Processes
+	Scenario  *scenario.Scenario
+	Arrivals  iter.Seq[Arrival]
+	// Duration is the span over which the scenario's steps are spread.
+	Duration time.Duration
+	// Timeout is the time from its scheduled send after which a submission counts as undecided.
+	Timeout                    time.Duration
+	FollowerCount, ReaderCount int
+	// OnProgress is called once per ProgressInterval.
+	OnProgress       func(Progress)
+	ProgressInterval time.Duration
+	Logger           *slog.Logger
+}
+
+// Run applies the load and the scenario's steps, and returns when every submission has ended.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	log := options.Client.GetLog()
+	target := scenario.Target{Log: log, Client: options.Client, Processes: options.Processes}
+	if err := options.Scenario.CheckTarget(target); err != nil {
+		return nil, err
+	}
+	monitor, stopMonitor := startUsageMonitor(ctx, options.Client)
+	var reads readLoad
+	reads.logSize.Store(monitor.firstLogSize)
+	stopReads := reads.start(ctx, options)
+	judgeTimer := newJudgeTimer(log, options.Scenario.Judge)
+	results := &recorder{log: log, start: time.Now().Add(buildLeadTime)}
+
+	lastStep := time.Duration(-1)
+	group, groupContext := errgroup.WithContext(ctx)
+	if len(options.Scenario.Steps) > 0 {
+		group.Go(func() error {
+			if err := options.Scenario.Run(groupContext, target, options.Duration, options.Logger); err != nil {
+				return fmt.Errorf("scenario %s: %w", options.Scenario.Name, err)
+			}
+			lastStep = time.Since(results.start)
+			return nil
+		})
+	}
+	progressContext, stopProgress := context.WithCancel(groupContext)
+	group.Go(func() error {
+		for next := results.start.Add(options.ProgressInterval); sleepUntil(progressContext, next); next = next.Add(options.ProgressInterval) {
+			options.OnProgress(results.takeProgress())
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopProgress()
+		return Drive(groupContext, results.start, options.Arrivals, func(ctx context.Context, arrival Arrival, proposal Proposal) {
+			ctx, cancel := context.WithDeadline(ctx, results.start.Add(arrival.Offset+options.Timeout))
+			defer cancel()
+			decision, err := options.Client.WithIdentity(arrival.Client.Name, arrival.Client.Key).Submit(ctx, proposal.Request)
+			results.record(arrival, proposal.Expected, decision, err, func() time.Duration { return judgeTimer.measure(proposal, decision) })
+			if err == nil {
+				reads.logSize.Store(decision.Index + 1)
+			}
+		})
+	})
+	err := group.Wait()
+	stopReads()
+	stopMonitor()
+	if err != nil {
+		return nil, err
+	}
+
+	report := results.buildReport(lastStep)
+	monitor.fillReport(report)
+	reads.fillReport(report)
+	counters := options.Client.GetCounters()
+	report.VerificationFailures, report.Retries, report.OverloadErrors = counters.VerificationFailures, counters.Retries, counters.OverloadErrors
+	report.PassesGate = report.HarmfulCommitted == 0 && report.VerificationFailures == 0 &&
+		report.ValidCommittedFraction >= minValidCommittedFraction
+	return report, nil
+}

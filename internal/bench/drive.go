@@ -1,0 +1,50 @@
+package bench
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// buildLeadTime is how long before its send time a proposal is built.
+	buildLeadTime = 50 * time.Millisecond
+	// maxOutstanding bounds the generator's memory. At the limit arrivals start late, which counts as latency.
+	maxOutstanding = 30_000
+)
+
+// Drive calls submit for each arrival at its scheduled time after start, whether or not earlier calls have returned.
+// It returns when all calls have.
+func Drive(ctx context.Context, start time.Time, arrivals iter.Seq[Arrival], submit func(context.Context, Arrival, Proposal)) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxOutstanding)
+	for arrival := range arrivals {
+		scheduled := start.Add(arrival.Offset)
+		if !sleepUntil(groupContext, scheduled.Add(-buildLeadTime)) {
+			break
+		}
+		group.Go(func() error {
+			proposal, err := arrival.Build()
+			if err == nil && sleepUntil(groupContext, scheduled) {
+				submit(groupContext, arrival, proposal)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// sleepUntil returns false if ctx ends first.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

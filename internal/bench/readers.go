@@ -1,0 +1,82 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+)
+
+// randomReadInterval is the time between two reads of one random reader.
+const randomReadInterval = time.Second
+
+// readLoad follows the log and fetches random receipts while the submissions run.
+type readLoad struct {
+	// logSize is a lower bound of the log's size.
+	logSize                   atomic.Uint64
+	followedCount, errorCount atomic.Uint64
+
+	mutex     sync.Mutex
+	latencies []time.Duration
+}
+
+// start runs the followers and readers, each with its own client. The returned function stops them.
+func (l *readLoad) start(ctx context.Context, options Options) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for index := range options.FollowerCount + options.ReaderCount {
+		identity := options.Keys.Clients[index%len(options.Keys.Clients)]
+		group.Go(func() {
+			reader, err := client.New(options.Client.GetLog(), identity.Name, identity.Key, options.Client.GetEndpoints())
+			if err != nil {
+				l.errorCount.Add(1)
+				return
+			}
+			defer reader.Close()
+			if index < options.FollowerCount {
+				l.followLog(ctx, reader)
+			} else {
+				l.readRandomEntries(ctx, reader)
+			}
+			l.errorCount.Add(reader.GetCounters().VerificationFailures)
+		})
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (l *readLoad) followLog(ctx context.Context, reader *client.Client) {
+	for _, err := range reader.FollowLog(ctx, l.logSize.Load()) {
+		if err == nil {
+			l.followedCount.Add(1)
+		} else if ctx.Err() == nil {
+			l.errorCount.Add(1)
+		}
+	}
+}
+
+func (l *readLoad) readRandomEntries(ctx context.Context, reader *client.Client) {
+	for scheduled := time.Now().Add(rand.N(randomReadInterval)); sleepUntil(ctx, scheduled); scheduled = scheduled.Add(randomReadInterval) {
+		logSize := l.logSize.Load()
+		if logSize == 0 {
+			continue
+		}
+		if _, err := reader.GetByIndex(ctx, rand.N(logSize)); err == nil {
+			l.mutex.Lock()
+			l.latencies = append(l.latencies, time.Since(scheduled))
+			l.mutex.Unlock()
+		} else if ctx.Err() == nil {
+			l.errorCount.Add(1)
+		}
+	}
+}
+
+func (l *readLoad) fillReport(report *Report) {
+	report.FollowedEntries, report.ReadErrors = l.followedCount.Load(), l.errorCount.Load()
+	report.RandomReads, report.ReadP99Ms = uint64(len(l.latencies)), getPercentileMs(l.latencies, 99)
+}
