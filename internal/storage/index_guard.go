@@ -15,7 +15,7 @@ const flushRetryDelay = 10 * time.Millisecond
 
 // pebbleGuard is Pebble's file system and logger. Pebble exits the process when a MANIFEST write
 // fails, and panics when a directory sync fails. The guard turns both into a sticky error, and from
-// then on refuses to create or delete files, so that the last durable state stays intact.
+// then on refuses to create, write or delete files, so that the last durable state stays intact.
 type pebbleGuard struct {
 	vfs.FS
 	logger  *slog.Logger
@@ -67,7 +67,11 @@ func (g *pebbleGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		time.Sleep(flushRetryDelay)
 		return nil, err
 	}
-	return g.FS.Create(name, category)
+	file, err := g.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{file, g}, nil
 }
 
 func (g *pebbleGuard) Remove(name string) error {
@@ -83,6 +87,19 @@ func (g *pebbleGuard) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return guardedDirectory{file, g}, nil
+}
+
+type guardedFile struct {
+	vfs.File
+	guard *pebbleGuard
+}
+
+// Write keeps the MANIFEST from naming a table whose directory sync failed.
+func (f guardedFile) Write(data []byte) (int, error) {
+	if err := f.guard.getFailure(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
 }
 
 type guardedDirectory struct {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,8 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
-const maxSpareBytes = 1 << 20
+const (
+	// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
+	maxSpareBytes = 1 << 20
+	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
+	// fdatasync (journal/storage.md). Each restart leaves up to one step unused.
+	preallocationBytes = 4 << 20
+)
 
 // chunk is a run of records within one segment that is not yet durable.
 type chunk struct {
@@ -31,8 +37,9 @@ type writeAheadLog struct {
 	spare   []byte
 
 	// The caller of sync serializes access to these.
-	file        vfs.File
-	fileSegment uint32
+	file           vfs.File
+	fileSegment    uint32
+	allocatedBytes int64
 }
 
 // getEnd returns the address of the next record.
@@ -94,6 +101,14 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 			return err
 		}
 	}
+	if end := pending.start.getOffset() + int64(len(pending.data)); end > w.allocatedBytes {
+		target := max(end, min(end+preallocationBytes, w.segmentBytes))
+		err := w.file.Preallocate(w.allocatedBytes, target-w.allocatedBytes)
+		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		w.allocatedBytes = target
+	}
 	if _, err := w.file.Write(pending.data); err != nil {
 		return err
 	}
@@ -114,7 +129,7 @@ func (w *writeAheadLog) createSegment(segment uint32) error {
 	if err != nil {
 		return err
 	}
-	w.file, w.fileSegment = file, segment
+	w.file, w.fileSegment, w.allocatedBytes = file, segment, 0
 	return w.directory.sync()
 }
 

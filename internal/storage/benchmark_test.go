@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"encoding/binary"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// The proportions are those of 2,000 decisions a second with a round of 20 ms.
+const (
+	decisionsPerRound  = 40
+	roundsPerFlush     = 10
+	roundsPerSnapshot  = 512
+	benchmarkDecisions = 200_000
+)
+
+func makeCounterDigest(number uint64) (digest signing.Digest) {
+	binary.BigEndian.PutUint64(digest[:], number)
+	return digest
+}
+
+func getProcessTime(b *testing.B) (user, system time.Duration) {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
+}
+
+// writeDecisions stores decisions of a 700-byte entry and a 1,000-byte shard, with 20 KB blocks.
+func writeDecisions(b *testing.B, store *Store, decisionCount int) (logSize uint64) {
+	content, entries := make([]byte, 20_000), make([]Entry, decisionsPerRound)
+	for height := uint64(1); logSize < uint64(decisionCount); height++ {
+		for i := range entries {
+			digest := makeCounterDigest(logSize + uint64(i))
+			entries[i] = Entry{content[:700], digest, digest}
+			store.AppendShard(&pb.Shard{ShardRoot: digest[:], Data: content[:1000]})
+		}
+		store.AppendBlock(makeCounterDigest(height), &pb.Block{Header: &pb.BlockHeader{Height: height}, Payload: content})
+		store.AppendSafety(makeSafety(height))
+		store.Finalize(height, makeCounterDigest(height), logSize, entries)
+		logSize += decisionsPerRound
+		requireNoError(b, store.Sync())
+		if height%roundsPerFlush == 0 {
+			requireNoError(b, store.Flush())
+		}
+		if height%roundsPerSnapshot == 0 {
+			requireNoError(b, store.SaveSnapshot(height, logSize, makeParts(height)))
+		}
+	}
+	return logSize
+}
+
+// BenchmarkDecision reports the process's CPU time per decision, which includes compactions.
+func BenchmarkDecision(b *testing.B) {
+	store, _ := openStore(b, Options{Directory: b.TempDir()})
+	b.ReportAllocs()
+	b.ResetTimer()
+	userBefore, systemBefore := getProcessTime(b)
+	logSize := float64(writeDecisions(b, store, b.N))
+	user, system := getProcessTime(b)
+	b.ReportMetric(float64(user-userBefore)/logSize, "user-ns/op")
+	b.ReportMetric(float64(system-systemBefore)/logSize, "system-ns/op")
+	b.ReportMetric(float64(store.GetStoredBytes())/logSize, "stored-B/op")
+}
+
+func BenchmarkRead(b *testing.B) {
+	options := Options{Directory: b.TempDir()}
+	store, _ := openStore(b, options)
+	logSize, random := writeDecisions(b, store, benchmarkDecisions), newRandom()
+	readReceipt := func(b *testing.B, index uint64) {
+		_, err := store.GetEntries(index, 1, 0)
+		requireNoError(b, err)
+		_, err = store.ProveInclusion(index, logSize)
+		requireNoError(b, err)
+	}
+	b.Run("FindKeyMiss", func(b *testing.B) {
+		for b.Loop() {
+			_, err := store.FindKey(makeCounterDigest(logSize + random.Uint64N(1<<40)))
+			requireError(b, err, ErrNotFound)
+		}
+	})
+	b.Run("RecentReceipt", func(b *testing.B) {
+		for b.Loop() {
+			readReceipt(b, logSize-1-random.Uint64N(1000))
+		}
+	})
+	b.Run("OldReceipt", func(b *testing.B) {
+		for b.Loop() {
+			readReceipt(b, random.Uint64N(logSize))
+		}
+	})
+	b.Run("Scrub", func(b *testing.B) {
+		var cursor ScrubCursor
+		for b.Loop() {
+			var err error
+			cursor, err = store.Scrub(cursor)
+			requireNoError(b, err)
+		}
+	})
+	requireNoError(b, store.Close())
+	b.Run("Open", func(b *testing.B) {
+		for b.Loop() {
+			reopened, _, err := Open(options)
+			requireNoError(b, err)
+			requireNoError(b, reopened.Close())
+		}
+	})
+}
+
+func BenchmarkOpenForSimulation(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		store, _, err := Open(makeOptions(vfs.NewMem(), OpenMemoryIndex))
+		requireNoError(b, err)
+		requireNoError(b, store.Close())
+	}
+}
