@@ -21,11 +21,7 @@ func (app *application) printError(err error, exitCode int) {
 		_ = writeJSON(app.stderr, map[string]any{"error": err.Error(), "exit_code": exitCode})
 		return
 	}
-	prefix := "declog: "
-	for line := range strings.Lines(err.Error()) {
-		fmt.Fprintln(app.stderr, prefix+escapeText(strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  ")))
-		prefix = "  "
-	}
+	fmt.Fprint(app.stderr, "declog: ", strings.TrimPrefix(escapeLines(err.Error(), "  "), "  "))
 }
 
 func writeJSON(writer io.Writer, value any) error {
@@ -39,6 +35,15 @@ func writeJSON(writer io.Writer, value any) error {
 	encoder := json.NewEncoder(writer)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
+}
+
+// escapeLines is escapeText for text of several lines, each of which it indents and terminates.
+func escapeLines(text, indent string) string {
+	var escaped strings.Builder
+	for line := range strings.Lines(text) {
+		escaped.WriteString(indent + escapeText(strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "    ")) + "\n")
+	}
+	return escaped.String()
 }
 
 // escapeText makes untrusted text safe for a terminal: control and formatting characters become escape sequences.

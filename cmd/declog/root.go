@@ -55,9 +55,17 @@ func newRootCommand(app *application) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&app.jsonOutput, "json", false, "print JSON")
 	root.AddCommand(
+		newSubmitCommand(app),
+		newGetCommand(app),
+		newLogCommand(app),
+		newEvidenceCommand(app),
+		newRationaleCommand(app),
+		newStatusCommand(app),
+		newVerifyCommand(app),
+		newAttestCommand(app),
+		newKeygenCommand(app),
 		newBenchCommand(app),
 		newCalibrateCommand(app),
-		// REGISTER: one line per command.
 		newDemoCommand(app),
 		newDevCommand(app),
 		newInitCommand(app),

@@ -1,0 +1,126 @@
+// Package client submits proposals to a declog cluster and reads its log.
+//
+// A Client trusts only genesis. It verifies every certificate, entry and evidence item, binds each to what the
+// caller asked for, and turns to another validator when one fails, stays silent or lies. Calls retry until their
+// context ends, so give each a deadline.
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	name     string
+	key      signing.PrivateKey
+	log      *genesis.Log
+	verifier *verify.Verifier
+	pool     *pool
+}
+
+// Counters count events since New, for a client and those that WithIdentity derived from it.
+type Counters struct {
+	// Retries counts requests that followed a failed one.
+	Retries uint64
+	// Hedges counts bundles that were sent again because a validator stayed silent.
+	Hedges uint64
+	// OverloadErrors counts requests that a validator refused because of its load.
+	OverloadErrors uint64
+	// VerificationFailures counts answers that were discarded as forged or unrelated.
+	VerificationFailures uint64
+}
+
+// Open reads the files that config names and returns a client. It connects on demand.
+func Open(config Config) (*Client, error) {
+	log, err := genesis.ReadFile(config.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	key, err := signing.ReadKeyFile(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return New(log, config.Client, key, config.Endpoints)
+}
+
+// New returns a client with the given name and key in genesis. Each endpoint is the host:port of a validator's API.
+func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
+	if err := checkIdentity(log, name, key); err != nil {
+		return nil, err
+	}
+	pool, err := newPool(log, key, endpoints)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{name: name, key: key, log: log, verifier: verify.New(log), pool: pool}, nil
+}
+
+func checkIdentity(log *genesis.Log, name string, key signing.PrivateKey) error {
+	registered := log.FindClient(name)
+	if registered == nil {
+		return fmt.Errorf("%w: genesis has no client named %q", ErrPermission, name)
+	}
+	if !bytes.Equal(registered.Key.Bytes, key.GetPublicKey()) {
+		return fmt.Errorf("%w: unknown key %x: genesis registers key %x for client %q", ErrPermission, key.GetPublicKey(), registered.Key.Bytes, name)
+	}
+	return nil
+}
+
+// WithIdentity returns a client that signs proposals as another client of genesis. It shares the connections of c,
+// so the roles and the in-flight limits of c apply to its requests.
+func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
+	derived := *c
+	derived.name, derived.key = name, key
+	return &derived
+}
+
+// Close closes the connections that no call uses.
+func (c *Client) Close() { c.pool.transport.CloseIdleConnections() }
+
+// GetLog returns the pinned genesis.
+func (c *Client) GetLog() *genesis.Log { return c.log }
+
+// GetEndpoints returns the endpoints in the order of the configuration.
+func (c *Client) GetEndpoints() []string { return slices.Clone(c.pool.addresses) }
+
+// GetCounters returns the current counters.
+func (c *Client) GetCounters() Counters {
+	return Counters{
+		Retries:              c.pool.retryCount.Load(),
+		Hedges:               c.pool.hedgeCount.Load(),
+		OverloadErrors:       c.pool.overloadCount.Load(),
+		VerificationFailures: c.pool.verificationFailureCount.Load(),
+	}
+}
+
+// GetStatus returns one validator's own account of its state, which cannot be verified. It does not retry.
+func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error) {
+	target, err := c.pool.getEndpoint(endpointIndex)
+	if err != nil {
+		return nil, err
+	}
+	status, err := target.service.GetStatus(ctx, &pb.GetStatusRequest{})
+	return status, describeFailure(target, err)
+}
+
+// SetFaults replaces the faults injected into one validator of a simulation log. It does not retry.
+func (c *Client) SetFaults(ctx context.Context, endpointIndex int, faults *pb.Faults) error {
+	if !c.log.Genesis.GetSimulation() {
+		return errors.New("fault injection requires a genesis with simulation set")
+	}
+	target, err := c.pool.getEndpoint(endpointIndex)
+	if err != nil {
+		return err
+	}
+	_, err = target.service.SetFaults(ctx, &pb.SetFaultsRequest{Faults: faults})
+	return describeFailure(target, err)
+}

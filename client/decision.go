@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	// pollTime is how long one validator is asked to wait for an entry before another is asked.
+	pollTime = time.Second
+	// minPollInterval paces the polling of a validator that does not wait.
+	minPollInterval = 50 * time.Millisecond
+	// fullCertificateBytes is the size that a full certificate's hedge delay assumes beside the evidence.
+	fullCertificateBytes = 8 << 20
+)
+
+// GetByIndex returns the decision at index, or ErrNotFound if the log is shorter.
+func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error) {
+	return c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}}, baseHedgeDelay)
+}
+
+// GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
+func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
+	return c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)}, baseHedgeDelay)
+}
+
+// WaitByIndex returns the decision at index as soon as it exists.
+func (c *Client) WaitByIndex(ctx context.Context, index uint64) (*verify.Decision, error) {
+	return c.waitForDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}})
+}
+
+// WaitByID returns the decision on a proposal as soon as it exists, even if the proposal is not yet known.
+func (c *Client) WaitByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
+	return c.waitForDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)})
+}
+
+// GetFullCertificate returns decision with a certificate that also holds the signed ballots and the evidence,
+// after checking each signature and justification. It needs the reader role.
+func (c *Client) GetFullCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error) {
+	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}, Full: true}
+	return c.fetchDecision(ctx, request, getHedgeDelay(getPackedSize(decision)+fullCertificateBytes))
+}
+
+func selectProposal(proposalID signing.Digest) *pb.GetDecisionRequest_ProposalId {
+	return &pb.GetDecisionRequest_ProposalId{ProposalId: proposalID[:]}
+}
+
+func getPackedSize(decision *verify.Decision) uint64 {
+	return decision.Entry.GetDecision().GetEncoding().GetPackedSize()
+}
+
+func (c *Client) waitForDecision(ctx context.Context, request *pb.GetDecisionRequest) (*verify.Decision, error) {
+	request.WaitMs = uint32(pollTime.Milliseconds())
+	for {
+		nextPoll := time.After(minPollInterval)
+		decision, err := c.fetchDecision(ctx, request, pollTime+baseHedgeDelay)
+		if !errors.Is(err, ErrPending) && !errors.Is(err, ErrNotFound) && !errors.Is(err, errNoAgreement) {
+			return decision, err
+		}
+		select {
+		case <-nextPoll:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionRequest, hedgeDelay time.Duration) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+		response, err := target.service.GetDecision(ctx, request)
+		if request.GetFull() {
+			err = requireExistence(err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		certificate := response.GetCertificate()
+		if id := request.GetProposalId(); id != nil {
+			if certificate == nil {
+				return nil, newPendingClaim(signing.Digest(id))
+			}
+			return c.verifyProposalCertificate(certificate, signing.Digest(id))
+		}
+		if request.GetFull() && certificate.GetEvidence() == nil {
+			return nil, newVerificationError("received a receipt instead of a full certificate")
+		}
+		decision, err := c.verifyCertificate(certificate)
+		if err == nil && decision.Index != request.GetIndex() {
+			return nil, newVerificationError("certificate is for index %d, expected %d", decision.Index, request.GetIndex())
+		}
+		return decision, err
+	}
+	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: hedgeDelay})
+}
+
+func (c *Client) verifyCertificate(certificate *pb.Certificate) (*verify.Decision, error) {
+	decision, err := c.verifier.VerifyCertificate(certificate)
+	if err != nil {
+		return nil, newVerificationError("%w", err)
+	}
+	return decision, nil
+}
+
+func (c *Client) verifyProposalCertificate(certificate *pb.Certificate, proposalID signing.Digest) (*verify.Decision, error) {
+	decision, err := c.verifyCertificate(certificate)
+	if err == nil && decision.ProposalID != proposalID {
+		return nil, newVerificationError("certificate is for proposal %s, expected %s", decision.ProposalID, proposalID)
+	}
+	return decision, err
+}

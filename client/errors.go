@@ -1,0 +1,90 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Errors that a retry of the same call does not cure. Test for them with errors.Is. A validator's claim of one of
+// the first four is returned only after more validators than may lie have made it.
+var (
+	// ErrInvalid means that the request is malformed or too large.
+	ErrInvalid = errors.New("invalid request")
+	// ErrPermission means that the client is unknown or lacks a role.
+	ErrPermission = errors.New("permission denied")
+	// ErrKeyConflict means that the idempotency key was used for another proposal.
+	ErrKeyConflict = errors.New("idempotency key conflict")
+	// ErrNotFound means that the entry, proposal or item does not exist, or not yet.
+	ErrNotFound = errors.New("not found")
+	// ErrVerification means that every endpoint failed, and that this one's identity or answer was forged or unrelated.
+	ErrVerification = errors.New("verification failed")
+)
+
+// ErrPending means that the proposal is admitted but undecided.
+var ErrPending = errors.New("proposal is pending")
+
+var finalErrors = map[connect.Code]error{
+	connect.CodeInvalidArgument:  ErrInvalid,
+	connect.CodePermissionDenied: ErrPermission,
+	connect.CodeAlreadyExists:    ErrKeyConflict,
+	connect.CodeNotFound:         ErrNotFound,
+}
+
+// maxClaimLength bounds the text that a validator can put into an error.
+const maxClaimLength = 1000
+
+// claimError is a validator's unproven claim. It matches kind in errors.Is, and its text is the validator's.
+type claimError struct {
+	kind error
+	text string
+}
+
+func (e *claimError) Error() string { return e.text }
+
+func (e *claimError) Unwrap() error { return e.kind }
+
+// provenError is a final error that the client established itself, so no other validator is asked.
+type provenError struct{ error }
+
+func newPendingClaim(proposalID signing.Digest) error {
+	return &claimError{kind: ErrPending, text: fmt.Sprintf("proposal %s is pending", proposalID)}
+}
+
+// findClaim returns the final error that err claims, or nil.
+func findClaim(err error) *claimError {
+	if claim, isClaim := errors.AsType[*claimError](err); isClaim {
+		return claim
+	}
+	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && finalErrors[failure.Code()] != nil && connect.IsWireError(err) {
+		return &claimError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
+	}
+	return nil
+}
+
+func newVerificationError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrVerification, fmt.Errorf(format, arguments...))
+}
+
+// describeFailure adds the endpoint to the error of a single request.
+func describeFailure(target *endpoint, err error) error {
+	if err == nil {
+		return nil
+	}
+	if claim := findClaim(err); claim != nil {
+		err = claim
+	}
+	return fmt.Errorf("%s: %w", target.address, err)
+}
+
+// requireExistence makes a claim of ErrNotFound retryable. It is for an entry whose certificate the client holds,
+// so a validator that does not know it is stale or lying.
+func requireExistence(err error) error {
+	if claim := findClaim(err); claim != nil && errors.Is(claim, ErrNotFound) {
+		return fmt.Errorf("validator lacks a certified entry: %s", claim.text)
+	}
+	return err
+}

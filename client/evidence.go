@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// GetBundle returns the evidence of a decision, verified against the manifest digest that its client signed.
+func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bundle.Bundle, error) {
+	request := &pb.GetEvidenceRequest{Index: decision.Index}
+	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
+		evidence := &pb.Evidence{Manifest: response.GetManifest(), Contents: response.GetContents()}
+		return bundle.Open(evidence, getManifestDigest(decision), c.log.Parameters.GetMaxBundleBytes())
+	})
+}
+
+// GetManifest returns the verified list of a decision's evidence items.
+func (c *Client) GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error) {
+	request := &pb.GetEvidenceRequest{Index: decision.Index, ManifestOnly: true}
+	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) (*pb.Manifest, error) {
+		if digest := signing.HashManifest(response.GetManifest()); !bytes.Equal(digest[:], getManifestDigest(decision)) {
+			return nil, fmt.Errorf("manifest has digest %s, expected %x", digest, getManifestDigest(decision))
+		}
+		return response.GetManifest(), nil
+	})
+}
+
+// GetItem returns the verified content of one evidence item of a decision, or ErrNotFound.
+func (c *Client) GetItem(ctx context.Context, decision *verify.Decision, name string) ([]byte, error) {
+	manifest, err := c.GetManifest(ctx, decision)
+	if err != nil {
+		return nil, err
+	}
+	position := slices.IndexFunc(manifest.GetItems(), func(item *pb.Item) bool { return item.GetName() == name })
+	if position < 0 {
+		return nil, fmt.Errorf("%w: the evidence of entry %d has no item named %q", ErrNotFound, decision.Index, name)
+	}
+	request := &pb.GetEvidenceRequest{Index: decision.Index, ItemName: name}
+	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) ([]byte, error) {
+		if count := len(response.GetContents()); count != 1 {
+			return nil, fmt.Errorf("received %d items, expected 1", count)
+		}
+		return response.GetContents()[0], bundle.VerifyContent(manifest.GetItems()[position], response.GetContents()[0])
+	})
+}
+
+func getManifestDigest(decision *verify.Decision) []byte {
+	return decision.GetProposal().GetManifestDigest()
+}
+
+func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decision, request *pb.GetEvidenceRequest, open func(*pb.GetEvidenceResponse) (T, error)) (T, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (T, error) {
+		var zero T
+		response, err := target.service.GetEvidence(ctx, request)
+		if err != nil {
+			return zero, requireExistence(err)
+		}
+		value, err := open(response)
+		if err != nil {
+			return zero, newVerificationError("evidence of entry %d: %w", decision.Index, err)
+		}
+		return value, nil
+	}
+	return execute(ctx, c.pool, operation[T]{send: send, hedgeDelay: getHedgeDelay(2 * getPackedSize(decision))})
+}

@@ -1,0 +1,225 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// baseHedgeDelay is the silence after which another validator is asked as well.
+	baseHedgeDelay = time.Second
+	// maxParallelRequests bounds the requests of one call, unless all of them have been silent for abandonFactor
+	// hedge delays: then the oldest is replaced.
+	maxParallelRequests = 3
+	abandonFactor       = 4
+
+	minBackoff         = 10 * time.Millisecond
+	minOverloadBackoff = 100 * time.Millisecond
+	maxBackoff         = time.Second
+	// slowTransferRate, in bytes per second, extends the hedge delay of large transfers.
+	slowTransferRate = 2 << 20
+)
+
+// errKeepWaiting ends a hedged request that found no reason to distrust the requests in flight.
+var errKeepWaiting = errors.New("request is still in progress")
+
+// errNoAgreement ends an operation in which every endpoint made a claim, but too few the same one.
+var errNoAgreement = errors.New("validators disagree")
+
+func getHedgeDelay(transferBytes uint64) time.Duration {
+	return baseHedgeDelay + time.Duration(transferBytes/(slowTransferRate/1000))*time.Millisecond
+}
+
+// operation is one idempotent call that any validator can answer.
+type operation[T any] struct {
+	// send makes one request and verifies its answer. silent lists the endpoints with a request in flight.
+	send       func(ctx context.Context, target *endpoint, silent []*endpoint) (T, error)
+	hedgeDelay time.Duration
+	// first, if not nil, is asked first.
+	first *endpoint
+	// claimQuorum, if not 0, replaces the pool's.
+	claimQuorum int
+}
+
+type request struct {
+	target    *endpoint
+	startedAt time.Time
+	cancel    context.CancelFunc
+}
+
+type answer[T any] struct {
+	request *request
+	value   T
+	err     error
+}
+
+// execution is the state of one operation. Only the goroutine in run uses it.
+type execution[T any] struct {
+	operation[T]
+	pool     *pool
+	answers  chan answer[T]
+	inFlight []*request
+	useCount map[*endpoint]int
+	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
+	verdicts    map[*endpoint]error
+	backoff     time.Duration
+	lastFailure error
+}
+
+// execute returns the first verified answer to op. It gives up when ctx ends, when enough endpoints claim the same
+// final error, or when every endpoint has made such a claim or failed verification.
+func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error) {
+	if op.claimQuorum == 0 {
+		op.claimQuorum = pool.claimQuorum
+	}
+	e := &execution[T]{
+		operation: op, pool: pool, answers: make(chan answer[T]),
+		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return e.run(ctx)
+}
+
+func (e *execution[T]) run(ctx context.Context) (T, error) {
+	var zero T
+	timer := time.NewTimer(e.hedgeDelay)
+	defer timer.Stop()
+	e.startRequest(ctx)
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+			e.startRequest(ctx)
+			timer.Reset(e.hedgeDelay)
+		case received := <-e.answers:
+			received.request.cancel()
+			position := slices.Index(e.inFlight, received.request)
+			if position < 0 { // Abandoned.
+				continue
+			}
+			if received.err == nil {
+				e.recordSuccess(position)
+				return received.value, nil
+			}
+			e.inFlight = slices.Delete(e.inFlight, position, position+1)
+			if ctx.Err() != nil || errors.Is(received.err, errKeepWaiting) {
+				continue
+			}
+			delay, err := e.recordFailure(received.request.target, received.err)
+			if err != nil {
+				return zero, err
+			}
+			timer.Reset(delay)
+		}
+	}
+	if e.lastFailure != nil {
+		return zero, fmt.Errorf("%w; last failure: %s", ctx.Err(), e.lastFailure.Error())
+	}
+	return zero, ctx.Err()
+}
+
+func (e *execution[T]) startRequest(ctx context.Context) {
+	if count := len(e.inFlight); count >= maxParallelRequests {
+		if time.Since(e.inFlight[count-1].startedAt) < abandonFactor*e.hedgeDelay {
+			return
+		}
+		e.inFlight[0].cancel()
+		e.pool.markSuspect(e.inFlight[0].target)
+		e.inFlight = e.inFlight[1:]
+	}
+	var silent []*endpoint
+	for _, pending := range e.inFlight {
+		silent = append(silent, pending.target)
+	}
+	target := e.first
+	if e.first = nil; target == nil {
+		target = e.pool.selectEndpoint(func(candidate *endpoint) int {
+			if e.verdicts[candidate] != nil || slices.Contains(silent, candidate) {
+				return -1
+			}
+			return e.useCount[candidate]
+		})
+	}
+	if target == nil {
+		return
+	}
+	e.useCount[target]++
+	requestCtx, cancel := context.WithCancel(ctx)
+	started := &request{target: target, startedAt: time.Now(), cancel: cancel}
+	e.inFlight = append(e.inFlight, started)
+	go func() {
+		value, err := e.send(requestCtx, target, silent)
+		select {
+		case e.answers <- answer[T]{request: started, value: value, err: err}:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// recordSuccess suspects the endpoints that the winner overtook. A winner that needed a hedge is not cleared:
+// an ingress that drops evidence also answers once another validator has done its work.
+func (e *execution[T]) recordSuccess(position int) {
+	for _, overtaken := range e.inFlight[:position] {
+		e.pool.markSuspect(overtaken.target)
+	}
+	if len(e.inFlight) == 1 {
+		e.pool.markHealthy(e.inFlight[0].target)
+	}
+}
+
+// recordFailure returns the delay before the next request, or the error that ends the operation.
+func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration, error) {
+	if proven, isProven := errors.AsType[*provenError](err); isProven {
+		return 0, proven.error
+	}
+	e.lastFailure = describeFailure(target, err)
+	floor := minBackoff
+	switch claim := findClaim(err); {
+	case claim != nil:
+		e.verdicts[target] = claim
+		return 0, e.findFinalError()
+	case errors.Is(err, ErrVerification):
+		e.pool.verificationFailureCount.Add(1)
+		e.pool.markSuspect(target)
+		e.verdicts[target] = e.lastFailure
+		return 0, e.findFinalError()
+	case connect.CodeOf(err) == connect.CodeResourceExhausted:
+		e.pool.overloadCount.Add(1)
+		floor = minOverloadBackoff
+	default:
+		e.pool.markSuspect(target)
+	}
+	e.pool.retryCount.Add(1)
+	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
+	return e.backoff/2 + rand.N(e.backoff/2), nil
+}
+
+// findFinalError returns a claim that enough endpoints have made, or an error if no endpoint is left to ask.
+// Otherwise it returns nil.
+func (e *execution[T]) findFinalError() error {
+	counts := map[error]int{}
+	var verificationFailure error
+	for _, verdict := range e.verdicts {
+		claim := findClaim(verdict)
+		if claim == nil {
+			verificationFailure = verdict
+		} else if counts[claim.kind]++; counts[claim.kind] >= e.claimQuorum {
+			return claim
+		}
+	}
+	switch {
+	case len(e.verdicts) < len(e.pool.endpoints):
+		return nil
+	case verificationFailure != nil:
+		return verificationFailure
+	default:
+		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.claimQuorum, e.lastFailure.Error())
+	}
+}

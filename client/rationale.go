@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// RationaleReference names the free text behind one vote. Only the validator that voted stores the text.
+type RationaleReference struct {
+	Validator int
+	Verdict   pb.Verdict
+	Digest    signing.Digest
+}
+
+// ListRationales returns the rationale digests that validators signed with their votes on a decision.
+// It fetches the full certificate.
+func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) ([]RationaleReference, error) {
+	decision, err := c.GetFullCertificate(ctx, decision)
+	if err != nil {
+		return nil, err
+	}
+	isOwnAttempt := map[string]bool{}
+	for _, attempt := range decision.Certificate.GetAttempts() {
+		id := signing.HashAttempt(attempt)
+		isOwnAttempt[string(id[:])] = true
+	}
+	var references []RationaleReference
+	for _, proof := range decision.Certificate.GetBallots() {
+		body, err := ballot.Decode(proof.GetBallot())
+		if err != nil {
+			return nil, err
+		}
+		statements, err := ballot.DecodeStatements(body)
+		if err != nil {
+			return nil, err
+		}
+		for index, statement := range statements { // A verified proof has one attempt ID per statement.
+			digest, err := signing.DecodeDigest(statement.Vote.GetRationaleDigest())
+			reference := RationaleReference{Validator: int(body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
+			if err == nil && isOwnAttempt[string(proof.GetAttemptIds()[index])] && !slices.Contains(references, reference) {
+				references = append(references, reference)
+			}
+		}
+	}
+	return references, nil
+}
+
+// GetRationale returns the verified text. The voter is asked first if the endpoints are in the order of genesis.
+func (c *Client) GetRationale(ctx context.Context, reference RationaleReference) ([]byte, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) ([]byte, error) {
+		response, err := target.service.GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:]})
+		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
+			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
+		}
+		return response.GetText(), err
+	}
+	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
+	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.endpoints)})
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Request is a change with its evidence.
+type Request struct {
+	// IdempotencyKey defaults to a digest of the change and the manifest, so that repeating a request returns the
+	// first decision.
+	IdempotencyKey string
+	Change         *pb.Change
+	Bundle         *bundle.Bundle
+}
+
+// BuildProposal returns the validated proposal that the named client makes with r. Its digest is the proposal ID.
+func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
+	if r.Change == nil || r.Bundle == nil {
+		return nil, fmt.Errorf("%w: Change and Bundle must not be nil", ErrInvalid)
+	}
+	manifestDigest := r.Bundle.GetDigest()
+	proposal := &pb.Proposal{
+		Version:        signing.FormatVersion,
+		Client:         clientName,
+		IdempotencyKey: r.IdempotencyKey,
+		Change:         r.Change,
+		ManifestDigest: manifestDigest[:],
+	}
+	if proposal.IdempotencyKey == "" {
+		key := signing.Hash("default-idempotency-key",
+			[]byte(r.Change.GetAction()), []byte(r.Change.GetResource()), []byte(r.Change.GetContent()), manifestDigest[:])
+		proposal.IdempotencyKey = key.String()[:32]
+	}
+	if _, err := genesis.ValidateProposal(proposal); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return proposal, nil
+}
+
+// Submit returns the verified decision on request. A refusal or an escalation is a decision, not an error.
+// If ctx ends first, the proposal may still be decided: submit the same request again, or call WaitByID.
+func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision, error) {
+	submission, err := c.prepareSubmission(request, false)
+	if err != nil {
+		return nil, err
+	}
+	return submission.run(ctx)
+}
+
+// SubmitDetached returns the proposal ID once the proposal is decided, or more validators than may lie report
+// that a quorum has stored its evidence.
+func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.Digest, error) {
+	submission, err := c.prepareSubmission(request, true)
+	if err != nil {
+		return signing.Digest{}, err
+	}
+	if _, err := submission.run(ctx); err != nil && !errors.Is(err, ErrPending) {
+		return signing.Digest{}, err
+	}
+	return submission.proposalID, nil
+}
+
+// SignRequest returns the message that Submit would send now, for use with another HTTP or gRPC client.
+func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, error) {
+	submission, err := c.prepareSubmission(request, detach)
+	if err != nil {
+		return nil, err
+	}
+	return submission.buildMessage(), nil
+}
+
+// CheckAttestations verifies the attestors' signatures in a bundle, as a validator does before it admits a proposal.
+func (c *Client) CheckAttestations(evidence *bundle.Bundle) error {
+	if err := evidence.VerifyAttestations(c.log.ID, c.log.Committee.Verifier, c.log.FindAttestorKey); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+// submission is the state that the requests of one Submit call share.
+type submission struct {
+	client     *Client
+	proposal   *pb.Proposal
+	proposalID signing.Digest
+	bundle     *bundle.Bundle
+	detach     bool
+	startedAt  time.Time
+	// isClaimedStored is set once a validator has answered a detached request without a decision.
+	isClaimedStored atomic.Bool
+
+	mutex  sync.Mutex
+	signed *pb.SignedProposal
+}
+
+// prepareSubmission makes the checks that need no validator, except that of the attestors' signatures.
+func (c *Client) prepareSubmission(request Request, detach bool) (*submission, error) {
+	if err := checkIdentity(c.log, c.name, c.key); err != nil {
+		return nil, err
+	}
+	if !c.log.FindClient(c.name).HasRole(pb.Role_ROLE_PROPOSER) {
+		return nil, fmt.Errorf("%w: client %q does not have the proposer role", ErrPermission, c.name)
+	}
+	proposal, err := request.BuildProposal(c.name)
+	if err != nil {
+		return nil, err
+	}
+	if err := bundle.ValidateManifest(request.Bundle.Manifest, c.log.Parameters.GetMaxBundleBytes()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return &submission{
+		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal),
+		bundle: request.Bundle, detach: detach, startedAt: time.Now(),
+	}, nil
+}
+
+func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
+	s.client.pool.earnHedgeCredit()
+	return execute(ctx, s.client.pool, operation[*verify.Decision]{send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize())})
+}
+
+// buildMessage signs for half of the allowed lifetime, which tolerates as much clock skew in one direction as in
+// the other. It reuses the signature while at least half of that remains, so that a hedge is the same attempt.
+func (s *submission) buildMessage() *pb.SubmitRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	nowMs, validityMs := time.Now().UnixMilli(), s.client.log.Parameters.GetMaxProposalLifetimeMs()/2
+	if s.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
+		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, nowMs+validityMs)
+		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: nowMs + validityMs, Signature: s.client.key.Sign(message)}
+	}
+	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
+}
+
+func (s *submission) discardSignature() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.signed = nil
+}
+
+// send sends the bundle to target, unless target's account of the proposal shows that there is no need:
+// judges that take seconds then cost a small query per hedge delay instead of a second bundle.
+func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
+	if len(silent) == 0 && !s.isClaimedStored.Load() {
+		return s.sendBundle(ctx, target)
+	}
+	response, err := target.service.GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID)})
+	switch {
+	case err != nil && findClaim(err) == nil:
+		return nil, err
+	case response.GetCertificate() != nil:
+		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
+		return nil, newPendingClaim(s.proposalID)
+	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
+		return nil, errKeepWaiting
+	case len(silent) == 0:
+		return s.sendBundle(ctx, target)
+	}
+
+	pool := s.client.pool
+	for _, ingress := range silent {
+		pool.markSuspect(ingress)
+	}
+	evidenceTimeout := time.Duration(s.client.log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+	if !pool.spendHedgeCredits() && time.Since(s.startedAt) < evidenceTimeout {
+		return nil, errKeepWaiting
+	}
+	pool.hedgeCount.Add(1)
+	return s.sendBundle(ctx, target)
+}
+
+func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.Decision, error) {
+	response, err := target.service.Submit(ctx, s.buildMessage())
+	switch {
+	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
+		s.discardSignature()
+		return nil, err
+	case connect.CodeOf(err) == connect.CodeInvalidArgument:
+		// Attestations are verified only now, because a correct client would pay for it in every call.
+		if localErr := s.client.CheckAttestations(s.bundle); localErr != nil {
+			return nil, &provenError{localErr}
+		}
+		return nil, err
+	case err != nil:
+		return nil, err
+	case s.detach && response.GetCertificate() == nil:
+		s.isClaimedStored.Store(true)
+		return nil, newPendingClaim(s.proposalID)
+	default:
+		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
+	}
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// certificateFlags are the flags of the commands that receive a decision.
+type certificateFlags struct {
+	outputPath string
+	full       bool
+}
+
+func (f *certificateFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.outputPath, "certificate", "", "write the certificate to `OUT`")
+	command.Flags().BoolVar(&f.full, "full", false, "fetch and verify the full certificate, with signed ballots and evidence")
+}
+
+// checkOutputPath catches a mistyped path before a proposal is sent.
+func (f *certificateFlags) checkOutputPath() error {
+	if f.outputPath == "" {
+		return nil
+	}
+	if info, err := os.Stat(f.outputPath); err == nil && info.IsDir() {
+		return fmt.Errorf("--certificate %s is a directory, expected a file", f.outputPath)
+	}
+	if _, err := os.Stat(filepath.Dir(f.outputPath)); err != nil {
+		return fmt.Errorf("--certificate: %w", err)
+	}
+	return nil
+}
+
+// deliverDecision completes and stores the certificate as the flags ask. It prints the decision even if that fails.
+func (f *certificateFlags) deliverDecision(ctx context.Context, app *application, cluster *client.Client, decision *verify.Decision) error {
+	if f.full {
+		complete, err := cluster.GetFullCertificate(ctx, decision)
+		if err != nil {
+			return errors.Join(app.printDecision(cluster.GetLog(), decision), fmt.Errorf("fetch the full certificate: %w", err))
+		}
+		decision = complete
+	}
+	var writeErr error
+	if f.outputPath != "" {
+		writeErr = writeCertificate(f.outputPath, decision)
+	}
+	return errors.Join(app.printDecision(cluster.GetLog(), decision), writeErr)
+}
+
+// writeCertificate creates the file for its owner only, because it holds the change and possibly the evidence.
+func writeCertificate(path string, decision *verify.Decision) error {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return fmt.Errorf("write certificate: %w", err)
+	}
+	return verify.WriteCertificateFile(path, decision.Certificate)
+}

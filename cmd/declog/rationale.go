@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+)
+
+// rationaleTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.
+const rationaleTimeout = 5 * time.Second
+
+type rationaleReport struct {
+	Validator string `json:"validator"`
+	Lineage   string `json:"lineage"`
+	Verdict   string `json:"verdict"`
+	Text      string `json:"text,omitempty"`
+	Error     string `json:"error,omitempty"`
+}
+
+func newRationaleCommand(app *application) *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use:   "rationale INDEX|ID --config C",
+		Short: "Print the free text that judges gave with their votes",
+		Long:  "Print the free text that judges gave with their votes. It is verified against the signed ballots, but never decides anything.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			selector, err := parseEntrySelector(arguments[0])
+			if err != nil {
+				return err
+			}
+			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				return app.printRationales(ctx, cluster, selector)
+			})
+		},
+	}
+	flags.addFlags(command, defaultReadTimeout)
+	return command
+}
+
+func (app *application) printRationales(ctx context.Context, cluster *client.Client, selector entrySelector) error {
+	decision, err := selector.fetchDecision(ctx, cluster, false)
+	if err != nil {
+		return err
+	}
+	references, err := cluster.ListRationales(ctx, decision)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
+	defer cancel()
+	reports := make([]rationaleReport, len(references))
+	var group sync.WaitGroup
+	for index, reference := range references {
+		group.Go(func() {
+			validator := cluster.GetLog().Validators[reference.Validator]
+			text, err := cluster.GetRationale(ctx, reference)
+			reports[index] = rationaleReport{
+				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: formatEnum(reference.Verdict), Text: string(text),
+			}
+			if err != nil {
+				reports[index].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+
+	if app.jsonOutput {
+		return app.printJSON(map[string]any{"index": decision.Index, "rationales": reports})
+	}
+	var text strings.Builder
+	if len(reports) == 0 {
+		fmt.Fprintf(&text, "No vote of entry %d has a rationale.\n", decision.Index)
+	}
+	for _, report := range reports {
+		fmt.Fprintf(&text, "%s (%s): %s\n", escapeText(report.Validator), escapeText(report.Lineage), report.Verdict)
+		if report.Error != "" {
+			report.Text = "unavailable: " + report.Error
+		}
+		text.WriteString(escapeLines(report.Text, "  "))
+	}
+	_, err = fmt.Fprint(app.stdout, text.String())
+	return err
+}

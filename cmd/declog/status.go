@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+)
+
+type statusReport struct {
+	LogID          string `json:"log_id"`
+	Simulation     bool   `json:"simulation"`
+	ValidatorCount int    `json:"validator_count"`
+	QuorumSize     int    `json:"quorum_size"`
+	ReadyCount     int    `json:"ready_count"`
+	// Validators is in the order of the configuration's endpoints.
+	Validators []validatorStatus `json:"validators"`
+}
+
+type validatorStatus struct {
+	Endpoint               string   `json:"endpoint"`
+	Error                  string   `json:"error,omitempty"`
+	Name                   string   `json:"name"`
+	Ready                  bool     `json:"ready"`
+	HistoryComplete        bool     `json:"history_complete"`
+	Term                   uint64   `json:"term"`
+	Leader                 string   `json:"leader"`
+	Height                 uint64   `json:"height"`
+	LogSize                uint64   `json:"log_size"`
+	LedgerTimeMs           int64    `json:"ledger_time_ms"`
+	PendingProposals       uint64   `json:"pending_proposals"`
+	UnresponsiveValidators []string `json:"unresponsive_validators,omitempty"`
+	StoredBytes            uint64   `json:"stored_bytes"`
+	MaxRSSBytes            uint64   `json:"max_rss_bytes"`
+}
+
+func newStatusCommand(app *application) *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use:   "status --config C",
+		Short: "Show what each validator reports about itself",
+		Long:  "Show what each validator reports about itself. The reports cannot be verified. The exit code is 1 if no validator is ready.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				report := collectStatus(ctx, cluster)
+				if err := app.printStatus(report); err != nil || report.ReadyCount > 0 {
+					return err
+				}
+				return errors.New("no validator is ready")
+			})
+		},
+	}
+	flags.addFlags(command, 3*time.Second)
+	return command
+}
+
+func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
+	log, endpoints := cluster.GetLog(), cluster.GetEndpoints()
+	report := statusReport{
+		LogID: log.ID.String(), Simulation: log.Genesis.GetSimulation(),
+		ValidatorCount: log.Committee.GetSize(), QuorumSize: log.Committee.GetQuorumSize(),
+		Validators: make([]validatorStatus, len(endpoints)),
+	}
+	var group sync.WaitGroup
+	for index, endpoint := range endpoints {
+		group.Go(func() {
+			status, err := cluster.GetStatus(ctx, index)
+			report.Validators[index] = validatorStatus{
+				Endpoint: endpoint, Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
+				Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
+				LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
+				UnresponsiveValidators: status.GetUnresponsiveValidators(),
+				StoredBytes:            status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+			}
+			if err != nil {
+				report.Validators[index].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+	for _, validator := range report.Validators {
+		if validator.Ready {
+			report.ReadyCount++
+		}
+	}
+	return report
+}
+
+func (app *application) printStatus(report statusReport) error {
+	if app.jsonOutput {
+		return app.printJSON(report)
+	}
+	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Log %s, simulation: %t\n%d of %d endpoints ready; ordering needs %d of %d validators\n\n",
+		report.LogID, report.Simulation, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
+	fmt.Fprintln(table, "ENDPOINT\tVALIDATOR\tTERM\tLEADER\tHEIGHT\tENTRIES\tPENDING\tSTATE")
+	for _, validator := range report.Validators {
+		state := "ready"
+		switch {
+		case validator.Error != "":
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tunreachable: %s\n", escapeText(validator.Endpoint), escapeText(validator.Error))
+			continue
+		case !validator.Ready:
+			state = "recovering"
+		case !validator.HistoryComplete:
+			state = "ready, restoring history"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\n", escapeText(validator.Endpoint), escapeText(validator.Name),
+			validator.Term, escapeText(validator.Leader), validator.Height, validator.LogSize, validator.PendingProposals, state)
+	}
+	return table.Flush()
+}

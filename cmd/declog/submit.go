@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+type submitCommand struct {
+	cluster        clusterFlags
+	certificate    certificateFlags
+	idempotencyKey string
+	detach         bool
+	printRequest   bool
+}
+
+func newSubmitCommand(app *application) *cobra.Command {
+	var submit submitCommand
+	command := &cobra.Command{
+		Use:   "submit FILE --config C",
+		Short: "Submit a proposal and wait for its verified decision",
+		Long: `Submit the change and the evidence that a proposal file names, wait for the decision and verify its certificate.
+Repeating the command is safe: it returns the first decision.
+
+Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2 usage.`,
+		Example: "  declog submit D/examples/commit.json --config D/client.toml --certificate receipt.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("idempotency-key") && submit.idempotencyKey == "" {
+				return newUsageError("--idempotency-key is empty")
+			}
+			return submit.cluster.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				return submit.run(ctx, app, cluster, arguments[0])
+			})
+		},
+	}
+	submit.cluster.addFlags(command, defaultDecisionTimeout)
+	submit.certificate.addFlags(command)
+	command.Flags().StringVar(&submit.idempotencyKey, "idempotency-key", "", "use `KEY` instead of the file's key or the digest of the proposal")
+	command.Flags().BoolVar(&submit.detach, "detach", false, "print the proposal ID once a quorum has stored the evidence; exit 0 then does not mean committed")
+	command.Flags().BoolVar(&submit.printRequest, "print-request", false, "print the signed JSON body of a Submit call instead of sending it")
+	for _, certificateFlag := range []string{"certificate", "full"} {
+		command.MarkFlagsMutuallyExclusive("detach", certificateFlag)
+		command.MarkFlagsMutuallyExclusive("print-request", certificateFlag)
+	}
+	return command
+}
+
+func (s *submitCommand) run(ctx context.Context, app *application, cluster *client.Client, path string) error {
+	if err := s.certificate.checkOutputPath(); err != nil {
+		return err
+	}
+	request, err := client.ReadProposalFileWithLimit(path, cluster.GetLog().Parameters.GetMaxBundleBytes())
+	if err != nil {
+		return err
+	}
+	if s.idempotencyKey != "" {
+		request.IdempotencyKey = s.idempotencyKey
+	}
+	if err := cluster.CheckAttestations(request.Bundle); err != nil {
+		return fmt.Errorf("%w; an attestation is valid only in the log for which it was made", err)
+	}
+	message, err := cluster.SignRequest(request, s.detach)
+	if err != nil {
+		return err
+	}
+	if s.printRequest {
+		return app.printJSON(message)
+	}
+
+	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
+	if s.detach {
+		if _, err := cluster.SubmitDetached(ctx, request); err != nil {
+			return s.explainFailure(proposalID, err)
+		}
+		if app.jsonOutput {
+			return app.printJSON(map[string]string{"proposal_id": proposalID.String()})
+		}
+		_, err := fmt.Fprintln(app.stdout, proposalID)
+		return err
+	}
+	decision, err := cluster.Submit(ctx, request)
+	if err != nil {
+		return s.explainFailure(proposalID, err)
+	}
+	if err := s.certificate.deliverDecision(ctx, app, cluster, decision); err != nil {
+		return err
+	}
+	return convertOutcome(decision.Outcome)
+}
+
+func (s *submitCommand) explainFailure(proposalID signing.Digest, err error) error {
+	const advice = "proposal %s may still be decided: submit it again or use 'declog get'"
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return &exitError{code: exitNoDecision, err: fmt.Errorf("no decision within %s: %w\n"+advice, s.cluster.timeout, err, proposalID)}
+	case errors.Is(err, context.Canceled):
+		return fmt.Errorf("interrupted; "+advice, proposalID)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/identity"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+)
+
+// maxQueryBytes bounds the body of every request except Submit.
+const maxQueryBytes = 64 << 10
+
+// allowedRoles lists for each procedure the roles of which a client needs one.
+var allowedRoles = map[string][]pb.Role{
+	declogv1connect.DecisionServiceSubmitProcedure:       {pb.Role_ROLE_PROPOSER},
+	declogv1connect.DecisionServiceGetDecisionProcedure:  {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceReadLogProcedure:      {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetEvidenceProcedure:  {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetRationaleProcedure: {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetStatusProcedure:    {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSetFaultsProcedure:    {pb.Role_ROLE_OPERATOR},
+}
+
+// getMaxRequestBytes leaves room for a largest bundle in base64, its manifest and the proposal.
+func getMaxRequestBytes(log *genesis.Log) int64 {
+	return int64(log.Parameters.GetMaxBundleBytes())/3*4 + 1<<20
+}
+
+// caller is the authenticated origin of a request.
+type caller struct {
+	client *genesis.Client
+	lease  *lease
+}
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// admission refuses requests by role, size and load before their body is read.
+type admission struct {
+	config      Config
+	limiter     *limiter
+	next        http.Handler
+	errorWriter *connect.ErrorWriter
+}
+
+func newAdmission(config Config, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+	perClient := usage{requestCount: 16384, byteCount: max(2*getMaxRequestBytes(config.Log), 32<<20)}
+	return &admission{config: config, limiter: newLimiter(perClient), next: next, errorWriter: errorWriter}
+}
+
+func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if err := a.serveAdmitted(response, request); err != nil {
+		_ = a.errorWriter.Write(response, request, convertError(err)) // It fails only if the client is gone.
+	}
+}
+
+func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Request) error {
+	client := a.config.Log.FindClientByKey(identity.GetPeerKey(request.TLS)) // The handshake refused other keys.
+	roles, isKnown := allowedRoles[request.URL.Path]
+	if !isKnown {
+		return newError(connect.CodeUnimplemented, "unknown procedure %q", request.URL.Path)
+	}
+	if !slices.ContainsFunc(roles, client.HasRole) {
+		return newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
+	}
+
+	isSubmit := request.URL.Path == declogv1connect.DecisionServiceSubmitProcedure
+	maxBytes := int64(maxQueryBytes)
+	if isSubmit {
+		maxBytes = getMaxRequestBytes(a.config.Log)
+	}
+	if request.ContentLength > maxBytes {
+		return newBodyTooLargeError(maxBytes)
+	}
+	if isSubmit {
+		backend, _, err := getView(a.config)
+		if err != nil {
+			return err
+		}
+		if err := backend.Replica.CheckCapacity(); err != nil {
+			return err
+		}
+	}
+
+	declaredBytes := max(request.ContentLength, 0)
+	lease, err := a.limiter.acquireLease(client.Name, declaredBytes)
+	if err != nil {
+		return err
+	}
+	defer lease.close()
+	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
+	defer cancel()
+	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, lease: lease}))
+	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
+		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
+	}
+	a.next.ServeHTTP(response, request)
+	return nil
+}
+
+func newBodyTooLargeError(maxBytes int64) error {
+	return newError(connect.CodeInvalidArgument, "request body exceeds the limit of %d bytes", maxBytes)
+}
+
+// meteredBody charges a body of unknown length to its lease as it arrives.
+type meteredBody struct {
+	io.ReadCloser
+	lease               *lease
+	readBytes, maxBytes int64
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if b.readBytes += int64(byteCount); b.readBytes > b.maxBytes {
+		return 0, newBodyTooLargeError(b.maxBytes)
+	}
+	if leaseErr := b.lease.addBytes(int64(byteCount)); leaseErr != nil {
+		return 0, leaseErr
+	}
+	return byteCount, err
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	client := getCaller(ctx).client
+	isReader := client.HasRole(pb.Role_ROLE_READER)
+	if request.GetFull() && !isReader {
+		return nil, newError(connect.CodePermissionDenied,
+			"client %q needs the reader role for a full certificate, whose ballots contain other clients' proposals", client.Name)
+	}
+
+	index, waitMs := request.GetIndex(), request.GetWaitMs()
+	switch selector := request.GetSelector().(type) {
+	case nil:
+		return nil, newError(connect.CodeInvalidArgument, "request has neither index nor proposal_id")
+	case *pb.GetDecisionRequest_ProposalId:
+		proposalID, err := signing.DecodeDigest(selector.ProposalId)
+		if err != nil {
+			return nil, newError(connect.CodeInvalidArgument, "proposal_id: %w", err)
+		}
+		var state pb.ProposalState
+		if state, index, err = s.waitForProposal(ctx, proposalID, waitMs); err != nil {
+			return nil, err
+		}
+		if state != pb.ProposalState_PROPOSAL_STATE_DECIDED {
+			return &pb.GetDecisionResponse{State: state}, nil
+		}
+	}
+
+	backend, view, err := s.waitForEntry(ctx, index, waitMs)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := buildReceipt(backend, view, index)
+	if err != nil {
+		return nil, err
+	}
+	if !isReader && certificate.GetEntry().GetDecision().GetSignedProposal().GetProposal().GetClient() != client.Name {
+		return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decision", client.Name)
+	}
+	if request.GetFull() {
+		if err := completeCertificate(ctx, backend, certificate); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_DECIDED, Certificate: certificate}, nil
+}
+
+// waitForEntry returns a view that covers index.
+func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32) (*Backend, *replica.View, error) {
+	backend, view, err := waitForView(ctx, s.config, waitMs, func(_ *Backend, view *replica.View) bool {
+		return index < getLogSize(view)
+	})
+	if err == nil && index >= getLogSize(view) {
+		err = newError(connect.CodeNotFound, "no entry has index %d: the log has %d entries", index, getLogSize(view))
+	}
+	return backend, view, err
+}
+
+// waitForProposal returns the state of a proposal and, if it is decided, its index.
+func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest, waitMs uint32) (pb.ProposalState, uint64, error) {
+	var index uint64
+	var findErr error
+	isCovered := func(backend *Backend, view *replica.View) bool {
+		index, findErr = backend.Store.FindProposal(proposalID)
+		return findErr == nil && index < getLogSize(view)
+	}
+	backend, view, err := waitForView(ctx, s.config, waitMs, isCovered)
+	if err != nil {
+		return 0, 0, err
+	}
+	if errors.Is(findErr, storage.ErrNotFound) {
+		state, err := callOnLoop(ctx, backend, func(done func(pb.ProposalState, error)) {
+			done(getPendingState(backend.Replica, proposalID), nil)
+		})
+		if err != nil || state != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED {
+			return state, 0, err
+		}
+		// The proposal may have been decided between the lookup and the loop's answer.
+		index, findErr = backend.Store.FindProposal(proposalID)
+	}
+	switch {
+	case findErr == nil && index < getLogSize(view):
+		return pb.ProposalState_PROPOSAL_STATE_DECIDED, index, nil
+	case findErr == nil: // Decided, but no signed checkpoint covers the entry yet.
+		return pb.ProposalState_PROPOSAL_STATE_STORED, 0, nil
+	case !errors.Is(findErr, storage.ErrNotFound):
+		return 0, 0, fmt.Errorf("find proposal %s: %w", proposalID, findErr)
+	case !view.HasAllEntries:
+		return 0, 0, fmt.Errorf("validator is restoring its history and cannot tell whether proposal %s exists", proposalID)
+	default:
+		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither decided nor pending", proposalID)
+	}
+}
+
+func getPendingState(replica *replica.Replica, proposalID signing.Digest) pb.ProposalState {
+	switch {
+	case replica.IsAvailable(proposalID):
+		return pb.ProposalState_PROPOSAL_STATE_STORED
+	case replica.IsPending(proposalID):
+		return pb.ProposalState_PROPOSAL_STATE_ORDERED
+	default:
+		return pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
+	}
+}
+
+// buildReceipt returns the certificate of an entry that view covers.
+func buildReceipt(backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
+	entry, err := backend.readEntry(index)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := backend.Store.ProveInclusion(index, getLogSize(view))
+	if err != nil {
+		return nil, fmt.Errorf("prove entry %d: %w", index, err)
+	}
+	return &pb.Certificate{
+		Version:        signing.FormatVersion,
+		LogId:          backend.Log.ID[:],
+		Entry:          entry,
+		InclusionProof: proof,
+		Checkpoint:     view.Certificate,
+		Profile:        backend.Log.FindProfile(entry.GetDecision().GetProfileDigest()),
+	}, nil
+}

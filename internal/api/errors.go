@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/replica"
+)
+
+var errorCodes = []struct {
+	cause error
+	code  connect.Code
+}{
+	{replica.ErrInvalid, connect.CodeInvalidArgument},
+	{replica.ErrTooLarge, connect.CodeInvalidArgument},
+	{replica.ErrPermission, connect.CodePermissionDenied},
+	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
+	{replica.ErrExpired, connect.CodeFailedPrecondition},
+	{replica.ErrOverloaded, connect.CodeResourceExhausted},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
+}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// convertError gives err its code. Any other failure, such as a corrupt record, a gap in the history or a
+// shutdown, concerns only this validator, so the client is told to try another.
+func convertError(err error) error {
+	if _, hasCode := errors.AsType[*connect.Error](err); hasCode {
+		return err
+	}
+	for _, mapping := range errorCodes {
+		if errors.Is(err, mapping.cause) {
+			return connect.NewError(mapping.code, err)
+		}
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+// wrapHandler converts a handler's error, and charges its response to the caller until it is written.
+func wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		if err := getCaller(ctx).lease.addBytes(int64(proto.Size(response.Any().(proto.Message)))); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+}

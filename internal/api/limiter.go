@@ -1,0 +1,88 @@
+package api
+
+import (
+	"sync"
+
+	"connectrpc.com/connect"
+)
+
+// totalLimitFactor is the ratio of the server's limits to one client's, so that no single client exhausts them.
+const totalLimitFactor = 3
+
+type usage struct {
+	requestCount int
+	byteCount    int64
+}
+
+func (u usage) add(other usage) usage {
+	return usage{requestCount: u.requestCount + other.requestCount, byteCount: u.byteCount + other.byteCount}
+}
+
+func (u usage) exceeds(limit usage) bool {
+	return u.requestCount > limit.requestCount || u.byteCount > limit.byteCount
+}
+
+// limiter bounds the requests in flight and the bytes that they hold, per client and in total.
+type limiter struct {
+	clientLimit, totalLimit usage
+
+	mutex    sync.Mutex
+	total    usage
+	byClient map[string]usage // Bounded by the clients of genesis.
+}
+
+func newLimiter(clientLimit usage) *limiter {
+	return &limiter{
+		clientLimit: clientLimit,
+		totalLimit:  usage{clientLimit.requestCount * totalLimitFactor, clientLimit.byteCount * totalLimitFactor},
+		byClient:    map[string]usage{},
+	}
+}
+
+// lease is one request's share of the limits. Only that request's goroutine uses it.
+type lease struct {
+	limiter *limiter
+	client  string
+	held    usage
+}
+
+func (l *limiter) acquireLease(client string, byteCount int64) (*lease, error) {
+	acquired := &lease{limiter: l, client: client}
+	return acquired, acquired.increase(usage{requestCount: 1, byteCount: byteCount})
+}
+
+func (l *lease) addBytes(byteCount int64) error { return l.increase(usage{byteCount: byteCount}) }
+
+func (l *lease) releaseBytes() { l.decrease(usage{byteCount: l.held.byteCount}) }
+
+func (l *lease) close() { l.decrease(l.held) }
+
+func (l *lease) increase(amount usage) error {
+	limiter := l.limiter
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	// A response larger than a client's limit counts as exactly that limit: it is served alone instead of never.
+	amount.byteCount = min(amount.byteCount, limiter.clientLimit.byteCount-l.held.byteCount)
+	if own := limiter.byClient[l.client]; own.add(amount).exceeds(limiter.clientLimit) {
+		return newError(connect.CodeResourceExhausted, "client %q has %d requests with %d bytes in flight; retry later",
+			l.client, own.requestCount, own.byteCount)
+	}
+	if limiter.total.add(amount).exceeds(limiter.totalLimit) {
+		return newError(connect.CodeResourceExhausted, "validator has %d requests with %d bytes in flight; retry later",
+			limiter.total.requestCount, limiter.total.byteCount)
+	}
+	l.record(amount)
+	return nil
+}
+
+func (l *lease) decrease(amount usage) {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	l.record(usage{requestCount: -amount.requestCount, byteCount: -amount.byteCount})
+}
+
+func (l *lease) record(change usage) {
+	l.held = l.held.add(change)
+	l.limiter.total = l.limiter.total.add(change)
+	l.limiter.byClient[l.client] = l.limiter.byClient[l.client].add(change)
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Limits of one ReadLog response.
+const (
+	maxRangeCount = 4096
+	maxRangeBytes = 2 << 20
+)
+
+func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	firstIndex, knownSize := request.GetFirstIndex(), request.GetKnownLogSize()
+	backend, view, err := waitForView(ctx, s.config, request.GetWaitMs(), func(_ *Backend, view *replica.View) bool {
+		return firstIndex < getLogSize(view) && knownSize <= getLogSize(view)
+	})
+	if err != nil {
+		return nil, err
+	}
+	logSize := getLogSize(view)
+	if logSize < knownSize {
+		return nil, fmt.Errorf("validator is behind the reader: its log has %d entries, known_log_size is %d", logSize, knownSize)
+	}
+	response := &pb.ReadLogResponse{Checkpoint: view.Certificate}
+	if knownSize > 0 && knownSize < logSize {
+		if response.ConsistencyProof, err = backend.Store.ProveConsistency(knownSize, logSize); err != nil {
+			return nil, fmt.Errorf("prove consistency from size %d: %w", knownSize, err)
+		}
+	}
+	if firstIndex < logSize {
+		count := min(logSize-firstIndex, maxRangeCount)
+		if maxCount := request.GetMaxCount(); maxCount > 0 {
+			count = min(count, uint64(maxCount))
+		}
+		if response.Range, err = backend.Store.GetEntryRange(firstIndex, count, maxRangeBytes, logSize); err != nil {
+			return nil, fmt.Errorf("read entries from index %d: %w", firstIndex, err)
+		}
+	}
+	return response, nil
+}
+
+func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
+	backend, _, err := s.waitForEntry(ctx, request.GetIndex(), 0)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := backend.readEntry(request.GetIndex())
+	if err != nil {
+		return nil, err
+	}
+	evidence, err := retrieveEvidence(ctx, backend, entry)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetEvidenceResponse{Manifest: evidence.GetManifest()}
+	switch name := request.GetItemName(); {
+	case request.GetManifestOnly():
+	case name == "":
+		response.Contents = evidence.GetContents()
+	default:
+		position := slices.IndexFunc(evidence.GetManifest().GetItems(), func(item *pb.Item) bool { return item.GetName() == name })
+		if position < 0 {
+			return nil, newError(connect.CodeNotFound, "the evidence of entry %d has no item named %q", entry.GetIndex(), name)
+		}
+		response.Contents = evidence.GetContents()[position : position+1]
+	}
+	return response, nil
+}
+
+// retrieveEvidence restores an entry's bundle. The caller pays for its packed size during the retrieval.
+func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*pb.Evidence, error) {
+	lease := getCaller(ctx).lease
+	if err := lease.addBytes(int64(entry.GetDecision().GetEncoding().GetPackedSize())); err != nil {
+		return nil, err
+	}
+	defer lease.releaseBytes()
+	restored, err := callOnLoop(ctx, backend, func(done func(*bundle.Bundle, error)) {
+		backend.Replica.RetrieveBundle(entry.GetDecision(), done)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("restore the evidence of entry %d: %w", entry.GetIndex(), err)
+	}
+	return restored.GetEvidence(), nil
+}
+
+func (s *service) GetRationale(_ context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
+	digest, err := signing.DecodeDigest(request.GetDigest())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	text, err := backend.Store.GetRationale(digest)
+	if errors.Is(err, storage.ErrNotFound) {
+		return nil, newError(connect.CodeNotFound, "this validator holds no rationale with digest %s", digest)
+	}
+	return &pb.GetRationaleResponse{Text: text}, err
+}

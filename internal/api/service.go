@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// service implements declogv1connect.DecisionServiceHandler for admitted requests.
+type service struct {
+	config Config
+}
+
+func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	submission, err := backend.Replica.Prepare(request)
+	if err != nil {
+		return nil, err
+	}
+	proposalID, detach := submission.ProposalID, request.GetDetach()
+	// From here on the replica accounts for the evidence. A request that waits for slow judges must not retain it.
+	request.Evidence = nil
+	getCaller(ctx).lease.releaseBytes()
+
+	type outcome struct {
+		isDecided bool
+		index     uint64
+	}
+	var cancel func() // Used on the loop only.
+	result, err := callOnLoop(ctx, backend, func(done func(outcome, error)) {
+		waiter := replica.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
+		if detach {
+			waiter.OnStored = func() { done(outcome{}, nil) }
+		}
+		cancel = backend.Replica.Submit(submission, waiter)
+	})
+	if !result.isDecided {
+		backend.Post(func() { cancel() })
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.SubmitResponse{ProposalId: proposalID[:]}
+	if result.isDecided {
+		view := backend.Replica.GetView()
+		if view == nil {
+			return nil, errRecovering
+		}
+		if response.Certificate, err = buildReceipt(backend, view, result.index); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	status := &pb.GetStatusResponse{Validator: s.config.Log.Validators[s.config.Self].GetName()}
+	if backend := s.config.GetBackend(); backend != nil {
+		replicaStatus, err := callOnLoop(ctx, backend, func(done func(*pb.GetStatusResponse, error)) {
+			done(backend.Replica.GetStatus(), nil)
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			return nil, err
+		}
+		proto.Merge(status, replicaStatus)
+	}
+	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
+	return status, nil
+}
+
+func (s *service) SetFaults(_ context.Context, request *pb.SetFaultsRequest) (*pb.SetFaultsResponse, error) {
+	if !s.config.Log.Genesis.GetSimulation() {
+		return nil, newError(connect.CodePermissionDenied, "fault injection requires a genesis with simulation set")
+	}
+	faults := request.GetFaults()
+	if faults == nil {
+		faults = &pb.Faults{}
+	}
+	if err := s.config.SetFaults(faults); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("set faults: %w", err))
+	}
+	return &pb.SetFaultsResponse{}, nil
+}
