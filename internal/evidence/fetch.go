@@ -43,7 +43,11 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 		return
 	}
 	fetch.isActive = true
-	isAccepted := s.fetches.submitOperation(attempt.GetEncoding().GetPackedSize(), func(finish func()) {
+	fetches := &s.fetches
+	if holders.Count() < s.coder.GetDataShardCount()+s.config.Log.ByzantineCount {
+		fetches = &s.speculativeFetches
+	}
+	isAccepted := fetches.submitOperation(attempt.GetEncoding().GetPackedSize(), func(finish func()) {
 		round := &fetchRound{service: s, record: r, finish: finish}
 		round.runSteps(round.readOwnShard, round.verifyHeldBundle, round.pullBundle, round.pullShards)
 	})
@@ -108,6 +112,11 @@ func (f *fetchRound) pullBundle(next func()) {
 
 func (f *fetchRound) pullShards(next func()) {
 	s, r := f.service, f.record
+	if r.fetch.holders.Count() < s.coder.GetDataShardCount() {
+		// Validators that have a shard acknowledge it, also after a restart, so a later round sees them.
+		next()
+		return
+	}
 	encoding := r.attempt.GetEncoding()
 	r.fetch.requestID = s.pullShards(encoding, f.ownShard, r.fetch.holders, func(shards []*pb.Shard) {
 		if shards == nil {

@@ -6,7 +6,7 @@ import "time"
 const (
 	// heldCapacity bounds all bundles in memory. One ingress may use two thirds: 10 s of 2,000 typical bundles a second.
 	heldCapacity = 2 << 30
-	// unorderedCapacity bounds the part of them that is not in the ledger.
+	// unorderedCapacity bounds the part of them that is not in the ledger, and the pushes that are not yet verified.
 	unorderedCapacity = 384 << 20
 	// minBudgetBundleCount is the number of largest bundles that each budget holds at least.
 	minBudgetBundleCount = 24
@@ -45,9 +45,9 @@ const (
 const (
 	maxActiveFetches    = 256
 	maxActiveRetrievals = 64
-	// maxActivePullBytes bounds the packed sizes of the active fetches, and separately of the active retrievals.
+	// maxActivePullBytes bounds the packed sizes of the active operations of each limiter.
 	maxActivePullBytes = 64 << 20
-	// maxWaitingPulls bounds the fetches that wait for a slot, and separately the retrievals.
+	// maxWaitingPulls bounds the operations that wait in each limiter.
 	maxWaitingPulls = 8192
 	// maxBundleSources is the number of peers asked for a whole bundle before it is rebuilt from shards.
 	maxBundleSources = 4

@@ -129,7 +129,7 @@ func (s *Service) pullBundle(r *record, sources []int, done func()) uint64 {
 		verifyResponse: func(peer int, response *pb.PullResponse, report func(bool)) {
 			input := input{packed: response.GetPacked()}
 			reserved := reservation{account: peer, size: s.estimateMemory(input), isOrdered: r.isRetained()}
-			if len(input.packed) == 0 || !s.memory.hasCapacity(reserved) {
+			if len(input.packed) == 0 || uint64(len(input.packed)) != packedSize || !s.memory.hasCapacity(reserved) {
 				report(false)
 				return
 			}

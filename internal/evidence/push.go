@@ -69,7 +69,7 @@ func (s *Service) handlePush(peer int, push *pb.Push) {
 	if r == nil && isReleased {
 		input.packed = nil
 	}
-	reserved := reservation{account: peer, size: attemptSize + s.estimateMemory(input), isOrdered: r != nil && r.isRetained()}
+	reserved := reservation{account: peer, size: attemptSize + s.estimateMemory(input)}
 	if !s.memory.hasCapacity(reserved) {
 		s.config.Logger.Debug("dropped a push over the sender's memory budget", "peer", peer, "attempt", attemptID)
 		return

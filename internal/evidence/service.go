@@ -75,9 +75,12 @@ type Service struct {
 	memory     memory
 
 	computeJobs, diskJobs *jobQueue
-	fetches, retrievals   limiter
-	pulls                 map[uint64]*pull
-	lastRequestID         uint64
+	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,
+	// so that attempts whose evidence does not exist cannot delay the others.
+	fetches, speculativeFetches, retrievals limiter
+
+	pulls         map[uint64]*pull
+	lastRequestID uint64
 	// slowPeers missed a hedge delay and have sent nothing since. They are asked last.
 	slowPeers validatorset.Set
 }
@@ -107,11 +110,12 @@ func NewService(config Config) *Service {
 			held:      newBudget(max(heldCapacity, minCapacity), peerCount),
 			unordered: newBudget(max(unorderedCapacity, minCapacity), peerCount),
 		},
-		computeJobs: newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, peerCount),
-		diskJobs:    newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, peerCount),
-		fetches:     limiter{maxActiveCount: maxActiveFetches},
-		retrievals:  limiter{maxActiveCount: maxActiveRetrievals},
-		pulls:       make(map[uint64]*pull),
+		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, peerCount),
+		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, peerCount),
+		fetches:            limiter{maxActiveCount: maxActiveFetches},
+		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
+		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
+		pulls:              make(map[uint64]*pull),
 	}
 	config.Scheduler.RunAfter(sweepInterval, s.sweepState)
 	return s

@@ -1,0 +1,198 @@
+package evidence
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// renewSubmission returns another attempt with the same evidence.
+func renewSubmission(s submission, expiresAtMs int) submission {
+	renewed := newSubmission(s.bundle, s.encoded)
+	renewed.attempt.SignedProposal.ExpiresAtMs = int64(expiresAtMs)
+	renewed.id = signing.HashAttempt(renewed.attempt)
+	return renewed
+}
+
+func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
+	c := newCluster(t, 7)
+	victim := c.nodes[1]
+	victim.memory.unordered.capacity = 32 << 20
+	earlier := c.nodes[0].pushNewBundle()
+	flood := c.nodes[6].prepareSubmission(c.newBundle())
+	for index := range 10_000 {
+		victim.HandleMessage(5+index%2, renewSubmission(flood, index).buildPush(1))
+	}
+	heldBytes, jobCount := victim.GetBacklog()
+	if heldBytes > victim.memory.unordered.capacity*81/100 || jobCount < 1000 {
+		t.Fatalf("node holds %d bytes in %d jobs, expected a backlog of four fifths of the budget", heldBytes, jobCount)
+	}
+	// The push waits for the running jobs, but not for the queued ones.
+	s := c.nodes[0].pushNewBundle()
+	victim.expectComplete(s)
+	if _, jobCount := victim.GetBacklog(); jobCount < 900 || victim.records[earlier.id].verified == nil {
+		t.Fatalf("%d jobs remain, expected the flood to be queued and the earlier bundle to be held", jobCount)
+	}
+	c.runFor(victim.evidenceTimeout + sweepInterval)
+	victim.expectIdle()
+}
+
+func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
+	c := newCluster(t, 64)
+	n := c.nodes[1]
+	n.codec.cache = newItemCache(0) // Each copy of the bundle then stands for a unique one.
+	s := c.nodes[0].prepareSubmission(c.newBundle(bundle.Item{Name: "log", Kind: "blob", Content: generateRandomBytes(0, 45_000)}))
+	const pendingCount = 5 * 4000
+	for index := range pendingCount {
+		renewed := renewSubmission(s, index)
+		push := &pb.Push{Attempt: renewed.attempt, Shard: s.encoded.shards[1], Packed: s.encoded.pushed}
+		n.HandleMessage(0, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: push}})
+		c.runFor(250 * time.Microsecond)
+		n.Retain(renewed.id)
+	}
+	if len(n.bundles) != pendingCount || n.appendCount != pendingCount {
+		t.Fatalf("node has %d bundles and %d shards, expected %d", len(n.bundles), n.appendCount, pendingCount)
+	}
+}
+
+func TestUnorderedShardsCannotFillTheDisk(t *testing.T) {
+	c := newCluster(t, 4)
+	victim := c.nodes[1]
+	flood := c.nodes[3].prepareSubmission(c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 2<<20)}))
+	flood.encoded.pushed = nil
+	var last submission
+	for index := range 100 {
+		last = renewSubmission(flood, index)
+		victim.HandleMessage(3, last.buildPush(1))
+		c.runFor(time.Millisecond)
+	}
+	if victim.appendCount != maxUnorderedShardBytes>>20 {
+		t.Fatalf("node appended %d shards of 1 MiB, expected %d", victim.appendCount, maxUnorderedShardBytes>>20)
+	}
+	victim.expectComplete(c.nodes[0].pushNewBundle())
+	victim.expectNotifications(last)
+	victim.Retain(last.id)
+	c.runFor(time.Millisecond)
+	victim.expectNotifications(last, "shard")
+}
+
+func TestRequestFloodIsBoundedPerPeer(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].pushNewBundle()
+	servedCounts := make([]int, 4)
+	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
+		if message.GetPullResponse().GetShard() != nil {
+			servedCounts[to]++
+		}
+		return 0, false
+	}
+	request := &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{
+		PullRequest: &pb.PullRequest{Target: &pb.PullRequest_ShardRoot{ShardRoot: s.encoded.Encoding.GetShardRoot()}},
+	}}
+	for range 10 * maxQueuedRequests {
+		c.nodes[1].HandleMessage(3, request)
+	}
+	c.nodes[1].HandleMessage(2, request)
+	c.runFor((maxRunningDiskJobs + 2) * jobDuration)
+	if servedCounts[2] != 1 {
+		t.Fatal("the other peer's request waited behind the flood")
+	}
+	c.runFor(time.Second)
+	if servedCounts[3] != maxQueuedRequests {
+		t.Fatalf("node served %d requests of the flood, expected %d", servedCounts[3], maxQueuedRequests)
+	}
+}
+
+func TestServedBytesAreBoundedPerPeer(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].pushNewBundle(bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 1<<20)})
+	c.sentBytes = 0
+	for range 200 {
+		c.nodes[1].HandleMessage(3, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{
+			PullRequest: &pb.PullRequest{Target: &pb.PullRequest_AttemptId{AttemptId: s.id[:]}},
+		}})
+	}
+	c.runFor(sweepInterval / 2)
+	if c.sentBytes < maxServedBytes-2<<20 || c.sentBytes > maxServedBytes+2<<20 {
+		t.Fatalf("node sent %d bytes, expected about %d", c.sentBytes, maxServedBytes)
+	}
+}
+
+func TestNonexistentEvidenceDoesNotDelayOtherFetches(t *testing.T) {
+	c := newCluster(t, 7)
+	victim := c.nodes[1]
+	c.nodes[6].isStopped = true
+	c.intercept = dropPushesTo(1)
+	s := c.nodes[0].pushNewBundle()
+	missing := c.nodes[6].prepareSubmission(c.newBundle())
+	for index := range 2 * maxWaitingPulls {
+		renewed := renewSubmission(missing, index)
+		victim.Require(renewed.id, renewed.attempt, validatorset.New(6), false)
+	}
+	c.requireFor(2*requireInterval, s, validatorset.NewRange(6), false, victim)
+	victim.expectComplete(s)
+	if len(victim.pulls) > maxActiveFetches || len(victim.speculativeFetches.waiting) > maxWaitingPulls {
+		t.Fatalf("node has %d pulls and %d waiting fetches", len(victim.pulls), len(victim.speculativeFetches.waiting))
+	}
+}
+
+func TestEveryRetrievalEndsInAPartition(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].pushNewBundle()
+	c.nodes[1].Release(s.id)
+	c.intercept = func(int, int, *pb.EvidenceMessage) (time.Duration, bool) { return 0, false }
+	const retrievalCount = maxActiveRetrievals + maxWaitingPulls + 10
+	var unavailableCount, overloadedCount int
+	for range retrievalCount {
+		c.nodes[1].Retrieve(s.encoded.Encoding, nil, func(_ *bundle.Bundle, err error) {
+			if errors.Is(err, ErrUnavailable) {
+				unavailableCount++
+			} else if errors.Is(err, ErrOverloaded) {
+				overloadedCount++
+			}
+		})
+	}
+	c.runFor(2 * shardPullTimeout)
+	if unavailableCount != maxActiveRetrievals || unavailableCount+overloadedCount != retrievalCount {
+		t.Fatalf("%d retrievals were unavailable and %d overloaded, of %d", unavailableCount, overloadedCount, retrievalCount)
+	}
+	c.nodes[1].expectIdle()
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	seedCluster := newCluster(f, 4)
+	s := seedCluster.nodes[0].prepareSubmission(seedCluster.newBundle())
+	for _, message := range []*pb.EvidenceMessage{
+		s.buildPush(1),
+		{Body: &pb.EvidenceMessage_Push{Push: &pb.Push{}}},
+		{Body: &pb.EvidenceMessage_Push{Push: &pb.Push{Attempt: s.attempt, Packed: []byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff")}}},
+		{Body: &pb.EvidenceMessage_PullRequest{PullRequest: &pb.PullRequest{Target: &pb.PullRequest_AttemptId{AttemptId: s.id[:]}}}},
+		{Body: &pb.EvidenceMessage_PullResponse{PullResponse: &pb.PullResponse{RequestId: 1, Packed: s.encoded.pushed}}},
+		{Body: &pb.EvidenceMessage_PullResponse{PullResponse: &pb.PullResponse{RequestId: 2, Shard: s.encoded.shards[3]}}},
+	} {
+		f.Add(signing.Marshal(message))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		message := new(pb.EvidenceMessage)
+		if signing.Unmarshal(encoded, message) != nil {
+			return
+		}
+		c := newClusterOf(t, seedCluster.fixture)
+		c.nodes[3].isStopped = true
+		victim := c.nodes[1]
+		for range 3 { // The message meets a bundle pull and a shard pull.
+			c.requireFor(600*time.Millisecond, s, c.getAllValidators(), false, victim)
+			victim.HandleMessage(3, message)
+		}
+		c.nodes[0].pushSubmission(s)
+		victim.expectComplete(s)
+		victim.Release(s.id)
+		c.runFor(victim.evidenceTimeout + sweepInterval)
+		victim.expectIdle()
+	})
+}

@@ -1,0 +1,224 @@
+package evidence
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+)
+
+var sharedItem = bundle.Item{Name: "policy", Kind: "policy", Content: generateText(-1, 40_000)}
+
+func TestPushReachesEveryValidatorWithoutRequests(t *testing.T) {
+	for _, validatorCount := range []int{4, 7, 64} {
+		c := newCluster(t, validatorCount)
+		s := c.nodes[0].pushNewBundle()
+		c.nodes[0].expectNotifications(s, "bundle", "check", "shard")
+		for _, n := range c.nodes[1:] {
+			n.expectComplete(s)
+			if calls := n.notifications[s.id]; calls[len(calls)-1] != "shard" {
+				t.Fatalf("node %d has notifications %v, expected the shard last", n.index, calls)
+			}
+		}
+		c.requireFor(time.Second, s, c.getAllValidators(), false, c.nodes...)
+		if c.requestCount != 0 {
+			t.Fatalf("%d validators sent %d requests", validatorCount, c.requestCount)
+		}
+		for _, n := range c.nodes {
+			n.Release(s.id)
+			n.expectIdle()
+		}
+	}
+}
+
+func TestLargestBundlesAreNotDropped(t *testing.T) {
+	c := newCluster(t, 4)
+	content := generateRandomBytes(0, int(c.fixture.Log.Parameters.GetMaxBundleBytes())-5500)
+	var submissions []submission
+	for range 3 {
+		s := c.nodes[0].prepareSubmission(c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: content}))
+		c.nodes[1].HandleMessage(0, s.buildPush(1))
+		submissions = append(submissions, s)
+	}
+	c.runFor(time.Millisecond)
+	for _, s := range submissions {
+		c.nodes[1].expectComplete(s)
+	}
+	_, err := c.nodes[0].Encode(c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: append(content, 0)}))
+	if !errors.Is(err, bundle.ErrTooLarge) {
+		t.Fatalf("error is %v, expected ErrTooLarge", err)
+	}
+}
+
+func TestSharedItemIsOmittedAndPulledByARestartedValidator(t *testing.T) {
+	c := newCluster(t, 7)
+	var pushSizes []int
+	for index := range 8 {
+		s := c.nodes[index%7].pushNewBundle(sharedItem)
+		c.nodes[(index+1)%7].expectComplete(s)
+		pushSizes = append(pushSizes, len(s.encoded.pushed))
+	}
+	if pushSizes[7] > pushSizes[0]-len(packItem(sharedItem.Content))+100 || c.requestCount != 0 {
+		t.Fatalf("pushes have sizes %v and caused %d requests, expected an omission and no request", pushSizes, c.requestCount)
+	}
+	c.restartNode(3)
+	for range 6 {
+		s := c.nodes[0].pushNewBundle(sharedItem)
+		for _, n := range c.nodes[1:] {
+			n.expectComplete(s)
+		}
+	}
+	if c.requestCount != 2 {
+		t.Fatalf("restarted node sent %d requests, expected 2 before it caches the item", c.requestCount)
+	}
+}
+
+func TestOtherCompressionOfASharedItemDoesNotEnterTheCache(t *testing.T) {
+	c := newCluster(t, 4)
+	for range 6 {
+		b := c.newBundle(sharedItem)
+		verified, _ := (&codec{cache: newItemCache(0)}).packBundle(b)
+		verified.packed.items[3] = sharedItem.Content
+		s := c.nodes[3].forgeSubmission(b, verified.packed.marshal())
+		s.encoded.pushed = verified.packed.marshal()
+		c.nodes[3].pushSubmission(s)
+		c.nodes[1].expectComplete(s)
+	}
+	s := c.nodes[0].pushNewBundle(sharedItem)
+	for _, n := range c.nodes[1:] {
+		n.expectComplete(s)
+	}
+	if uint64(len(s.encoded.pushed)) == s.encoded.Encoding.GetPackedSize() || c.requestCount != 0 {
+		t.Fatalf("push has %d bytes and caused %d requests, expected an omission and no request", len(s.encoded.pushed), c.requestCount)
+	}
+}
+
+func TestBadShardIsDerivedFromThePushedBundle(t *testing.T) {
+	c := newCluster(t, 7)
+	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
+		switch push := message.GetPush(); to % 3 {
+		case 0:
+			push.Shard = nil
+		case 1:
+			push.Shard.Data[0] ^= 1
+		case 2:
+			push.Shard.Index++
+		}
+		return 0, true
+	}
+	s := c.nodes[0].pushNewBundle()
+	for _, n := range c.nodes[1:] {
+		n.expectComplete(s)
+	}
+}
+
+func TestPushWithoutItemsDeliversOnlyTheShard(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].prepareSubmission(c.newBundle())
+	s.encoded.pushed = nil
+	c.nodes[0].pushSubmission(s)
+	c.nodes[1].expectNotifications(s, "shard")
+	if c.requestCount != 0 {
+		t.Fatalf("validators sent %d requests", c.requestCount)
+	}
+}
+
+func TestCorruptCopyDoesNotBlockTheIngressPush(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].prepareSubmission(c.newBundle())
+	for _, n := range c.nodes[1:3] {
+		corrupt := s.buildPush(n.index)
+		corrupt.GetPush().Packed[len(s.encoded.pushed)-10] ^= 1
+		corrupt.GetPush().Shard.Data[0] ^= 1
+		n.HandleMessage(3, corrupt)
+		n.HandleMessage(0, s.buildPush(n.index))
+		n.HandleMessage(0, s.buildPush(n.index))
+		c.runFor(time.Millisecond)
+		n.expectComplete(s)
+		if n.appendCount != 1 {
+			t.Fatalf("node %d appended %d shards", n.index, n.appendCount)
+		}
+	}
+}
+
+func TestUnretainedAttemptExpires(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].pushNewBundle()
+	c.nodes[1].Retain(s.id)
+	c.runFor(c.nodes[0].evidenceTimeout + sweepInterval)
+	c.nodes[0].expectNotifications(s, "bundle", "check", "shard", "expiry")
+	c.nodes[0].expectIdle()
+	c.nodes[1].expectComplete(s)
+}
+
+func TestLatePushStoresOnlyItsShard(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.nodes[0].prepareSubmission(c.newBundle())
+	c.nodes[1].Retain(s.id)
+	c.nodes[1].Release(s.id)
+	c.nodes[2].HandleMessage(0, s.buildPush(2)) // The release comes while the job runs.
+	c.nodes[2].Release(s.id)
+	c.nodes[0].pushSubmission(s)
+	c.nodes[0].pushSubmission(s)
+	for _, n := range c.nodes[1:3] {
+		n.expectNotifications(s)
+		n.expectShard(s)
+		n.expectIdle()
+		if n.appendCount != 1 {
+			t.Fatalf("node %d appended %d shards", n.index, n.appendCount)
+		}
+	}
+	// A dropped attempt may be ordered again.
+	c.requireFor(requireInterval, s, c.getAllValidators(), false, c.nodes[1])
+	c.nodes[1].expectComplete(s)
+}
+
+func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
+	fixture := genesistest.New(4, signingtest.Verifier{})
+	c := newClusterOf(t, fixture)
+	injected := c.newBundle(bundle.Item{Name: "errors", Kind: bundle.KindErrorInjection})
+	if _, err := c.nodes[0].Encode(injected); err != nil {
+		t.Fatal(err)
+	}
+	fixture.Log.Genesis.Simulation = false
+	forged := c.newBundle()
+	c.nodes[0].prepareSubmission(forged) // The valid signature is now cached.
+	forged.Manifest.Items[0].Attestation.Signature[0] ^= 1
+	for expectedText, b := range map[string]*bundle.Bundle{"only a simulation log": injected, "invalid signature": forged} {
+		_, encodeErr := c.nodes[0].Encode(b)
+		for _, err := range []error{encodeErr, Inspect(fixture.Log, b)} {
+			if err == nil || !strings.Contains(err.Error(), expectedText) {
+				t.Errorf("error is %v, expected it to contain %q", err, expectedText)
+			}
+		}
+	}
+}
+
+func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
+	log := genesistest.New(64, signingtest.Verifier{}).Log
+	assignmentCounts := make([]int, 64)
+	for index := range 6400 {
+		id := signing.Digest(generateRandomBytes(index, 32))
+		checkerCount, lineages := 0, map[string]bool{}
+		for validator := range assignmentCounts {
+			if IsChecker(log, id, validator) {
+				checkerCount++
+				assignmentCounts[validator]++
+				lineages[log.Validators[validator].GetLineage()] = true
+			}
+		}
+		if checkerCount != 11 || len(lineages) != 8 {
+			t.Fatalf("attempt %s has %d checkers from %d lineages, expected 11 from 8", id, checkerCount, len(lineages))
+		}
+	}
+	if slices.Min(assignmentCounts) < 950 || slices.Max(assignmentCounts) > 1250 {
+		t.Fatalf("assignments per validator are %v, expected about 1100", assignmentCounts)
+	}
+}
