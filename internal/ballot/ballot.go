@@ -58,6 +58,9 @@ func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
 	if len(body) > MaxBytes {
 		return nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
 	}
+	if size := len(signed.GetSignature()); size != signing.SignatureSize {
+		return nil, fmt.Errorf("ballot signature has %d bytes, expected %d", size, signing.SignatureSize)
+	}
 	if count, limit := countFields(body, attemptsField), 1+len(body)/bytesPerAttempt; count > limit {
 		return nil, fmt.Errorf("ballot body of %d bytes has %d attempts, limit is %d", len(body), count, limit)
 	}

@@ -137,7 +137,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 }
 
 // findReplacedAttempt returns the ingress's attempt of p that a new one replaces, or nil. p may be nil.
-// The first available attempt is never replaced, so that no ingress can abort a vote that it sees going badly.
+// The first available attempt is never replaced, so that an ingress cannot abort an unfavorable vote.
 func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ingress int) (*Attempt, error) {
 	if p != nil {
 		index := slices.IndexFunc(p.attempts, func(a *Attempt) bool { return a != p.available && a.ingresses.Contains(ingress) })

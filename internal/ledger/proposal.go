@@ -67,7 +67,7 @@ type proposal struct {
 	confirmAtMs int64
 
 	identity
-	// signed is the admitted signature with the earliest expiry, for which every honest vote passes the freshness check.
+	// signed is the admitted signature with the earliest expiry.
 	signed                  *pb.SignedProposal
 	firstPosition           ballot.Position
 	attempts                []*Attempt
