@@ -23,6 +23,8 @@ type peerState struct {
 	avoidedUntil time.Duration
 	// nextUpdateAt limits the rate of certificate updates to the peer.
 	nextUpdateAt time.Duration
+	// nextResponseAt limits the rate of block responses that bypass Host.SendBlocks.
+	nextResponseAt time.Duration
 }
 
 type peerTable struct {

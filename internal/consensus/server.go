@@ -19,7 +19,9 @@ func (c *Core) handleBlockRequest(peer int, request *pb.BlockRequest) {
 		response := c.buildBlockResponse(firstHeight, targetID, finalized)
 		return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockResponse{BlockResponse: response}}
 	}
-	if firstHeight > c.tree.root.getHeight() {
+	// Recent blocks skip the disk and the bulk lane, at a bounded rate.
+	if state := &c.peers.states[peer]; firstHeight > c.tree.root.getHeight() && c.now >= state.nextResponseAt {
+		state.nextResponseAt = c.now + c.config.BlockInterval
 		c.host.Send(peer, build(nil))
 	} else {
 		c.host.SendBlocks(peer, firstHeight, build)
