@@ -93,7 +93,7 @@ func (l *Loop) Wait() { l.goroutines.Wait() }
 func (l *Loop) run() {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
-	var alarmDeadline time.Duration
+	var alarmTimer *timer
 	var ordering, bulk, remainingBulk []func()
 	for !l.isStopped.Load() {
 		l.mutex.Lock()
@@ -114,14 +114,14 @@ func (l *Loop) run() {
 			continue
 		}
 
-		if deadline, exists := l.timers.getFirstDeadline(); exists && deadline != alarmDeadline {
-			alarmDeadline = deadline
-			alarm.Reset(deadline - l.GetElapsed())
+		if first := l.timers.getFirst(); first != nil && first != alarmTimer {
+			alarmTimer = first
+			alarm.Reset(first.deadline - l.GetElapsed())
 		}
 		select {
 		case <-l.wakeup:
 		case <-alarm.C:
-			alarmDeadline = -1
+			alarmTimer = nil
 		case <-l.stopped:
 		}
 	}
@@ -137,11 +137,11 @@ func (l *Loop) runCallbacks(callbacks []func()) {
 	}
 }
 
-// runExpiredTimers reads the clock once, so a timer that re-arms itself without delay cannot block the loop.
+// runExpiredTimers skips the timers that it causes, so one that re-arms itself without delay cannot block the loop.
 func (l *Loop) runExpiredTimers() {
-	now := l.GetElapsed()
+	now, endSequence := l.GetElapsed(), l.timers.nextSequence
 	for !l.isStopped.Load() {
-		if deadline, exists := l.timers.getFirstDeadline(); !exists || deadline >= now {
+		if first := l.timers.getFirst(); first == nil || first.deadline > now || first.sequence >= endSequence {
 			return
 		}
 		heap.Pop(&l.timers).(*timer).callback()

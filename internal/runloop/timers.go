@@ -23,11 +23,12 @@ func (h *timerHeap) add(deadline time.Duration, callback func()) {
 	h.nextSequence++
 }
 
-func (h *timerHeap) getFirstDeadline() (deadline time.Duration, exists bool) {
+// getFirst returns the next timer to run, or nil.
+func (h *timerHeap) getFirst() *timer {
 	if len(h.timers) == 0 {
-		return 0, false
+		return nil
 	}
-	return h.timers[0].deadline, true
+	return h.timers[0]
 }
 
 func (h *timerHeap) Len() int { return len(h.timers) }

@@ -18,14 +18,17 @@ const (
 	tickInterval = 250 * time.Millisecond
 	// keepaliveTicks is the number of ticks without a write after which a keepalive is sent.
 	keepaliveTicks = 2
-	// maxSilentTicks is the number of ticks without a received byte after which the connection is closed.
-	maxSilentTicks = 6
+	// A connection that has received nothing for deadPathTicks is closed if TCP is retransmitting, because its
+	// backoff would outlast the outage. Otherwise the peer is paused or starved, and gets maxSilentTicks.
+	deadPathTicks  = 6
+	maxSilentTicks = 20
 	// maxUnhandledBytes stops reading while this much of a connection's messages waits for the loop.
 	maxUnhandledBytes = 512 << 10
 )
 
 var (
 	errSilent   = errors.New("peer sent nothing within the silence timeout")
+	errDeadPath = errors.New("peer neither sends nor acknowledges packets")
 	errReplaced = errors.New("peer opened a new connection")
 
 	plaintextWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
@@ -64,8 +67,13 @@ func (c *connection) send(f frame, now time.Duration) {
 
 // checkLiveness runs once a tick. Time in which backpressure suspends reading does not count as silence.
 func (c *connection) checkLiveness(now time.Duration) {
-	if c.socket.isWaiting.Load() && c.socket.silentTicks.Add(1) >= maxSilentTicks {
-		c.close(errSilent)
+	if c.socket.isWaiting.Load() {
+		switch ticks := c.socket.silentTicks.Add(1); {
+		case ticks >= maxSilentTicks:
+			c.close(errSilent)
+		case ticks >= deadPathTicks && !c.socket.isPathAlive():
+			c.close(errDeadPath)
+		}
 	}
 	if c.idleTicks.Add(1) == keepaliveTicks {
 		c.send(frame{}, now)
