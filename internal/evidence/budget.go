@@ -37,7 +37,7 @@ type reservation struct {
 	isOrdered bool
 }
 
-// memory holds the budgets. Each peer is an account, and so is this validator for its own pushes and fetches.
+// memory holds the budgets. Each validator is the account of what it pushes; Service.fetchAccount is one more.
 type memory struct {
 	held, unordered budget
 }

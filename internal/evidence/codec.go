@@ -36,6 +36,14 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 	return v.packed.marshal()
 }
 
+// checkManifestEncoding refuses a manifest that a reader would re-encode to another digest.
+func (v *verifiedBundle) checkManifestEncoding() error {
+	if !bytes.Equal(signing.Marshal(v.bundle.Manifest), v.packed.manifest) {
+		return errors.New("manifest is not in canonical encoding")
+	}
+	return nil
+}
+
 // packBundle returns b in packed form, and the bytes to push, which omit the items that peers should have cached.
 func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed []byte) {
 	packed := packedBundle{contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest), items: make([][]byte, len(b.Contents))}
@@ -56,7 +64,8 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 	}
 	verified = &verifiedBundle{bundle: b, packed: packed, complete: packed.marshal()}
 	verified.heldBytes = packed.contentSize + uint64(len(verified.complete))
-	if sparse.getSize() == len(verified.complete) {
+	// A small saving is not worth a second copy at each checker and the risk of a cache miss.
+	if savedSize := len(verified.complete) - sparse.getSize(); savedSize < len(verified.complete)/16 {
 		return verified, verified.complete
 	}
 	return verified, sparse.marshal()
@@ -107,9 +116,6 @@ func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.
 	}
 	if err := bundle.ValidateManifest(manifest, c.maxBundleBytes); err != nil {
 		return nil, err
-	}
-	if !bytes.Equal(signing.Marshal(manifest), packed.manifest) {
-		return nil, errors.New("manifest is not in canonical encoding")
 	}
 	var contentSize uint64
 	for _, item := range manifest.GetItems() {

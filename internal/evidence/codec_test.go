@@ -33,17 +33,16 @@ func TestOnlyCompressibleItemsAreCompressed(t *testing.T) {
 func TestUnpackRefusesMalformedBundles(t *testing.T) {
 	b := newCluster(t, 4).newBundle(sharedItem)
 	for expectedText, alter := range map[string]func(*packedBundle){
-		"declares 3 items":          func(p *packedBundle) { p.items = p.items[:3] },
-		"and 1 bytes":               func(p *packedBundle) { p.contentSize = 1 },
-		"more than 256 items":       func(p *packedBundle) { p.items = make([][]byte, 257) },
-		"not in canonical encoding": func(p *packedBundle) { p.manifest = append(p.manifest, 0x08, 0x01) },
-		"decode manifest":           func(p *packedBundle) { p.manifest = []byte{0xff} },
-		`"audit" is not cached`:     func(p *packedBundle) { p.items[0] = nil },
-		"is packed into 1":          func(p *packedBundle) { p.items[2] = []byte{0} },
-		`"random" has digest`:       func(p *packedBundle) { p.items[1] = make([]byte, 1500) },
-		"has 3999 bytes":            func(p *packedBundle) { p.items[0] = packItem(b.Contents[0][1:]) },
-		"has 4001 bytes":            func(p *packedBundle) { p.items[0] = packItem(generateText(0, 4001)) },
-		"size exceeds":              func(p *packedBundle) { p.items[0] = packItem(make([]byte, 8<<20)) },
+		"declares 3 items":      func(p *packedBundle) { p.items = p.items[:3] },
+		"and 1 bytes":           func(p *packedBundle) { p.contentSize = 1 },
+		"more than 256 items":   func(p *packedBundle) { p.items = make([][]byte, 257) },
+		"decode manifest":       func(p *packedBundle) { p.manifest = []byte{0xff} },
+		`"audit" is not cached`: func(p *packedBundle) { p.items[0] = nil },
+		"is packed into 1":      func(p *packedBundle) { p.items[2] = []byte{0} },
+		`"random" has digest`:   func(p *packedBundle) { p.items[1] = make([]byte, 1500) },
+		"has 3999 bytes":        func(p *packedBundle) { p.items[0] = packItem(b.Contents[0][1:]) },
+		"has 4001 bytes":        func(p *packedBundle) { p.items[0] = packItem(generateText(0, 4001)) },
+		"size exceeds":          func(p *packedBundle) { p.items[0] = packItem(make([]byte, 8<<20)) },
 		// The cached content must not stand in for bytes that do not decode to it.
 		`"policy": decompress`: func(p *packedBundle) { p.items[3] = []byte("not a zstd frame") },
 	} {

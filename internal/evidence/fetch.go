@@ -27,7 +27,7 @@ type fetchState struct {
 // A round tries the own disk, the bytes in memory, a few peers' copies and then the shards. It stops as soon as
 // nothing is missing. Once the shards prove the attempt invalid, there are no further rounds.
 func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) {
-	r := s.ensureRecord(attemptID, s.config.Self)
+	r := s.ensureRecord(attemptID, s.fetchAccount)
 	if r.attempt == nil {
 		r.attempt, r.isInvalid = attempt, s.validateEncoding(attempt.GetEncoding()) != nil
 	}
@@ -85,7 +85,7 @@ func (f *fetchRound) readOwnShard(next func()) {
 	s, r := f.service, f.record
 	s.readOwnShard(r.attempt.GetEncoding(), func(shard *pb.Shard) {
 		f.ownShard = shard
-		s.applyResult(r, s.config.Self, result{shard: shard, isShardStored: true})
+		s.applyResult(r, s.fetchAccount, result{shard: shard, isShardStored: true})
 		next()
 	})
 }
@@ -96,7 +96,7 @@ func (f *fetchRound) verifyHeldBundle(next func()) {
 		next()
 		return
 	}
-	reserved := reservation{account: s.config.Self, size: r.attempt.GetEncoding().GetPackedSize(), isOrdered: true}
+	reserved := reservation{account: s.fetchAccount, size: r.attempt.GetEncoding().GetPackedSize(), isOrdered: true}
 	s.verifyInput(r, reserved, input{held: r.verified}, func(result) { next() })
 }
 
@@ -107,7 +107,7 @@ func (f *fetchRound) pullBundle(next func()) {
 		next()
 		return
 	}
-	r.fetch.requestID = s.pullBundle(r, sources[:min(len(sources), maxBundleSources)], next)
+	r.fetch.requestID = s.pullBundle(r, s.fetchAccount, sources[:min(len(sources), maxBundleSources)], next)
 }
 
 func (f *fetchRound) pullShards(next func()) {
@@ -125,10 +125,10 @@ func (f *fetchRound) pullShards(next func()) {
 		}
 		s.decodeShards(encoding, shards, func(packed []byte, shard *pb.Shard, err error) {
 			input := input{shard: shard, packed: packed, isRootConfirmed: true}
-			reserved := reservation{account: s.config.Self, size: s.estimateMemory(input), isOrdered: r.isRetained()}
+			reserved := reservation{account: s.fetchAccount, size: s.estimateMemory(input), isOrdered: r.isRetained()}
 			switch {
 			case err != nil || len(packed) == 0:
-				s.applyResult(r, s.config.Self, result{err: err, isInvalid: true})
+				s.applyResult(r, s.fetchAccount, result{err: err, isInvalid: true})
 				next()
 			case s.memory.hasCapacity(reserved):
 				s.verifyInput(r, reserved, input, func(result) { next() })

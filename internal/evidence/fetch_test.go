@@ -130,6 +130,16 @@ func TestInvalidAttemptIsNeverCheckedNorRetried(t *testing.T) {
 			_, sparse := c.nodes[0].codec.packBundle(b)
 			return c.nodes[0].forgeSubmission(b, sparse)
 		},
+		"non-canonical manifest": func(c *cluster) submission {
+			b := c.newBundle()
+			verified, _ := c.nodes[0].codec.packBundle(b)
+			verified.packed.manifest = append(verified.packed.manifest, 0x08, 0x01) // Repeats the version field.
+			s := c.nodes[0].forgeSubmission(b, verified.packed.marshal())
+			digest := signing.Hash("manifest", verified.packed.manifest)
+			s.attempt.SignedProposal.Proposal.ManifestDigest = digest[:]
+			s.id, s.encoded.pushed = signing.HashAttempt(s.attempt), verified.packed.marshal()
+			return s
+		},
 		"forged attestation": func(c *cluster) submission {
 			b := c.newBundle()
 			b.Manifest.Items[0].Attestation.IssuedAtMs++

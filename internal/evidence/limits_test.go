@@ -42,6 +42,21 @@ func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 	victim.expectIdle()
 }
 
+func TestBacklogLeavesOutWhatFaultyPeersControl(t *testing.T) {
+	c := newCluster(t, 12)
+	victim, dump := c.nodes[1], bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 1<<20)}
+	c.nodes[0].pushNewBundle()
+	honestBytes := victim.memory.held.usedBytes
+	c.nodes[11].pushNewBundle(dump)
+	c.intercept = dropPushesTo(1)
+	withheld := c.nodes[11].pushNewBundle(dump)
+	c.requireFor(requireInterval, withheld, c.getAllValidators(), false, victim)
+	victim.expectComplete(withheld)
+	if heldBytes, _ := victim.GetBacklog(); heldBytes != honestBytes || heldBytes == 0 {
+		t.Fatalf("backlog is %d bytes, expected the %d of the correct peer", heldBytes, honestBytes)
+	}
+}
+
 func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
 	c := newCluster(t, 64)
 	n := c.nodes[1]

@@ -120,15 +120,16 @@ func (s *Service) orderSources(holders validatorset.Set) []int {
 	return slices.Concat(groups[:]...)
 }
 
-// pullBundle asks sources for the attempt's packed bundle until r is settled. It returns the request ID.
-func (s *Service) pullBundle(r *record, sources []int, done func()) uint64 {
+// pullBundle asks sources for the attempt's packed bundle until r is settled, and charges it to account.
+// It returns the request ID.
+func (s *Service) pullBundle(r *record, account int, sources []int, done func()) uint64 {
 	packedSize := r.attempt.GetEncoding().GetPackedSize()
 	p := &pull{
 		request: &pb.PullRequest{Target: &pb.PullRequest_AttemptId{AttemptId: r.id[:]}},
 		sources: sources, missingCount: 1, responseSize: packedSize, timeout: bundlePullTimeout,
-		verifyResponse: func(peer int, response *pb.PullResponse, report func(bool)) {
+		verifyResponse: func(_ int, response *pb.PullResponse, report func(bool)) {
 			input := input{packed: response.GetPacked()}
-			reserved := reservation{account: peer, size: s.estimateMemory(input), isOrdered: r.isRetained()}
+			reserved := reservation{account: account, size: s.estimateMemory(input), isOrdered: r.isRetained()}
 			if len(input.packed) == 0 || uint64(len(input.packed)) != packedSize || !s.memory.hasCapacity(reserved) {
 				report(false)
 				return

@@ -89,6 +89,6 @@ func (s *Service) handlePush(peer int, push *pb.Push) {
 			return
 		}
 		r.hasPulledOmission = true
-		s.pullBundle(r, []int{peer}, func() { r.pendingPushCount-- })
+		s.pullBundle(r, peer, []int{peer}, func() { r.pendingPushCount-- })
 	})
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -35,6 +37,42 @@ func TestPushReachesEveryValidatorWithoutRequests(t *testing.T) {
 			n.Release(s.id)
 			n.expectIdle()
 		}
+	}
+}
+
+func TestCommitteesWithOneDataShard(t *testing.T) {
+	for validatorCount := 1; validatorCount <= 3; validatorCount++ {
+		fixture := genesistest.New(4, signingtest.Verifier{})
+		source := fixture.Log.Genesis
+		source.Configuration.Validators, source.Configuration.Profiles = source.Configuration.Validators[:validatorCount], nil
+		fixture.Log = mustCreate(genesis.New(source, signingtest.Verifier{}))
+		c := newClusterOf(t, fixture)
+		s := c.nodes[0].pushNewBundle()
+		for index := range c.nodes {
+			c.nodes[index].expectComplete(s)
+			c.restartNode(index)
+		}
+		c.requireFor(requireInterval, s, c.getAllValidators(), false, c.nodes...)
+		for _, n := range c.nodes {
+			n.expectComplete(s)
+		}
+		if _, err := c.nodes[0].retrieveBundle(s.encoded.Encoding, s.bundle.GetDigest()); err != nil {
+			t.Fatalf("%d validators: %v", validatorCount, err)
+		}
+	}
+}
+
+func TestEncodeIsSafeForConcurrentUse(t *testing.T) {
+	c := newCluster(t, 4)
+	submissions := make([]submission, 32)
+	var group sync.WaitGroup
+	for index := range submissions {
+		b := c.newBundle(sharedItem)
+		group.Go(func() { submissions[index] = newSubmission(b, mustCreate(c.nodes[0].Encode(b))) })
+	}
+	group.Wait()
+	for _, s := range submissions {
+		c.nodes[1].expectComplete(c.nodes[0].pushSubmission(s))
 	}
 }
 

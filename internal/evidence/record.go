@@ -51,15 +51,17 @@ func (r *record) isSettled() bool {
 
 // Retain keeps the attempt's evidence until Release. The replica calls it when the attempt enters the ledger.
 func (s *Service) Retain(attemptID signing.Digest) {
-	r := s.ensureRecord(attemptID, s.config.Self)
+	r := s.ensureRecord(attemptID, s.fetchAccount)
 	if r.isRetained() {
 		return
 	}
 	s.unretained.Remove(r.unretainedElement)
 	r.unretainedElement = nil
 	s.resizeRecord(r, r.reservation.account, 0)
-	sender := &s.peers[r.shardSender]
-	sender.unorderedShardBytes -= min(sender.unorderedShardBytes, r.shardCharge)
+	if r.shardCharge > 0 {
+		sender := &s.peers[r.shardSender]
+		sender.unorderedShardBytes -= min(sender.unorderedShardBytes, r.shardCharge)
+	}
 	if r.deferredShard != nil {
 		s.config.Store.AppendShard(r.deferredShard)
 		r.deferredShard, r.hasShard = nil, true
@@ -130,9 +132,10 @@ func (s *Service) expireRecords(now time.Duration) {
 // storeShard appends a verified shard from sender and reports whether it did.
 // If the attempt is not in the ledger and sender has used up its disk allowance, the shard waits for Retain.
 func (s *Service) storeShard(r *record, sender int, shard *pb.Shard) bool {
-	if !r.isRetained() && sender != s.config.Self {
-		r.shardSender, r.shardCharge = sender, s.chargeUnorderedShard(sender, shard)
-		if r.shardCharge == 0 {
+	if !r.isRetained() {
+		charge, isAllowed := s.chargeUnorderedShard(sender, shard)
+		r.shardSender, r.shardCharge = sender, charge
+		if !isAllowed {
 			r.deferredShard = shard
 			s.resizeRecord(r, sender, uint64(len(shard.GetData())))
 			return false
@@ -146,21 +149,30 @@ func (s *Service) storeShard(r *record, sender int, shard *pb.Shard) bool {
 // storeLateShard appends a verified shard of a released attempt, once.
 func (s *Service) storeLateShard(attemptID signing.Digest, sender int, shard *pb.Shard) {
 	released, isReleased := s.tombstones.findTombstone(attemptID)
-	if isReleased && !released.hasShard && (released.wasRetained || s.chargeUnorderedShard(sender, shard) > 0) {
-		s.config.Store.AppendShard(shard)
-		s.tombstones.current[attemptID] = tombstone{hasShard: true}
+	if !isReleased || released.hasShard {
+		return
 	}
+	if !released.wasRetained {
+		if _, isAllowed := s.chargeUnorderedShard(sender, shard); !isAllowed {
+			return
+		}
+	}
+	s.config.Store.AppendShard(shard)
+	s.tombstones.current[attemptID] = tombstone{hasShard: true}
 }
 
-// chargeUnorderedShard returns the bytes that it charged to the sender's disk allowance, or 0 if that is used up.
-func (s *Service) chargeUnorderedShard(sender int, shard *pb.Shard) uint64 {
+// chargeUnorderedShard charges shard to the disk allowance of sender, if that is a peer and has any left.
+func (s *Service) chargeUnorderedShard(sender int, shard *pb.Shard) (charge uint64, isAllowed bool) {
+	if sender == s.config.Self || sender == s.fetchAccount {
+		return 0, true
+	}
 	peer := &s.peers[sender]
 	if peer.unorderedShardBytes >= maxUnorderedShardBytes {
-		return 0
+		return 0, false
 	}
-	charge := uint64(len(shard.GetData())) + shardOverhead
+	charge = uint64(len(shard.GetData())) + shardOverhead
 	peer.unorderedShardBytes += charge
-	return charge
+	return charge, true
 }
 
 // tombstone is what remains of a released attempt. A record for the same attempt takes precedence.

@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -63,9 +64,11 @@ type Service struct {
 	// These fields are immutable or safe for concurrent use, so jobs may read them.
 	config          Config
 	evidenceTimeout time.Duration
-	coder           *erasure.Coder
-	codec           codec
-	verifier        *cachingVerifier
+	// fetchAccount is charged for what Require obtains, so that no holder pays for an ingress that withheld its push.
+	fetchAccount int
+	coder        *erasure.Coder
+	codec        codec
+	verifier     *cachingVerifier
 
 	records map[signing.Digest]*record
 	// unretained lists the records that are not in the ledger, in order of expiry.
@@ -100,6 +103,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config:          config,
 		evidenceTimeout: time.Duration(parameters.GetEvidenceTimeoutMs()) * time.Millisecond,
+		fetchAccount:    peerCount,
 		coder:           mustCreate(erasure.NewCoder(peerCount, committee.GetFaultTolerance()+1)),
 		codec:           codec{maxBundleBytes: parameters.GetMaxBundleBytes(), cache: newItemCache(itemCacheCapacity)},
 		verifier:        newCachingVerifier(committee.Verifier),
@@ -107,10 +111,10 @@ func NewService(config Config) *Service {
 		tombstones:      newTombstones(),
 		peers:           make([]peerState, peerCount),
 		memory: memory{
-			held:      newBudget(max(heldCapacity, minCapacity), peerCount),
-			unordered: newBudget(max(unorderedCapacity, minCapacity), peerCount),
+			held:      newBudget(max(heldCapacity, minCapacity), peerCount+1),
+			unordered: newBudget(max(unorderedCapacity, minCapacity), peerCount+1),
 		},
-		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, peerCount),
+		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, peerCount+1),
 		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, peerCount),
 		fetches:            limiter{maxActiveCount: maxActiveFetches},
 		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
@@ -134,9 +138,17 @@ func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 	}
 }
 
-// GetBacklog returns the bytes of evidence in memory and the number of waiting or running computations.
+// GetBacklog returns the bytes of pushed evidence in memory and the number of waiting or running computations.
+// heldBytes leaves out the f peers that hold the most, so that faulty peers cannot make this validator refuse clients.
 func (s *Service) GetBacklog() (heldBytes uint64, queuedJobs int) {
-	return s.memory.held.usedBytes, s.computeJobs.countJobs()
+	var buffer [validatorset.MaxValidators]uint64
+	peerBytes := append(buffer[:0], s.memory.held.accountBytes[:len(s.peers)]...)
+	heldBytes, peerBytes[s.config.Self] = peerBytes[s.config.Self], 0
+	slices.Sort(peerBytes)
+	for _, size := range peerBytes[:len(peerBytes)-s.config.Log.ByzantineCount] {
+		heldBytes += size
+	}
+	return heldBytes, s.computeJobs.countJobs()
 }
 
 // sweepState expires records and tombstones, and refills the peers' allowances.

@@ -96,7 +96,7 @@ func (v *verification) computeResult() {
 		outcome.shard, outcome.isRootConfirmed = shard, true
 	}
 	if v.needsCheck {
-		outcome.err = inspectWithVerifier(s.config.Log, s.verifier, outcome.verified.bundle)
+		outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), inspectWithVerifier(s.config.Log, s.verifier, outcome.verified.bundle))
 		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
 	}
 }
@@ -121,7 +121,7 @@ func (v *verification) unpackInput() bool {
 	return true
 }
 
-// applyResult merges what was learned from sender into r, and reports the new facts to the Handler.
+// applyResult merges outcome into r, charges it to the account sender and reports the new facts to the Handler.
 func (s *Service) applyResult(r *record, sender int, outcome result) {
 	if r.isRemoved {
 		if outcome.shard != nil && !outcome.isShardStored {
@@ -131,7 +131,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 	}
 	if outcome.err != nil {
 		s.config.Logger.Debug("evidence failed verification",
-			"peer", sender, "attempt", r.id, "is_final", outcome.isInvalid, "error", outcome.err)
+			"account", sender, "attempt", r.id, "is_final", outcome.isInvalid, "error", outcome.err)
 	}
 	r.isInvalid = r.isInvalid || outcome.isInvalid
 	isNewBundle := r.verified == nil && outcome.verified != nil
