@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/consensus"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -82,29 +83,13 @@ func (h *historyRepair) fetchBlocks() {
 // selectAncestors returns the leading candidates that are, in descending order, intact ancestors of child.
 func (h *historyRepair) selectAncestors(child *pb.Block, candidates []*pb.Block) []*pb.Block {
 	for index, block := range candidates {
-		if !isParent(block.GetHeader(), child) || !h.matchesHeader(block) {
+		id := signing.HashBlockHeader(block.GetHeader())
+		if !bytes.Equal(id[:], child.GetHeader().GetParentId()) || consensus.VerifyBlock(h.config.Log.Committee, block) != nil {
 			return candidates[:index]
 		}
 		child = block
 	}
 	return candidates
-}
-
-func isParent(header *pb.BlockHeader, child *pb.Block) bool {
-	id := signing.HashBlockHeader(header)
-	return bytes.Equal(id[:], child.GetHeader().GetParentId())
-}
-
-// matchesHeader checks the parts of a block that its ID does not cover directly.
-func (h *historyRepair) matchesHeader(block *pb.Block) bool {
-	if digest := signing.HashPayload(block.GetPayload()); !bytes.Equal(digest[:], block.GetHeader().GetPayloadDigest()) {
-		return false
-	}
-	certificate := block.GetParentCertificate()
-	if block.GetHeader().GetHeight() == 1 {
-		return certificate == nil
-	}
-	return isParent(certificate.GetHeader(), block) && h.config.Log.Committee.VerifyCertificate(certificate) == nil
 }
 
 func (h *historyRepair) writeAccepted(isAccepted bool, operation string, write func() error, done func()) {

@@ -151,6 +151,8 @@ func (v *voter) adoptAttempt(attempt *ledger.Attempt) {
 	if t.admitted == nil {
 		t.admittedAt = v.getElapsed()
 		v.evidence.Retain(attempt.ID)
+	} else if t.admitted != attempt {
+		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
 	}
 	t.admitted = attempt
 	if t.sentSequence == 0 {
