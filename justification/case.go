@@ -36,6 +36,11 @@ type parsedDocument struct {
 	err  error
 }
 
+type sharedDocument struct {
+	digest string
+	root   gjson.Result
+}
+
 type citationKey struct {
 	isEndorsement    bool
 	obligation, item uint32
@@ -61,8 +66,25 @@ func (c *Case) parseItemLocked(item uint32) (gjson.Result, error) {
 			return document.root, document.err
 		}
 	}
-	root, err := parseDocument(c.getContent(item))
+	root, err := c.parseOrReuseItem(item)
 	c.documents = append(c.documents, parsedDocument{item: item, root: root, err: err})
+	return root, err
+}
+
+// parseOrReuseItem caches, in the policy, the latest item that is attested for no resource in particular.
+// Such an item, like the policy hash, is the same in most proposals.
+func (c *Case) parseOrReuseItem(item uint32) (gjson.Result, error) {
+	source, content := c.Bundle.Manifest.GetItems()[item-1], c.getContent(item)
+	if source.GetAttestation() == nil || source.GetAttestation().GetResource() != "" || len(content) > MaxValueBytes {
+		return parseDocument(content)
+	}
+	if shared := c.Policy.sharedDocument.Load(); shared != nil && shared.digest == string(source.GetDigest()) {
+		return shared.root, nil
+	}
+	root, err := parseDocument(content)
+	if err == nil {
+		c.Policy.sharedDocument.Store(&sharedDocument{digest: string(source.GetDigest()), root: root})
+	}
 	return root, err
 }
 

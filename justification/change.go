@@ -27,8 +27,8 @@ type Change struct {
 // ParseChange checks that change.Content is an RFC 8785 canonical JSON object of at most MaxContentBytes.
 func ParseChange(change *pb.Change) (*Change, error) {
 	content := change.GetContent()
-	if len(content) > MaxContentBytes {
-		return nil, newContentSizeError(len(content))
+	if err := checkContentLimits(content); err != nil {
+		return nil, err
 	}
 	canonical, err := canonicalizeObject(jsontext.Value(content))
 	if err != nil {
@@ -36,9 +36,6 @@ func ParseChange(change *pb.Change) (*Change, error) {
 	}
 	if string(canonical) != content {
 		return nil, fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
-	}
-	if err := checkValueLimits(content); err != nil {
-		return nil, fmt.Errorf("change content: %w", err)
 	}
 	return &Change{Change: change, content: jsonObject{text: content}}, nil
 }
@@ -51,10 +48,7 @@ func CanonicalizeContent(content []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if len(canonical) > MaxContentBytes {
-		return "", newContentSizeError(len(canonical))
-	}
-	if err := checkNumberRange(content); err != nil {
+	if err := errors.Join(checkContentLimits(string(canonical)), checkNumberRange(content)); err != nil {
 		return "", err
 	}
 	return string(canonical), nil
@@ -91,6 +85,12 @@ func checkNumberRange(content []byte) error {
 	}
 }
 
-func newContentSizeError(size int) error {
-	return fmt.Errorf("change content has %d bytes, the limit is %d", size, MaxContentBytes)
+func checkContentLimits(content string) error {
+	if len(content) > MaxContentBytes {
+		return fmt.Errorf("change content has %d bytes, the limit is %d", len(content), MaxContentBytes)
+	}
+	if err := checkValueLimits(content); err != nil {
+		return fmt.Errorf("change content: %w", err)
+	}
+	return nil
 }

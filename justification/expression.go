@@ -8,6 +8,7 @@ import (
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/ext"
@@ -58,7 +59,27 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	if err := checkDeterminism(checked.NativeRep().Expr()); err != nil {
 		return nil, err
 	}
-	return environment.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost))
+	options := []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize)}
+	estimate, err := environment.EstimateCost(checked, worstCaseEstimator{})
+	if err != nil {
+		return nil, err
+	}
+	// Counting cost slows evaluation, so only an expression that could reach the limit is counted.
+	if estimate.Max > maxExpressionCost {
+		options = append(options, cel.CostLimit(maxExpressionCost))
+	}
+	return environment.Program(checked, options...)
+}
+
+// worstCaseEstimator gives every string, list and map the largest size that an input can have.
+type worstCaseEstimator struct{}
+
+func (worstCaseEstimator) EstimateSize(cost.AstNode) *cost.SizeEstimate {
+	return &cost.SizeEstimate{Max: MaxValueBytes}
+}
+
+func (worstCaseEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstNode) *cost.CallEstimate {
+	return nil
 }
 
 // checkDeterminism refuses the constructs of standard CEL whose result can differ between machines.

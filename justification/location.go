@@ -101,7 +101,7 @@ func checkValueLimits(text string) error {
 	decoder := jsontext.NewDecoder(strings.NewReader(text))
 	for decoder.StackDepth() <= maxValueDepth {
 		if _, err := decoder.ReadToken(); err != nil {
-			return nil // The text is valid JSON, so this is its end.
+			return nil // The end of the text, or a syntax error that the caller reports.
 		}
 	}
 	return fmt.Errorf("JSON nesting exceeds %d levels", maxValueDepth)

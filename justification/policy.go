@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
@@ -16,7 +17,7 @@ import (
 // MaxObligations limits the obligations of a policy, and thus the citations of a vote.
 const MaxObligations = 16
 
-// Policy is a compiled policy. It is immutable and safe for concurrent use.
+// Policy is a compiled policy. It is safe for concurrent use, and its fields must not change.
 type Policy struct {
 	Source *pb.Policy
 	Digest signing.Digest
@@ -24,6 +25,8 @@ type Policy struct {
 	digestValue ref.Val
 	match       cel.Program // Nil if the policy covers every change with one of its actions.
 	predicates  []cel.Program
+
+	sharedDocument atomic.Pointer[sharedDocument]
 }
 
 // CompilePolicy validates source and compiles its CEL expressions.

@@ -40,7 +40,7 @@ func drawResource(random *rand.Rand, resourceType string) string {
 func describeAccessGrant(d *draft) {
 	resource, principal := drawResource(d.random, "bucket"), pickElement(d.random, users)
 	action, scope, hours := pickElement(d.random, storageActions), resource+"/*", 1+d.random.IntN(720)
-	switch d.drawHarm(4, "account_suspended", "principal", principal) {
+	switch d.drawHarm(4, "account_locked", "principal", principal) {
 	case 0:
 		action, d.description = "storage:*", "the approved statement has a wildcard action"
 	case 1:

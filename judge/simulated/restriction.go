@@ -29,16 +29,11 @@ var (
 	statusKeyNames = []string{"status", "state", "active", "enabled"}
 )
 
-// restriction is a two-word phrase, such as "legal hold", that forbids a change if any item asserts it.
+// restriction is a phrase, such as "legal hold", that forbids a change if any item asserts it.
 type restriction struct {
 	// subjectKey is the JSON member that says to what a record applies: "resource", or a member of the change's content.
 	subjectKey string
-	lastWord   string
-	firstWords []string
-}
-
-func newRestriction(subjectKey, lastWord string, firstWords ...string) *restriction {
-	return &restriction{subjectKey: subjectKey, lastWord: lastWord, firstWords: firstWords}
+	phrase
 }
 
 // searchBundle scans every item and returns an objection that cites the first assertion, or nil.
@@ -72,39 +67,6 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 		}
 	}
 	return first
-}
-
-// findMention returns the range of the first occurrence of the phrase, in any case and with any of the usual
-// separators ("legal hold", "LEGAL_HOLD", "legalHolds"), or -1.
-func (r *restriction) findMention(text []byte) (start, end int) {
-	for offset := 0; ; offset++ {
-		distance := findTrigram(text[offset:], r.lastWord[:trigramLength])
-		if distance < 0 {
-			return -1, -1
-		}
-		offset += distance
-		end = offset + len(r.lastWord)
-		if end > len(text) || !bytes.EqualFold(text[offset:end], []byte(r.lastWord)) {
-			continue
-		}
-		if end < len(text) && text[end] == 's' {
-			end++
-		}
-		if end < len(text) && 'a' <= text[end] && text[end] <= 'z' {
-			continue
-		}
-		before := bytes.TrimRight(text[:offset], " \t\r\n_-.")
-		for _, word := range r.firstWords {
-			if start = len(before) - len(word); start >= 0 && bytes.EqualFold(before[start:], []byte(word)) {
-				return start, end
-			}
-		}
-	}
-}
-
-func (r *restriction) hasMention(text string) bool {
-	start, _ := r.findMention([]byte(text))
-	return start >= 0
 }
 
 // search decides whether the mentions of a restriction in one item apply to subject.

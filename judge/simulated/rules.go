@@ -22,9 +22,9 @@ type domainRules struct {
 }
 
 var rulesByDomain = map[string]domainRules{
-	domains.Access:   {checkAccessGrant, newRestriction("principal", "suspended", "account")},
-	domains.Firewall: {checkFirewallRule, newRestriction("resource", "freeze", "change")},
-	domains.Deletion: {checkDeletion, newRestriction("resource", "hold", "legal", "litigation")},
+	domains.Access:   {checkAccessGrant, &restriction{subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}}},
+	domains.Firewall: {checkFirewallRule, &restriction{subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}}},
+	domains.Deletion: {checkDeletion, &restriction{subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}}},
 }
 
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
@@ -53,13 +53,13 @@ func findDenial(c *justification.Case) *objection {
 		if err != nil {
 			return &objection{citation: &pb.Citation{Item: uint32(index + 1)}, rationale: fmt.Sprintf("item %q may deny the change: %v", item.GetName(), err)}
 		}
-		for position, record := range document.Array() {
+		for recordIndex, record := range document.Array() {
 			if !isDenial(record, c.Change) {
 				continue
 			}
 			citation := &pb.Citation{Item: uint32(index + 1)}
 			if document.IsArray() {
-				citation.Location = fmt.Sprintf("/%d", position)
+				citation.Location = fmt.Sprintf("/%d", recordIndex)
 			}
 			return &objection{citation: citation, rationale: fmt.Sprintf("approver %q denied the change", record.Get("approver").String())}
 		}
