@@ -3,7 +3,7 @@
 ## Problem
 
 At peak, each of 64 validators judges and checks 2,000 to 4,000 bundles of 50 KB a second, on half a core. That leaves
-about 20 us for judging and checking together. Decoding a bundle with `encoding/json` would cost about 700 us.
+about 20 us for judging and checking together. That rules out decoding whole bundles.
 The check must also give the same result on every machine, because it decides which votes count.
 
 ## Design
