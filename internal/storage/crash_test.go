@@ -150,7 +150,7 @@ func TestOpenSyncsRecoveredRecords(t *testing.T) {
 	fs, model := vfs.NewCrashableMem(), newHistory(1)
 	store, _ := openStore(t, makeOptions(fs, OpenMemoryIndex))
 	model.appendRound(store, 1)
-	_, err := store.log.file.Write(store.log.current.data) // The process stops between write and fdatasync.
+	_, err := store.log.file.WriteAt(store.log.current.data, store.log.current.start.getOffset()) // The process stops between write and fdatasync.
 	requireNoError(t, err)
 	requireNoError(t, store.Close())
 	store, _ = openStore(t, makeOptions(fs, OpenMemoryIndex))

@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -46,12 +49,13 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 	options := &pebble.Options{
 		FS:                    guard,
 		Logger:                guard,
-		FormatMajorVersion:    pebble.FormatNewest,
+		FormatMajorVersion:    pebble.FormatVirtualSSTables, // Its row blocks compact faster than columnar ones.
 		DisableWAL:            true,
 		CacheSize:             16 << 20, // Pebble subtracts the memtables from it.
 		MemTableSize:          4 << 20,
+		DisableTableStats:     true, // They only guide the compaction of deletions.
 		MaxOpenFiles:          128,
-		L0CompactionThreshold: 8,
+		L0CompactionThreshold: 48, // Only the ingress reads a key, but every validator writes it.
 		// A write stall never ends while flushes fail, so writes must not stall.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
@@ -98,6 +102,11 @@ func (p *pebbleIndex) writeValues(updates []update[indexKey, indexValue]) error 
 	if err := p.guard.getFailure(); err != nil || len(updates) == 0 {
 		return err
 	}
+	// Pebble inserts a sorted batch into its skip list with fewer comparisons.
+	updates = slices.Clone(updates)
+	slices.SortFunc(updates, func(a, b update[indexKey, indexValue]) int {
+		return cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:]))
+	})
 	batch := p.db.NewBatch()
 	defer batch.Close()
 	for i := range updates {

@@ -54,13 +54,24 @@ type Recovered struct {
 // Open locks the data directory, creating it if necessary, and recovers its state. It fails if the
 // directory belongs to another log or validator, and while the disk refuses writes.
 func Open(options Options) (*Store, *Recovered, error) {
-	store, err := newStore(&options)
+	store, recovered, err := attemptOpen(options)
+	if errors.Is(err, ErrCorrupt) { // The failed attempt has deleted a corrupt index.
+		store, recovered, err = attemptOpen(options)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open storage in %q: %w", options.Directory, err)
 	}
+	return store, recovered, nil
+}
+
+func attemptOpen(options Options) (*Store, *Recovered, error) {
+	store, err := newStore(&options)
+	if err != nil {
+		return nil, nil, err
+	}
 	recovered, err := store.loadDirectory(options)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open storage in %q: %w", options.Directory, errors.Join(err, store.Close()))
+		return nil, nil, errors.Join(err, store.Close())
 	}
 	return store, recovered, nil
 }
@@ -154,14 +165,14 @@ func (s *Store) applyManifest(base *manifest) error {
 
 // loadIndex opens the index, and registers all history up to base as unindexed unless the index covers base.
 func (s *Store) loadIndex(options Options, base *manifest) error {
-	isCurrent, err := s.openIndex(options, base)
-	if errors.Is(err, ErrCorrupt) && s.index != nil {
-		// Closing deletes a corrupt index.
-		if err, s.index = s.index.close(), nil; err == nil {
-			isCurrent, err = s.openIndex(options, base)
-		}
+	var err error
+	if s.index, err = options.OpenIndex(options.FS, options.FS.PathJoin(options.Directory, indexDirectoryName), s.logger); err != nil {
+		return err
 	}
-	if err != nil || isCurrent {
+	switch value, err := s.findKey(keyGeneration, makeGenerationDigest(base.IndexIncarnation)); {
+	case err == nil && ^decodeNumber(value) >= base.Generation:
+		return nil
+	case err != nil && !errors.Is(err, ErrNotFound):
 		return err
 	}
 	s.indexIncarnation = s.snapshots.nextGeneration
@@ -171,16 +182,4 @@ func (s *Store) loadIndex(options Options, base *manifest) error {
 		s.unindexedSegments = base.ScanStart.getSegment() + 1
 	}
 	return nil
-}
-
-func (s *Store) openIndex(options Options, base *manifest) (isCurrent bool, err error) {
-	path := options.FS.PathJoin(options.Directory, indexDirectoryName)
-	if s.index, err = options.OpenIndex(options.FS, path, s.logger); err != nil {
-		return false, err
-	}
-	value, err := s.findKey(keyGeneration, makeGenerationDigest(base.IndexIncarnation))
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
-	}
-	return err == nil && ^decodeNumber(value) >= base.Generation, err
 }

@@ -109,7 +109,8 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 		}
 		w.allocatedBytes = target
 	}
-	if _, err := w.file.Write(pending.data); err != nil {
+	// Unlike WriteAt, vfs.File.Write may modify its argument, which readers share.
+	if _, err := w.file.WriteAt(pending.data, pending.start.getOffset()); err != nil {
 		return err
 	}
 	err := w.file.SyncData()
