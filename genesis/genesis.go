@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"google.golang.org/protobuf/proto"
 )
 
 // Epoch is the epoch of the configuration in genesis.
@@ -78,9 +79,9 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 	if err := log.addMembers(configuration); err != nil {
 		return nil, err
 	}
-	for _, source := range configuration.GetPolicies() {
-		if err := log.addPolicy(source); err != nil {
-			return nil, fmt.Errorf("policy of domain %q: %w", source.GetDomain(), err)
+	for _, policySource := range configuration.GetPolicies() {
+		if err := log.addPolicy(policySource); err != nil {
+			return nil, fmt.Errorf("policy of domain %q: %w", policySource.GetDomain(), err)
 		}
 	}
 	for _, profile := range configuration.GetProfiles() {

@@ -5,14 +5,13 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// MaxNameLength is the limit in bytes on the name of a validator, lineage, client, attestor or domain.
+// MaxNameLength is the limit in bytes on the name of a validator, lineage, client, attestor, domain or action.
 const MaxNameLength = 128
 
 // GetDefaultByzantineCount returns the default f for a committee: one validator in twelve.
@@ -112,11 +111,11 @@ func (l *Log) addValidators(registry keyRegistry) error {
 }
 
 func validateName(kind, name string) error {
-	if name == "" || len(name) > MaxNameLength {
-		return fmt.Errorf("%s name has %d bytes, expected 1 to %d", kind, len(name), MaxNameLength)
+	if err := validateText(kind+" name", name, MaxNameLength); err != nil {
+		return err
 	}
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
-		return fmt.Errorf("%s name %q contains invalid UTF-8, a control character or surrounding whitespace", kind, name)
+	if strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
+		return fmt.Errorf("%s name %q contains a control character or surrounding whitespace", kind, name)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -20,11 +21,27 @@ func ValidateProposal(proposal *pb.Proposal) (*justification.Change, error) {
 	if err := validateName("client", proposal.GetClient()); err != nil {
 		return nil, err
 	}
-	if key := proposal.GetIdempotencyKey(); key == "" || len(key) > MaxIdempotencyKeyLength || !utf8.ValidString(key) {
-		return nil, fmt.Errorf("idempotency key has %d bytes, expected 1 to %d bytes of UTF-8", len(key), MaxIdempotencyKeyLength)
+	if err := validateName("action", proposal.GetChange().GetAction()); err != nil {
+		return nil, err
+	}
+	if err := validateText("resource", proposal.GetChange().GetResource(), bundle.MaxResourceLength); err != nil {
+		return nil, err
+	}
+	if err := validateText("idempotency key", proposal.GetIdempotencyKey(), MaxIdempotencyKeyLength); err != nil {
+		return nil, err
 	}
 	if _, err := signing.DecodeDigest(proposal.GetManifestDigest()); err != nil {
 		return nil, fmt.Errorf("manifest_digest: %w", err)
 	}
 	return justification.ParseChange(proposal.GetChange())
+}
+
+func validateText(field, text string, maxLength int) error {
+	if text == "" || len(text) > maxLength {
+		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(text), maxLength)
+	}
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("%s %q is not valid UTF-8", field, text)
+	}
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
@@ -151,7 +153,7 @@ func (h header) parseRow(line int, record []string) (row, error) {
 		if cell == "" && index >= 0 && column != columnSource {
 			return row{}, fmt.Errorf("%s is empty", columnNames[column])
 		}
-		parsed.cells[column] = cell
+		parsed.cells[column] = norm.NFC.String(cell)
 	}
 	return parsed, nil
 }

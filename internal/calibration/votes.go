@@ -127,6 +127,12 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 	case len(r.Validators) == validatorset.MaxValidators:
 		return 0, fmt.Errorf("validator %q exceeds the limit of %d validators", name, validatorset.MaxValidators)
 	default:
+		// A lineage that is split by its spelling would understate the largest fault domain.
+		for other, known := range r.Validators {
+			if lineage != known.GetLineage() && strings.EqualFold(lineage, known.GetLineage()) {
+				return 0, fmt.Errorf("lineage %q differs only in case from %q %s", lineage, known.GetLineage(), r.validatorOrigins[other])
+			}
+		}
 		r.addValidator(&pb.Validator{Name: name, Lineage: lineage, Weight: max(weight, 1), Sources: sources}, fmt.Sprintf("on line %d", source.line))
 		return len(r.Validators) - 1, nil
 	}

@@ -1,0 +1,203 @@
+package verify
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+	"github.com/transparency-dev/merkle/testonly"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	testTimeMs = 1_800_000_000_000
+	testIndex  = 21
+)
+
+// builder holds every key, so it can also produce properly signed certificates that break the rules.
+type builder struct {
+	*genesistest.Fixture
+	t        testing.TB
+	labelled *workload.Case
+	attempt  *pb.Attempt
+	// statements holds each validator's statement, from which buildEntry derives the vote table.
+	statements []ballot.Statement
+	// The entry states these values, whether or not the votes support them.
+	outcome  pb.Outcome
+	reason   pb.EscalationReason
+	lineages []string
+}
+
+// newBuilder returns a proposal of the given kind on which error-free judges have voted.
+func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) *builder {
+	t.Helper()
+	generator, err := workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: testTimeMs})
+	requireNoError(t, err)
+	labelled, err := generator.Generate(1, workload.Options{Kind: kind})
+	requireNoError(t, err)
+	manifestDigest := labelled.Bundle.GetDigest()
+	proposal := &pb.Proposal{
+		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", Change: labelled.Change, ManifestDigest: manifestDigest[:],
+	}
+	b := &builder{Fixture: fixture, t: t, labelled: labelled, outcome: labelled.Expected, attempt: &pb.Attempt{
+		SignedProposal: fixture.SignProposal(proposal, testTimeMs+60_000),
+		Encoding:       &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 1000},
+	}}
+	b.statements = slices.Repeat([]ballot.Statement{{Stored: true, Checked: true}}, len(fixture.Validators))
+	if kind == workload.Uncalibrated {
+		b.reason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
+		return b
+	}
+	judged, err := generator.BuildJudgeCase(labelled)
+	requireNoError(t, err)
+	b.attempt.PolicyDigest = judged.Policy.Digest[:]
+	for index := range b.statements {
+		judgment, _ := simulated.New(simulated.Config{}, fixture.Log.Validators, index).Decide(judged)
+		b.statements[index].Vote = judgment.Vote
+	}
+	// Validators 0 to f confirm every citation of the others, so that all votes are valid.
+	for _, row := range b.buildEntry().Decision.Votes.Citations {
+		for index := range fixture.Log.ByzantineCount + 1 {
+			b.statements[index].Confirmations = append(b.statements[index].Confirmations, ballot.Confirmation{Verdict: row.Verdict, Citation: row.Citation})
+		}
+	}
+	return b
+}
+
+// setVotes replaces the votes of the given validators; nil means that they did not vote.
+func (b *builder) setVotes(validators validatorset.Set, vote *pb.Vote) {
+	for index := range validators.All() {
+		b.statements[index].Vote = vote
+	}
+}
+
+func (b *builder) setEscalation(reason pb.EscalationReason, lineages ...string) {
+	b.outcome, b.reason, b.lineages = pb.Outcome_OUTCOME_ESCALATED, reason, lineages
+}
+
+func (b *builder) addValidator(bitmap *[]byte, validator int) {
+	set, err := validatorset.Decode(*bitmap, len(b.Validators))
+	requireNoError(b.t, err)
+	*bitmap = set.Union(validatorset.New(validator)).Encode()
+}
+
+func (b *builder) buildEntry() *pb.Entry {
+	votes := &pb.VoteTable{}
+	record := &pb.Decision{
+		SignedProposal: b.attempt.SignedProposal, Outcome: b.outcome, EscalationReason: b.reason, Lineages: b.lineages,
+		Domain: b.labelled.Domain, PolicyDigest: b.attempt.PolicyDigest, FirstHeight: 3, Encoding: b.attempt.Encoding, Votes: votes,
+	}
+	if domain := b.Log.FindDomain(b.labelled.Domain); domain != nil {
+		record.ProfileDigest = domain.Rule.Digest[:]
+	}
+	findRow := func(verdict pb.Verdict, citation *pb.Citation) *pb.CitationRow {
+		for _, row := range votes.Citations {
+			if row.Verdict == verdict && proto.Equal(row.Citation, citation) {
+				return row
+			}
+		}
+		votes.Citations = append(votes.Citations, &pb.CitationRow{Verdict: verdict, Citation: citation})
+		return votes.Citations[len(votes.Citations)-1]
+	}
+	for index, statement := range b.statements {
+		if statement.Stored {
+			b.addValidator(&record.StoredBy, index)
+		}
+		if statement.Checked {
+			b.addValidator(&record.CheckedBy, index)
+		}
+		switch vote := statement.Vote; vote.GetVerdict() {
+		case pb.Verdict_VERDICT_ENDORSE:
+			b.addValidator(&votes.EndorsedBy, index)
+		case pb.Verdict_VERDICT_REJECT:
+			b.addValidator(&votes.RejectedBy, index)
+		case pb.Verdict_VERDICT_ABSTAIN:
+			votes.Abstentions = append(votes.Abstentions, &pb.AbstentionRow{Reason: vote.AbstentionReason, Validators: validatorset.New(index).Encode()})
+		}
+		for _, citation := range statement.Vote.GetCitations() {
+			b.addValidator(&findRow(statement.Vote.Verdict, citation).CitedBy, index)
+		}
+		for _, confirmation := range statement.Confirmations {
+			b.addValidator(&findRow(confirmation.Verdict, confirmation.Citation).ConfirmedBy, index)
+		}
+	}
+	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: 1, Height: 5, LedgerTimeMs: testTimeMs, Decision: record}
+	return proto.CloneOf(entry)
+}
+
+// certifyEntry returns a receipt for any entry.
+func (b *builder) certifyEntry(entry *pb.Entry) *pb.Certificate {
+	tree := testonly.New(rfc6962.DefaultHasher)
+	tree.AppendData(slices.Repeat([][]byte{[]byte("earlier")}, testIndex)...)
+	tree.AppendData(signing.Marshal(entry), []byte("later"))
+	proof, err := tree.InclusionProof(testIndex, tree.Size())
+	requireNoError(b.t, err)
+	digest := signing.Hash("unrelated")
+	header := &pb.BlockHeader{
+		Version: signing.FormatVersion, Epoch: 1, Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
+		Checkpoint: &pb.Checkpoint{Height: 5, LogSize: tree.Size(), LogRoot: tree.Hash(), SnapshotDigest: digest[:]},
+	}
+	return proto.CloneOf(&pb.Certificate{
+		Version: signing.FormatVersion, LogId: b.Log.ID[:], Entry: entry, InclusionProof: proof,
+		Checkpoint: b.CertifyHeader(header), Profile: b.Log.FindProfile(entry.GetDecision().GetProfileDigest()),
+	})
+}
+
+func (b *builder) buildReceipt() *pb.Certificate { return b.certifyEntry(b.buildEntry()) }
+
+// signBallot returns a ballot with the statement on attempt, and a statement on another proposal.
+func (b *builder) signBallot(validator int, sequence uint64, attempt *pb.Attempt, statement ballot.Statement) *pb.BallotProof {
+	statement.Position, statement.AttemptID = ballot.Position{Height: 3}, signing.HashAttempt(attempt)
+	unrelated := ballot.Statement{Position: ballot.Position{Height: 4}, AttemptID: signing.Hash("unrelated"), Stored: true}
+	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: testTimeMs}
+	return &pb.BallotProof{
+		Ballot:     ballot.Sign(b.Log.Committee.Scope, b.Validators[validator], body, []ballot.Statement{statement, unrelated}),
+		AttemptIds: [][]byte{statement.AttemptID[:], unrelated.AttemptID[:]},
+	}
+}
+
+// buildFull returns a full certificate with one ballot per validator.
+func (b *builder) buildFull() *pb.Certificate {
+	certificate := b.buildReceipt()
+	certificate.Evidence, certificate.Attempts = b.labelled.Bundle.GetEvidence(), []*pb.Attempt{b.attempt}
+	for index, statement := range b.statements {
+		certificate.Ballots = append(certificate.Ballots, b.signBallot(index, 2, b.attempt, statement))
+	}
+	return proto.CloneOf(certificate)
+}
+
+func (b *builder) requireValid(certificate *pb.Certificate) *Decision {
+	b.t.Helper()
+	decision, err := New(b.Log).VerifyCertificate(certificate)
+	requireNoError(b.t, err)
+	return decision
+}
+
+func (b *builder) requireInvalid(certificate *pb.Certificate, expectedText string) {
+	b.t.Helper()
+	_, err := New(b.Log).VerifyCertificate(certificate)
+	requireError(b.t, err, expectedText)
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t testing.TB, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("error is %v, expected one that contains %q", err, expectedText)
+	}
+}
