@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -70,6 +71,13 @@ func (g *pebbleGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	file, err := g.FS.Create(name, category)
 	if err != nil {
 		return nil, err
+	}
+	// Pebble creates a MANIFEST and then the marker file that names it, with no directory sync in
+	// between, so a power loss could keep only the marker.
+	if strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
+		if err := (directory{g.FS, g.PathDir(name)}).sync(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
 	return guardedFile{file, g}, nil
 }

@@ -1,0 +1,73 @@
+# Storage
+
+All figures come from a 32-vCPU AMD EPYC VM with one ext4 virtual disk, shared with builds and tests.
+
+## Problem
+
+A decision waits for `fdatasync` about four times, and 64 validators share the disk. Storage should cost
+about 10 us of CPU per decision, and must survive torn writes, bit flips and a full disk.
+
+## One log
+
+Separate files for blocks, safety state and shards would need three syncs a round, so all go to one log.
+Entries were first planned as a derived file. They are in the log too: repair needs an append-only heap with
+slots that point into it, and the log already is one. The price is about 700 more bytes per decision in each
+sync, and a second copy of the entries that are replayed after a restart.
+
+## Preallocation
+
+A throwaway program ran 64 threads, each writing to its own file and calling `fdatasync` every 25 ms. Modes
+alternated for three rounds of 3 s. Each cell is p50 / p99 in ms for write plus sync.
+
+| Load | Mode | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| 50-200 KB, quiet machine | Plain append | 4.5 / 7.4 | 4.9 / 8.0 | 5.1 / 8.5 |
+| | `fallocate` 32 MiB, size kept | 3.3 / 6.4 | 4.1 / 6.9 | 4.0 / 7.4 |
+| | `fallocate` 32 MiB, size extended | 3.5 / 6.5 | 4.2 / 15.3 | 4.3 / 8.1 |
+| | Zero-filled before the run | 2.4 / 4.5 | 3.2 / 7.0 | 2.7 / 5.0 |
+| | The same, while zero-filling the next file | 2.0 / 4.9 | 3.0 / 7.6 | 3.5 / 9.6 |
+| 50-200 KB, busy machine | Plain append | 6.7 / 29.5 | 4.7 / 37.4 | 5.4 / 10.0 |
+| | `fallocate` in 4 MiB steps | 5.4 / 25.3 | 4.4 / 11.4 | 4.8 / 10.0 |
+| | Zero-filling ahead | 3.3 / 13.6 | 2.1 / 8.9 | 2.9 / 9.3 |
+| 100-400 KB, busy machine | `fallocate` in 4 MiB steps | 4.7 / 13.5 | 5.0 / 13.6 | 4.3 / 13.1 |
+| | Zero-filling ahead | 3.4 / 15.5 | 3.2 / 21.7 | 3.0 / 56.6 |
+
+Zero-filling has the best median, by 0.5 to 2.3 ms, because the sync changes no metadata. But segments are never
+recycled, so it doubles the bytes written, and at the heavier load, which is close to peak traffic with
+incompressible evidence, its p99 was worse in every round. The target is a p99, so the log uses `fallocate`.
+Steps of 4 MiB limit the space that each restart wastes. Zero-filling is worth another test on a disk per validator.
+
+## Index cost
+
+`BenchmarkDecision`, one million decisions with three keys each. The variants are cumulative and ran once, side
+by side, at a load average of 60 to 93, so differences of 1 or 2 us are noise.
+
+| Variant | User us | System us |
+|---|---|---|
+| `L0CompactionThreshold` 8, columnar tables, 4 MiB memtable | 30.1 | 12.5 |
+| Sorted batches | 28.8 | 12.2 |
+| `L0CompactionThreshold` 48 | 19.2 | 8.6 |
+| Row-block tables (chosen) | 16.8 | 7.9 |
+| 6 MiB memtable (no gain, dropped) | 17.0 | 7.7 |
+
+Every validator writes each key and only the ingress reads it, so a deep L0 is the right trade. The 10 us budget
+is missed. A profile of the last variant shows, per decision, 5.3 us for sorting and memtable insertion, 4.3 us for
+writing and syncing the log, 3.5 us in `Finalize` and 3.1 us for flushes and compactions. The benchmark process peaked
+at 90 MB resident. Not tried: keeping keys in a hash table until the snapshot and ingesting one sorted table, which
+would remove the memtable.
+
+A digest truncated to 16 bytes has collisions that cost 2^64 hashes to find. A keyed MAC has the same width and
+gives a client nothing to search, without a read of the entry to confirm each hit. A merge operator that keeps
+the minimum makes replay, repair and re-indexing commute, without a read before each write.
+
+## What the fault tests found
+
+- Pebble panics when the directory sync after a marker move fails, so the guard hides that error and records it.
+  The first version hid it and let Pebble continue: the MANIFEST then named a table that a power loss removed, and the
+  whole index was lost. The guard now refuses all writes after the first error.
+- Pebble 2.1.7 does not sync the directory between creating a MANIFEST and its marker. A simulated power loss during Open kept
+  only the marker. The guard adds the sync.
+- `vfs.File.Write` may modify its argument, and the in-memory file system does so under the race detector. Readers
+  share the log buffer, so the log uses `WriteAt`.
+- Pebble's table statistics read tables in the background, and reported corruption at any point during Open.
+  They are off, and Open retries once after deleting a corrupt index.
