@@ -6,7 +6,7 @@ Each of 64 validators receives every bundle. At 2,000 bundles of 50 KB a second,
 and each microsecond at a receiver costs 64 in the cluster. The ingress's work is paid once, so it may be traded for the receivers'.
 
 All figures are microbenchmarks on one core of a shared AMD EPYC VM whose load average was 18 to 40, with 1,000 generated
-bundles. Times are the median of three runs, with the range in brackets. The three runs were concurrent.
+bundles. Times are the median of three runs, with the range in brackets.
 
 ## Compress each item, not the bundle
 
@@ -25,7 +25,7 @@ The unshared items of a `typical` bundle have 34.2 KB. Times here are process CP
 | S2 better | 15,052 | 100 | 14.0 (13.1 to 14.3) | |
 
 The guess was that a higher level would pay, because it runs once and is decoded 63 times. It does not: `default`
-is larger than `fastest` on this data, and `better` saves 1% of the bytes and 2 us for 13 times the state and twice the ingress latency.
+is larger than `fastest` on this data, and `better` saves 1% of the bytes and 2 us for 13 times the state and twice the encode time.
 
 Skipping Huffman coding is the real trade-off: 14 us less per receiver for 5.7 KB more per push, which is 0.7 GB/s at the peak.
 Traffic is already over its target, so the smaller form stays. Decoders accept both, so this can change without a new format.
@@ -71,7 +71,7 @@ A CPU profile of 100,000 `typical` pushes, 85 us each:
 | Shard proof | 1.7 |
 
 So a receiver that is not a checker spends about 18 us above the floor of 47, which is more than the few that were the aim. The content buffer cannot be pooled,
-because judges keep it. Checking that the manifest is canonical took about 3 us more, and moved to the checkers.
+because judges keep it. Only checkers verify that the manifest is canonical.
 
 Re-encoding is mostly SHA-256 over 2.9 times the packed size; in an earlier profile Reed-Solomon itself was 28% of it. Rows are padded in memory to the
 library's 64-byte vectors: 62 us (56 to 76) against 94 us (78 to 106) for 14,000 bytes. For 50,000 bytes there is no measurable difference.
