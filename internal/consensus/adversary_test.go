@@ -34,6 +34,9 @@ var (
 		},
 	}
 
+	// forkingAdversary starts its term on an ancestor of the locked block.
+	forkingAdversary = &adversary{rewrite: proposeOnAncestor, react: voteForEveryProposal}
+
 	// stallingAdversary leads until just before its first new checkpoint, which uses up the whole start timeout.
 	stallingAdversary = &adversary{rewrite: func(_ *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 		if message.GetProposal().GetBlock().GetHeader().GetRound() >= firstCheckpointRound || message.GetComplaint() != nil {
@@ -61,7 +64,8 @@ var (
 	}}
 
 	allAdversaries = []*adversary{
-		twinAdversary, silentAdversary, equivocatingAdversary, stallingAdversary, starvingAdversary, forgingAdversary, complainingAdversary,
+		twinAdversary, silentAdversary, equivocatingAdversary, forkingAdversary,
+		stallingAdversary, starvingAdversary, forgingAdversary, complainingAdversary,
 	}
 )
 
@@ -80,6 +84,23 @@ func voteForEveryProposal(node *simulatedNode, peer int, message *pb.ConsensusMe
 func hideLock(node *simulatedNode, _ int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 	if timeout := message.GetTimeout(); timeout != nil {
 		return SignTimeout(node.cluster.committee, node, timeout.GetComplaintCertificate(), nil)
+	}
+	return message
+}
+
+func proposeOnAncestor(node *simulatedNode, peer int, original *pb.ConsensusMessage) *pb.ConsensusMessage {
+	if original.GetProposal().GetBlock().GetHeader().GetRound() != 1 {
+		return hideLock(node, peer, original)
+	}
+	message := proto.CloneOf(original)
+	block, c := message.GetProposal().GetBlock(), node.cluster
+	for range 1 + c.random.IntN(2) {
+		if block.GetHeader().GetHeight() > 2 {
+			parent := c.checker.blocks[c.committee.BuildBlockVoteMessage(signing.Digest(block.GetHeader().GetParentId()))].block
+			block.ParentCertificate = parent.GetParentCertificate()
+			block.Header.Height, block.Header.ParentId = parent.GetHeader().GetHeight(), parent.GetHeader().GetParentId()
+			block.Header.Checkpoint = block.GetParentCertificate().GetHeader().GetCheckpoint()
+		}
 	}
 	return message
 }

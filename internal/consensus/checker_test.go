@@ -90,10 +90,16 @@ func (k *checker) checkSignature(node *simulatedNode, message signing.Digest) {
 	if key.view.term < k.minVotingTerm[node.validator] {
 		t.Fatalf("validator %d voted in view %v after its timeout", node.validator, key.view)
 	}
+	parentView := getView(voted.block.GetParentCertificate().GetHeader())
+	if len(k.finalized) > 0 {
+		finalView := getView(k.finalized[len(k.finalized)-1].block.GetHeader())
+		if key.view.term > finalView.term && finalView.isAfter(parentView) {
+			t.Fatalf("validator %d voted in view %v for a parent below the finalized view %v", node.validator, key.view, finalView)
+		}
+	}
 	state := findSyncedState(node.disk)
 	lockedView := getView(state.GetCertificates().GetHighestCertificate().GetHeader())
-	if key.view.isAfter(getView(state.GetVotedView())) || getView(voted.block.GetParentCertificate().GetHeader()).isAfter(lockedView) ||
-		!hasSyncedBlock(node.disk, header) {
+	if key.view.isAfter(getView(state.GetVotedView())) || parentView.isAfter(lockedView) || !hasSyncedBlock(node.disk, header) {
 		t.Fatalf("validator %d voted in view %v before the block and the safety state were durable", node.validator, key.view)
 	}
 }
@@ -128,7 +134,7 @@ func (k *checker) checkFinalized(node *simulatedNode, id signing.Digest, block *
 		t.Fatalf("validator %d finalized height %d, expected %d", node.validator, height, expected)
 	}
 	if height > uint64(len(k.finalized)) {
-		if err := VerifyBlock(k.cluster.committee, block); err != nil {
+		if err := verifyStoredBlock(k.cluster.committee, block); err != nil {
 			t.Fatalf("validator %d finalized an invalid block at height %d: %v", node.validator, height, err)
 		}
 		final := k.recordBlock(id, block)
@@ -149,4 +155,11 @@ func (k *checker) checkCertified(node *simulatedNode, certificate *pb.QuorumCert
 	if height > 0 && !proto.Equal(checkpoint, k.finalized[height-1].checkpoint) {
 		t.Fatalf("validator %d got a certificate for a wrong checkpoint at height %d", node.validator, height)
 	}
+}
+
+func verifyStoredBlock(committee *signing.Committee, block *pb.Block) error {
+	if err := validateBlockForm(committee, block); err != nil || block.GetParentCertificate() == nil {
+		return err
+	}
+	return committee.VerifyCertificate(block.GetParentCertificate())
 }
