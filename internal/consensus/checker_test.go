@@ -134,7 +134,7 @@ func (k *checker) checkFinalized(node *simulatedNode, id signing.Digest, block *
 		t.Fatalf("validator %d finalized height %d, expected %d", node.validator, height, expected)
 	}
 	if height > uint64(len(k.finalized)) {
-		if err := verifyStoredBlock(k.cluster.committee, block); err != nil {
+		if err := VerifyBlock(k.cluster.committee, block); err != nil {
 			t.Fatalf("validator %d finalized an invalid block at height %d: %v", node.validator, height, err)
 		}
 		final := k.recordBlock(id, block)
@@ -155,11 +155,4 @@ func (k *checker) checkCertified(node *simulatedNode, certificate *pb.QuorumCert
 	if height > 0 && !proto.Equal(checkpoint, k.finalized[height-1].checkpoint) {
 		t.Fatalf("validator %d got a certificate for a wrong checkpoint at height %d", node.validator, height)
 	}
-}
-
-func verifyStoredBlock(committee *signing.Committee, block *pb.Block) error {
-	if err := validateBlockForm(committee, block); err != nil || block.GetParentCertificate() == nil {
-		return err
-	}
-	return committee.VerifyCertificate(block.GetParentCertificate())
 }

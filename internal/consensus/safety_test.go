@@ -232,7 +232,7 @@ func TestStoredBlockHasAVerifiedParentCertificate(t *testing.T) {
 	block := r.buildBlock(chain[1], 1, "")
 	block.ParentCertificate.Signatures = []byte("invalid")
 	r.requireVote(true, block, nil)
-	if err := verifyStoredBlock(r.committee, r.stored[2]); err != nil {
+	if err := VerifyBlock(r.committee, r.stored[2]); err != nil {
 		t.Error(err)
 	}
 }

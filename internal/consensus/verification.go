@@ -54,6 +54,15 @@ func (c *Core) verifyParent(block *pb.Block) (*pb.Block, certifiedBlock, error) 
 	return &pb.Block{Header: block.GetHeader(), ParentCertificate: parent.certificate, Payload: block.GetPayload()}, parent, nil
 }
 
+// VerifyBlock checks a block's form, its payload digest and the certificate of its parent.
+// It does not show that the block itself is certified.
+func VerifyBlock(committee *signing.Committee, block *pb.Block) error {
+	if err := validateBlockForm(committee, block); err != nil || block.GetParentCertificate() == nil {
+		return err
+	}
+	return committee.VerifyCertificate(block.GetParentCertificate())
+}
+
 // validateBlockForm checks all that needs neither a signature nor the chain.
 func validateBlockForm(committee *signing.Committee, block *pb.Block) error {
 	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
