@@ -8,6 +8,8 @@ import (
 	"math"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -33,8 +35,18 @@ type Record struct {
 type Citation struct {
 	Verdict          pb.Verdict
 	Obligation, Item uint32
+	// LocationHash is HashLocation of the location.
+	LocationHash byte
 
 	location span
+}
+
+// HashLocation returns a one-byte hash for lookups. It is not part of any format.
+func HashLocation(location []byte) byte { return byte(xxhash.Sum64(location)) }
+
+type tableLocation struct {
+	span
+	hash byte
 }
 
 // Reader decodes statements into buffers that it reuses, so that it allocates nothing in the steady state.
@@ -43,7 +55,7 @@ type Reader struct {
 	encoded   []byte
 	cursor    int
 	err       error
-	locations []span
+	locations []tableLocation
 	records   []Record
 	citations []Citation
 }
@@ -95,7 +107,7 @@ func (r *Reader) readLocations() {
 		if len(text) > justification.MaxLocationLength || !utf8.Valid(text) {
 			r.setError(fmt.Errorf("location %d has %d bytes, expected UTF-8 of at most %d bytes", len(r.locations), len(text), justification.MaxLocationLength))
 		}
-		r.locations = append(r.locations, location)
+		r.locations = append(r.locations, tableLocation{location, HashLocation(text)})
 	}
 }
 
@@ -167,7 +179,8 @@ func (r *Reader) readItemAndLocation(verdict pb.Verdict, obligation uint32) {
 		r.setError(fmt.Errorf("citation has location index %d, but the table has %d locations", index, len(r.locations)))
 		return
 	}
-	r.citations = append(r.citations, Citation{Verdict: verdict, Obligation: obligation, Item: item, location: r.locations[index]})
+	location := &r.locations[index]
+	r.citations = append(r.citations, Citation{Verdict: verdict, Obligation: obligation, Item: item, LocationHash: location.hash, location: location.span})
 }
 
 func (r *Reader) readSpan(length uint32) span {

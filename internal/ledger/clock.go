@@ -36,10 +36,19 @@ type validatorClock struct {
 // domain holds the clock and the timers of one domain's available proposals.
 type domain struct {
 	*genesis.Domain
+	minEndorserCount int
 	// voteMs advances with steadyMs while enough weight is responsive to reach the domain's threshold.
 	voteMs int64
 	// judgeTimers holds each *proposal before its judge timeout and deadlineTimers the others, in order of timeout.
 	judgeTimers, deadlineTimers list.List
+}
+
+func newDomain(source *genesis.Domain) *domain {
+	d := &domain{Domain: source}
+	if rule := source.Rule; rule != nil {
+		d.minEndorserCount = int(rule.Threshold / rule.GetMaxValidatorWeight())
+	}
+	return d
 }
 
 func (l *Ledger) findDomain(source *genesis.Domain) *domain {

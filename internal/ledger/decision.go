@@ -38,7 +38,7 @@ func (l *Ledger) markAllChanged(proposals *list.List) {
 func (l *Ledger) evaluateChanged() {
 	due := slices.DeleteFunc(l.changed, func(p *proposal) bool {
 		p.isChanged = false
-		return p.available == nil || l.isFarFromDecision(p)
+		return p.available == nil
 	})
 	slices.SortFunc(due, compareProposals)
 	for _, p := range due {
@@ -46,12 +46,6 @@ func (l *Ledger) evaluateChanged() {
 	}
 	clear(due)
 	l.changed = due[:0]
-}
-
-// isFarFromDecision is a shortcut for the common case that no validator rejects and too few have endorsed yet.
-func (l *Ledger) isFarFromDecision(p *proposal) bool {
-	return p.needsVotes() && p.votes.rejectedBy.IsEmpty() && l.isCalibrated(p.domain) && !l.isPastDeadline(p) &&
-		p.domain.Rule.SumWeight(p.votes.endorsedBy) < p.domain.Rule.Threshold
 }
 
 func (l *Ledger) evaluateProposal(p *proposal) {

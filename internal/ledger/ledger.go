@@ -106,7 +106,7 @@ func New(log *genesis.Log) *Ledger {
 		attemptsByIngress: make([]uint32, len(log.Validators)),
 	}
 	for _, source := range log.ListDomains() {
-		l.domains = append(l.domains, &domain{Domain: source})
+		l.domains = append(l.domains, newDomain(source))
 	}
 	l.updateResponsive()
 	return l

@@ -94,7 +94,7 @@ func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID] = p
 	if p.needsVotes() {
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
-		p.votes.byzantineCount = l.log.ByzantineCount
+		p.votes.byzantineCount, p.votes.minEndorserCount = l.log.ByzantineCount, p.domain.minEndorserCount
 		l.drawsByChange[p.changeID]++
 	}
 }

@@ -139,6 +139,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
+	l.addProposal(p)
 	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	var attempts []*Attempt
@@ -159,7 +160,6 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if bitmaps.err != nil {
 		return nil, bitmaps.err
 	}
-	l.addProposal(p)
 	l.dormant[p] = struct{}{}
 	if p.confirmAtMs != 0 {
 		p.confirmTimer.moveTo(&l.blocked, p)

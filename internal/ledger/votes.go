@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"bytes"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
@@ -10,15 +10,22 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// typicalCitationCount sizes a new citation table.
-const typicalCitationCount = 8
+// These size a new citation table.
+const (
+	typicalCitationsPerObligation = 4
+	typicalLocationBytes          = 16
+)
 
 // voteTable holds the votes on one proposal. Only a validator's one final vote adds citations, which bounds its size.
 type voteTable struct {
-	obligationCount        uint32
-	byzantineCount         int
+	obligationCount uint32
+	byzantineCount  int
+	// minEndorserCount is a lower bound of the endorsers that reach the threshold.
+	minEndorserCount int
+
 	endorsedBy, rejectedBy validatorset.Set
-	// citations and supports have one element per distinct citation, in order of first use.
+	// tags, citations and supports have one element per distinct citation, in order of first use.
+	tags        []byte
 	citations   []citationKey
 	supports    []policy.CitationSupport
 	locations   []byte
@@ -42,17 +49,19 @@ type abstention struct {
 	validators        validatorset.Set
 }
 
-// applyRecord applies the vote and the confirmations of a statement, and reports whether the table changed.
+// applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
+// proposal's evaluation. Endorsements cannot while they are too few for the threshold.
 func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {
 	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
 		if record.Verdict == pb.Verdict_VERDICT_ABSTAIN {
 			isChanged = t.applyAbstention(validator, record)
 		} else {
-			isChanged = t.applyFinalVote(validator, reader, record)
+			isChanged = t.applyFinalVote(validator, reader, record) &&
+				(record.Verdict == pb.Verdict_VERDICT_REJECT || t.endorsedBy.Count() >= t.minEndorserCount)
 		}
 	}
 	for _, citation := range reader.GetConfirmations(record) {
-		if index := t.findCitation(getTarget(&citation), reader.GetLocation(&citation)); index >= 0 {
+		if index := t.findCitation(&citation, reader.GetLocation(&citation)); index >= 0 {
 			if support := &t.supports[index]; !support.CitedBy.Contains(validator) && !support.ConfirmedBy.Contains(validator) {
 				support.ConfirmedBy.Add(validator)
 				isChanged = true
@@ -82,10 +91,11 @@ func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record 
 	}
 	t.removeAbstention(validator)
 	for index := range citations {
-		target, location := getTarget(&citations[index]), reader.GetLocation(&citations[index])
-		row := t.findCitation(target, location)
+		citation := &citations[index]
+		location := reader.GetLocation(citation)
+		row := t.findCitation(citation, location)
 		if row < 0 {
-			row = t.addCitation(target, location)
+			row = t.addCitation(citation, location)
 		}
 		t.supports[row].CitedBy.Add(validator)
 	}
@@ -126,25 +136,37 @@ func (t *voteTable) removeAbstention(validator int) {
 	}
 }
 
-func (t *voteTable) findCitation(target citationTarget, location []byte) int {
-	for index := range t.citations {
-		if key := &t.citations[index]; key.citationTarget == target && string(t.locations[key.locationStart:key.locationEnd]) == string(location) {
+// computeTag returns a one-byte hash of a citation, which lets findCitation compare all rows in one vector operation.
+func computeTag(citation *ballot.Citation) byte {
+	return citation.LocationHash + byte(citation.Obligation*31+citation.Item)
+}
+
+func (t *voteTable) findCitation(citation *ballot.Citation, location []byte) int {
+	tag, target := computeTag(citation), getTarget(citation)
+	for index := 0; ; index++ {
+		distance := bytes.IndexByte(t.tags[index:], tag)
+		if distance < 0 {
+			return -1
+		}
+		index += distance
+		if key := &t.citations[index]; key.citationTarget == target && bytes.Equal(t.locations[key.locationStart:key.locationEnd], location) {
 			return index
 		}
 	}
-	return -1
 }
 
-func (t *voteTable) addCitation(target citationTarget, location []byte) int {
+func (t *voteTable) addCitation(citation *ballot.Citation, location []byte) int {
 	if t.citations == nil {
-		t.citations = make([]citationKey, 0, typicalCitationCount)
-		t.supports = make([]policy.CitationSupport, 0, typicalCitationCount)
-		t.locations = make([]byte, 0, typicalCitationCount*16)
+		capacity := typicalCitationsPerObligation * int(t.obligationCount)
+		t.citations, t.supports = make([]citationKey, 0, capacity), make([]policy.CitationSupport, 0, capacity)
+		buffer := make([]byte, capacity*(1+typicalLocationBytes))
+		t.tags, t.locations = buffer[:0:capacity], buffer[capacity:capacity]
 	}
+	t.tags = append(t.tags, computeTag(citation))
 	start := uint32(len(t.locations))
 	t.locations = append(t.locations, location...)
-	t.citations = append(t.citations, citationKey{citationTarget: target, locationStart: start, locationEnd: uint32(len(t.locations))})
-	t.supports = append(t.supports, policy.CitationSupport{Verdict: target.verdict, Obligation: target.obligation})
+	t.citations = append(t.citations, citationKey{citationTarget: getTarget(citation), locationStart: start, locationEnd: uint32(len(t.locations))})
+	t.supports = append(t.supports, policy.CitationSupport{Verdict: citation.Verdict, Obligation: citation.Obligation})
 	return len(t.citations) - 1
 }
 
@@ -192,48 +214,4 @@ func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 		}
 	}
 	return unconfirmed
-}
-
-// buildMessage returns the table as an entry holds it. The rows share a few allocations.
-func (t *voteTable) buildMessage() *pb.VoteTable {
-	table := &pb.VoteTable{EndorsedBy: t.endorsedBy.Encode(), RejectedBy: t.rejectedBy.Encode(), Citations: make([]*pb.CitationRow, len(t.citations))}
-	for _, row := range t.abstentions {
-		table.Abstentions = append(table.Abstentions, &pb.AbstentionRow{Reason: row.reason, MissingObligation: row.missingObligation, Validators: row.validators.Encode()})
-	}
-	rows, citations, locations := make([]pb.CitationRow, len(t.citations)), make([]pb.Citation, len(t.citations)), string(t.locations)
-	for index, key := range t.citations {
-		row, citation := &rows[index], &citations[index]
-		citation.Obligation, citation.Item, citation.Location = key.obligation, key.item, locations[key.locationStart:key.locationEnd]
-		row.Verdict, row.Citation = key.verdict, citation
-		row.CitedBy, row.ConfirmedBy = t.supports[index].CitedBy.Encode(), t.supports[index].ConfirmedBy.Encode()
-		table.Citations[index] = row
-	}
-	return table
-}
-
-// restoreMessage fills an empty table from the result of buildMessage.
-func (t *voteTable) restoreMessage(table *pb.VoteTable, bitmaps *bitmapDecoder) {
-	t.endorsedBy, t.rejectedBy = bitmaps.decodeSet(table.GetEndorsedBy()), bitmaps.decodeSet(table.GetRejectedBy())
-	for _, row := range table.GetAbstentions() {
-		t.abstentions = append(t.abstentions, abstention{reason: row.GetReason(), missingObligation: row.GetMissingObligation(), validators: bitmaps.decodeSet(row.GetValidators())})
-	}
-	for _, row := range table.GetCitations() {
-		citation := row.GetCitation()
-		index := t.addCitation(citationTarget{verdict: row.GetVerdict(), obligation: citation.GetObligation(), item: citation.GetItem()}, []byte(citation.GetLocation()))
-		t.supports[index].CitedBy, t.supports[index].ConfirmedBy = bitmaps.decodeSet(row.GetCitedBy()), bitmaps.decodeSet(row.GetConfirmedBy())
-	}
-}
-
-// bitmapDecoder decodes a series of validator bitmaps and keeps the first error.
-type bitmapDecoder struct {
-	validatorCount int
-	err            error
-}
-
-func (d *bitmapDecoder) decodeSet(bitmap []byte) validatorset.Set {
-	set, err := validatorset.Decode(bitmap, d.validatorCount)
-	if err != nil && d.err == nil {
-		d.err = fmt.Errorf("decode bitmap %.32x: %w", bitmap, err)
-	}
-	return set
 }
