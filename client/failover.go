@@ -43,6 +43,8 @@ type operation[T any] struct {
 	hedgeDelay time.Duration
 	// first, if not nil, is asked first.
 	first *endpoint
+	// avoided lists endpoints that are asked only after the others.
+	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
 }
@@ -81,6 +83,9 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
 		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{},
+	}
+	for _, avoided := range op.avoided {
+		e.useCount[avoided] = 1
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/transparency-dev/merkle/proof"
@@ -24,15 +25,51 @@ const (
 )
 
 // ReadLog yields the verified decisions from firstIndex to the end of the log, without a gap. The end is the largest
-// log that more validators than may lie know of when the reader gets there; it may be stale. An error ends the
+// log size among more validators than may lie, or among all that are reachable; it may be stale. An error ends the
 // sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-	return c.iterateLog(ctx, firstIndex, false)
+	return func(yield func(*verify.Decision, error) bool) {
+		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
+		var witnesses []*endpoint
+		for len(witnesses) < c.pool.claimQuorum {
+			reader.source = nil
+			if !reader.readPage(ctx, 0, witnesses) {
+				return
+			}
+			if slices.Contains(witnesses, reader.source) { // No other validator answers.
+				break
+			}
+			witnesses = append(witnesses, reader.source)
+		}
+		for endIndex := reader.position.checkpoint.GetLogSize(); reader.position.nextIndex < endIndex; {
+			if !reader.readPage(ctx, 0, nil) {
+				return
+			}
+		}
+	}
 }
 
 // FollowLog is like ReadLog, but waits for new entries until ctx ends.
 func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-	return c.iterateLog(ctx, firstIndex, true)
+	return func(yield func(*verify.Decision, error) bool) {
+		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
+		for {
+			previousIndex, nextPoll := reader.position.nextIndex, time.After(minPollInterval)
+			if !reader.readPage(ctx, pollTime, nil) {
+				return
+			}
+			if reader.position.nextIndex == previousIndex {
+				reader.source = nil
+				<-nextPoll
+			}
+		}
+	}
+}
+
+// logPosition is the next index to read, with the checkpoint that every later one must extend.
+type logPosition struct {
+	nextIndex  uint64
+	checkpoint *pb.Checkpoint
 }
 
 // logPage is a verified answer to ReadLog.
@@ -42,89 +79,73 @@ type logPage struct {
 	decisions  []*verify.Decision
 }
 
-// logReader is a position in the log, with the checkpoint that every later one must extend.
 type logReader struct {
-	client     *Client
-	follow     bool
-	nextIndex  uint64
-	checkpoint *pb.Checkpoint
+	client   *Client
+	yield    func(*verify.Decision, error) bool
+	position logPosition
+	// source, if not nil, has served every page from sourceSince on.
+	source      *endpoint
+	sourceSince time.Time
 }
 
-func (c *Client) iterateLog(ctx context.Context, firstIndex uint64, follow bool) iter.Seq2[*verify.Decision, error] {
-	return func(yield func(*verify.Decision, error) bool) {
-		reader := logReader{client: c, follow: follow, nextIndex: firstIndex}
-		var source *endpoint
-		var sourceSince time.Time
-		// Without follow, the reader stops at the largest of the first checkpoints of claimQuorum validators.
-		witnesses, endIndex := map[*endpoint]bool{}, uint64(0)
-		for follow || len(witnesses) < c.pool.claimQuorum || reader.nextIndex < endIndex {
-			nextPoll := time.After(minPollInterval)
-			page, err := execute(ctx, c.pool, operation[logPage]{send: reader.send, hedgeDelay: pollTime + baseHedgeDelay, first: source})
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			reader.checkpoint = page.checkpoint
-			for _, decision := range page.decisions {
-				if !yield(decision, nil) {
-					return
-				}
-			}
-			reader.nextIndex += uint64(len(page.decisions))
-			isNewWitness := len(witnesses) < c.pool.claimQuorum && !witnesses[page.source]
-			if isNewWitness {
-				witnesses[page.source], endIndex = true, page.checkpoint.GetLogSize()
-			}
-			if page.source != source {
-				source, sourceSince = page.source, time.Now()
-			}
-			if len(page.decisions) == 0 || len(witnesses) < c.pool.claimQuorum || time.Since(sourceSince) > sourceRotationTime {
-				source = nil
-			}
-			if len(page.decisions) == 0 && !isNewWitness {
-				select {
-				case <-nextPoll:
-				case <-ctx.Done():
-				}
-			}
+// readPage yields the next page or an error, and reports whether the sequence continues.
+func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []*endpoint) bool {
+	if time.Since(r.sourceSince) > sourceRotationTime {
+		r.source = nil
+	}
+	position := r.position // A request that loses a hedge may outlive this call.
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
+		response, err := target.service.ReadLog(ctx, &pb.ReadLogRequest{
+			FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(), WaitMs: uint32(wait.Milliseconds()),
+		})
+		if err != nil {
+			return logPage{}, err
+		}
+		decisions, err := r.client.verifyPage(position, response)
+		if err != nil {
+			return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
+		}
+		return logPage{source: target, checkpoint: response.GetCheckpoint().GetHeader().GetCheckpoint(), decisions: decisions}, nil
+	}
+	page, err := execute(ctx, r.client.pool, operation[logPage]{send: send, hedgeDelay: pollTime + baseHedgeDelay, first: r.source, avoided: avoided})
+	if err != nil {
+		r.yield(nil, err)
+		return false
+	}
+	if page.source != r.source {
+		r.source, r.sourceSince = page.source, time.Now()
+	}
+	r.position = logPosition{nextIndex: position.nextIndex + uint64(len(page.decisions)), checkpoint: page.checkpoint}
+	for _, decision := range page.decisions {
+		if !r.yield(decision, nil) {
+			return false
 		}
 	}
+	return true
 }
 
-// send has a value receiver, so that a request that lost a hedge keeps the position for which it was made.
-func (r logReader) send(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
-	request := &pb.ReadLogRequest{FirstIndex: r.nextIndex, KnownLogSize: r.checkpoint.GetLogSize()}
-	if r.follow {
-		request.WaitMs = uint32(pollTime.Milliseconds())
-	}
-	response, err := target.service.ReadLog(ctx, request)
-	if err != nil {
-		return logPage{}, err
-	}
-	decisions, err := r.verifyResponse(response)
-	if err != nil {
-		return logPage{}, newVerificationError("log from index %d: %w", r.nextIndex, err)
-	}
-	return logPage{source: target, checkpoint: response.GetCheckpoint().GetHeader().GetCheckpoint(), decisions: decisions}, nil
-}
-
-func (r logReader) verifyResponse(response *pb.ReadLogResponse) ([]*verify.Decision, error) {
-	if err := r.client.verifier.VerifyCheckpoint(response.GetCheckpoint()); err != nil {
+func (c *Client) verifyPage(position logPosition, response *pb.ReadLogResponse) ([]*verify.Decision, error) {
+	if err := c.verifier.VerifyCheckpoint(response.GetCheckpoint()); err != nil {
 		return nil, err
 	}
 	checkpoint := response.GetCheckpoint().GetHeader().GetCheckpoint()
-	if knownSize := r.checkpoint.GetLogSize(); knownSize > 0 {
+	for _, hash := range response.GetConsistencyProof() { // The Merkle library accepts hashes of any length.
+		if _, err := signing.DecodeDigest(hash); err != nil {
+			return nil, fmt.Errorf("consistency proof: %w", err)
+		}
+	}
+	if knownSize := position.checkpoint.GetLogSize(); knownSize > 0 {
 		err := proof.VerifyConsistency(rfc6962.DefaultHasher, knownSize, checkpoint.GetLogSize(),
-			response.GetConsistencyProof(), r.checkpoint.GetLogRoot(), checkpoint.GetLogRoot())
+			response.GetConsistencyProof(), position.checkpoint.GetLogRoot(), checkpoint.GetLogRoot())
 		if err != nil {
 			return nil, fmt.Errorf("checkpoint of size %d does not extend that of size %d: %w", checkpoint.GetLogSize(), knownSize, err)
 		}
 	}
-	if r.nextIndex >= checkpoint.GetLogSize() {
+	if position.nextIndex >= checkpoint.GetLogSize() {
 		return nil, nil
 	}
 	entryRange := response.GetRange()
-	if len(entryRange.GetEntries()) == 0 || entryRange.GetFirstIndex() != r.nextIndex {
+	if len(entryRange.GetEntries()) == 0 || entryRange.GetFirstIndex() != position.nextIndex {
 		return nil, fmt.Errorf("received %d entries from index %d of a log of size %d",
 			len(entryRange.GetEntries()), entryRange.GetFirstIndex(), checkpoint.GetLogSize())
 	}
@@ -139,7 +160,7 @@ func (r logReader) verifyResponse(response *pb.ReadLogResponse) ([]*verify.Decis
 	for start := 0; start < len(entries); start += entriesPerTask {
 		group.Go(func() (err error) {
 			for offset := start; offset < min(start+entriesPerTask, len(entries)) && err == nil; offset++ {
-				decisions[offset], err = r.verifyEntry(entries[offset], r.nextIndex+uint64(offset))
+				decisions[offset], err = c.verifyEntry(entries[offset], position.nextIndex+uint64(offset))
 			}
 			return err
 		})
@@ -147,7 +168,7 @@ func (r logReader) verifyResponse(response *pb.ReadLogResponse) ([]*verify.Decis
 	return decisions, group.Wait()
 }
 
-func (r logReader) verifyEntry(encoded []byte, index uint64) (*verify.Decision, error) {
+func (c *Client) verifyEntry(encoded []byte, index uint64) (*verify.Decision, error) {
 	entry := &pb.Entry{}
 	if err := signing.Unmarshal(encoded, entry); err != nil {
 		return nil, fmt.Errorf("entry %d: %w", index, err)
@@ -155,5 +176,5 @@ func (r logReader) verifyEntry(encoded []byte, index uint64) (*verify.Decision, 
 	if entry.GetIndex() != index {
 		return nil, fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), index)
 	}
-	return r.client.verifier.VerifyEntry(entry)
+	return c.verifier.VerifyEntry(entry)
 }

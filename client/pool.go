@@ -42,6 +42,8 @@ type endpoint struct {
 type pool struct {
 	addresses []string
 	endpoints []*endpoint
+	// rotation holds the endpoints in random order, because neighbors in a configuration tend to fail together.
+	rotation  []*endpoint
 	transport *http.Transport
 	// claimQuorum is the number of endpoints that must make the same unprovable claim.
 	claimQuorum int
@@ -82,7 +84,6 @@ func newPool(log *genesis.Log, key signing.PrivateKey, addresses []string) (*poo
 		},
 		// At least two, so that a single stale validator does not hide an entry when f is 0.
 		claimQuorum:  min(max(log.ByzantineCount, 1)+1, len(addresses)),
-		nextIndex:    rand.IntN(len(addresses)),
 		hedgeCredits: maxHedgeCredits,
 	}
 	httpClient := &http.Client{
@@ -105,6 +106,9 @@ func newPool(log *genesis.Log, key signing.PrivateKey, addresses []string) (*poo
 		service := declogv1connect.NewDecisionServiceClient(httpClient, "https://"+address, options)
 		created.endpoints = append(created.endpoints, &endpoint{address: address, service: service})
 	}
+	for _, index := range rand.Perm(len(addresses)) {
+		created.rotation = append(created.rotation, created.endpoints[index])
+	}
 	return created, nil
 }
 
@@ -122,13 +126,13 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	bestIndex, bestScore := -1, 0
-	for offset := range p.endpoints {
-		index := (p.nextIndex + offset) % len(p.endpoints)
-		score := 2 * getRank(p.endpoints[index])
+	for offset := range p.rotation {
+		index := (p.nextIndex + offset) % len(p.rotation)
+		score := 2 * getRank(p.rotation[index])
 		if score < 0 {
 			continue
 		}
-		if now.Before(p.endpoints[index].avoidUntil) {
+		if now.Before(p.rotation[index].avoidUntil) {
 			score += 3 // After a healthy endpoint that this call has used once, before one that it has used twice.
 		}
 		if bestIndex < 0 || score < bestScore {
@@ -142,7 +146,7 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 		return nil
 	}
 	p.nextIndex = bestIndex + 1
-	selected := p.endpoints[bestIndex]
+	selected := p.rotation[bestIndex]
 	if !selected.avoidUntil.IsZero() && !now.Before(selected.avoidUntil) {
 		selected.avoidUntil = now.Add(suspicionTime)
 	}

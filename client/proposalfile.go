@@ -55,9 +55,6 @@ func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, err
 		return Request{}, fmt.Errorf("%s: %w", path, err)
 	}
 	change := &pb.Change{Action: file.Change.Action, Resource: file.Change.Resource, Content: string(file.Change.Content)}
-	if _, err := justification.ParseChange(change); err != nil {
-		return Request{}, fmt.Errorf("%s: %w", path, err)
-	}
 	evidence, err := readBundle(path, file.Evidence, maxBundleBytes)
 	if err != nil {
 		return Request{}, fmt.Errorf("%s: %w", path, err)

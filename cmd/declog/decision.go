@@ -266,5 +266,5 @@ func (o objection) describe() string {
 	if o.Location != "" {
 		source += " at " + o.Location
 	}
-	return source + " contradicts " + subject
+	return source + " is cited against " + subject
 }

@@ -56,6 +56,10 @@ func waitForView(ctx context.Context, config Config, waitMs uint32, isDone func(
 	}
 }
 
+func waitForLogSize(ctx context.Context, config Config, logSize uint64, waitMs uint32) (*Backend, *replica.View, error) {
+	return waitForView(ctx, config, waitMs, func(_ *Backend, view *replica.View) bool { return getLogSize(view) >= logSize })
+}
+
 // callOnLoop runs start on the replica's loop and returns the first result that it passes to done, then or later.
 func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (T, error) {
 	type result struct {
@@ -87,6 +91,9 @@ func (b *Backend) readEntry(index uint64) (*pb.Entry, error) {
 	encoded, err := b.Store.GetEntries(index, 1, maxRangeBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read entry %d: %w", index, err)
+	}
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("entry %d is missing", index)
 	}
 	entry := &pb.Entry{}
 	if err := signing.Unmarshal(encoded[0], entry); err != nil {

@@ -60,9 +60,7 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 
 // waitForEntry returns a view that covers index.
 func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32) (*Backend, *replica.View, error) {
-	backend, view, err := waitForView(ctx, s.config, waitMs, func(_ *Backend, view *replica.View) bool {
-		return index < getLogSize(view)
-	})
+	backend, view, err := waitForLogSize(ctx, s.config, index+1, waitMs)
 	if err == nil && index >= getLogSize(view) {
 		err = newError(connect.CodeNotFound, "no entry has index %d: the log has %d entries", index, getLogSize(view))
 	}

@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -21,11 +20,15 @@ const (
 	maxRangeBytes = 2 << 20
 )
 
+// catchUpWaitMs covers the few blocks by which a healthy validator can trail the one that a reader last used.
+const catchUpWaitMs = 250
+
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
 	firstIndex, knownSize := request.GetFirstIndex(), request.GetKnownLogSize()
-	backend, view, err := waitForView(ctx, s.config, request.GetWaitMs(), func(_ *Backend, view *replica.View) bool {
-		return firstIndex < getLogSize(view) && knownSize <= getLogSize(view)
-	})
+	backend, view, err := waitForLogSize(ctx, s.config, max(firstIndex+1, knownSize), request.GetWaitMs())
+	if err == nil && getLogSize(view) < knownSize {
+		backend, view, err = waitForLogSize(ctx, s.config, knownSize, catchUpWaitMs)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func NewServer(config Config) *Server {
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler)),
 	)
-	_, handler := declogv1connect.NewDecisionServiceHandler(&service{config: config}, options)
+	_, handler := declogv1connect.NewDecisionServiceHandler(newService(config), options)
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{config: config, cancel: cancel, httpServer: &http.Server{
 		Handler:           newAdmission(config, handler, connect.NewErrorWriter(options)),

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/replica"
@@ -15,6 +17,20 @@ import (
 // service implements declogv1connect.DecisionServiceHandler for admitted requests.
 type service struct {
 	config Config
+	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
+	prepareSlots *semaphore.Weighted
+}
+
+func newService(config Config) *service {
+	return &service{config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2)))}
+}
+
+func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*replica.Submission, error) {
+	if err := s.prepareSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.prepareSlots.Release(1)
+	return backend.Replica.Prepare(request)
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -22,7 +38,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	if err != nil {
 		return nil, err
 	}
-	submission, err := backend.Replica.Prepare(request)
+	submission, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,229 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// collectResources returns the concatenated resources of the decisions before the first error.
+func collectResources(decisions iter.Seq2[*verify.Decision, error]) (string, error) {
+	var resources strings.Builder
+	for decision, err := range decisions {
+		if err != nil {
+			return resources.String(), err
+		}
+		resources.WriteString(decision.GetProposal().GetChange().GetResource())
+	}
+	return resources.String(), nil
+}
+
+// switchAfterFirstRequest answers one request honestly, and the others with later.
+func switchAfterFirstRequest(later behavior) behavior {
+	var hasAnswered atomic.Bool
+	return func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+		if hasAnswered.Swap(true) {
+			return later(ctx, request, honest)
+		}
+		return honest()
+	}
+}
+
+func TestGetBindsTheCertificateToTheRequest(t *testing.T) {
+	t.Parallel()
+	ctx, shared := newContext(t, testTimeout), newMockLog("a", "b")
+	answerWithFirst := alterResponse(func(r *pb.GetDecisionResponse) { r.Certificate = shared.buildReceipt(0) })
+	liar, _ := startCluster(t, shared, answerWithFirst)
+	c, _ := startCluster(t, shared, answerWithFirst, failWith(connect.CodeNotFound), failWith(connect.CodeNotFound), answerHonestly)
+
+	decision, err := c.GetByIndex(ctx, 1)
+	if err != nil || decision.Index != 1 {
+		t.Fatalf("GetByIndex(1) returned %v, %v", decision, err)
+	}
+	if _, err := liar.GetByIndex(ctx, 1); !errors.Is(err, ErrVerification) {
+		t.Errorf("GetByIndex: error is %v, expected ErrVerification", err)
+	}
+	if _, err := liar.GetByID(ctx, decision.ProposalID); !errors.Is(err, ErrVerification) {
+		t.Errorf("GetByID: error is %v, expected ErrVerification", err)
+	}
+	if _, err := liar.GetFullCertificate(ctx, must(liar.GetByIndex(ctx, 0))); !errors.Is(err, ErrVerification) {
+		t.Errorf("GetFullCertificate accepted a receipt: error is %v", err)
+	}
+}
+
+func TestGetDistinguishesPendingFromUnknown(t *testing.T) {
+	t.Parallel()
+	ctx, shared := newContext(t, testTimeout), newMockLog()
+	c, _ := startCluster(t, shared, answerHonestly, answerHonestly, answerHonestly)
+	proposalID := must(c.SubmitDetached(ctx, newRequest("a")))
+	if _, err := c.GetByID(ctx, proposalID); !errors.Is(err, ErrPending) {
+		t.Errorf("error is %v, expected ErrPending", err)
+	}
+	if _, err := c.GetByID(ctx, signing.Digest{1}); !errors.Is(err, ErrNotFound) {
+		t.Errorf("error is %v, expected ErrNotFound", err)
+	}
+
+	decideAfterAnswer := alterResponse(func(*pb.GetDecisionResponse) { shared.appendResource("a") })
+	waiter, _ := startCluster(t, shared, decideAfterAnswer)
+	if decision, err := waiter.WaitByID(ctx, proposalID); err != nil || decision.ProposalID != proposalID {
+		t.Errorf("WaitByID returned %v, %v", decision, err)
+	}
+}
+
+func TestReadLogReachesTheEndDespiteStaleValidators(t *testing.T) {
+	t.Parallel()
+	stale, current := newMockLog("a", "b", "c"), newMockLog("a", "b", "c", "d", "e", "f", "g")
+	for name, logs := range map[string][]*mockLog{
+		"stale first":   {stale, stale, current},
+		"current first": {current, stale, stale},
+	} {
+		var validators []*mockValidator
+		for _, log := range logs {
+			validators = append(validators, &mockValidator{log: log, behavior: answerHonestly})
+		}
+		if resources, err := collectResources(startValidators(t, validators...).ReadLog(newContext(t, testTimeout), 1)); resources != "bcdefg" || err != nil {
+			t.Errorf("%s: read %q with error %v, expected bcdefg", name, resources, err)
+		}
+	}
+}
+
+func TestReadLogBeyondTheEndIsEmpty(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []*mockLog{newMockLog(), newMockLog("a")} {
+		c, _ := startCluster(t, shared, answerHonestly, answerHonestly, answerHonestly)
+		if resources, err := collectResources(c.ReadLog(newContext(t, testTimeout), 5)); resources != "" || err != nil {
+			t.Errorf("read %q with error %v, expected nothing", resources, err)
+		}
+	}
+}
+
+func TestReadLogRefusesForgedPages(t *testing.T) {
+	t.Parallel()
+	answerFrom := func(other *mockLog, edit func(*pb.ReadLogRequest)) behavior {
+		return func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+			edit(request.(*pb.ReadLogRequest))
+			return other.ReadLog(ctx, request.(*pb.ReadLogRequest))
+		}
+	}
+	shared := newMockLog("a", "b", "c", "d", "e", "f")
+	for name, forge := range map[string]behavior{
+		"skipped entry":    answerFrom(shared, func(r *pb.ReadLogRequest) { r.FirstIndex++ }),
+		"repeated entry":   answerFrom(shared, func(r *pb.ReadLogRequest) { r.FirstIndex-- }),
+		"rewritten past":   answerFrom(newMockLog("x", "b", "c", "d", "e", "f", "g"), func(*pb.ReadLogRequest) {}),
+		"fork of one size": answerFrom(newMockLog("a", "b", "c", "d", "e", "x"), func(*pb.ReadLogRequest) {}),
+		"rollback":         answerFrom(newMockLog("a", "b", "c"), func(r *pb.ReadLogRequest) { r.KnownLogSize = 0 }),
+		"withheld entries": alterResponse(func(r *pb.ReadLogResponse) { r.Range = nil }),
+		"swapped entries":  alterResponse(func(r *pb.ReadLogResponse) { slices.Reverse(r.Range.Entries) }),
+		"unsigned":         alterResponse(func(r *pb.ReadLogResponse) { r.Checkpoint.Signatures[0] ^= 1 }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := newContext(t, testTimeout)
+			liar, _ := startCluster(t, shared, switchAfterFirstRequest(forge))
+			if resources, err := collectResources(liar.ReadLog(ctx, 0)); resources != "ab" || !errors.Is(err, ErrVerification) {
+				t.Errorf("read %q with error %v, expected ab and ErrVerification", resources, err)
+			}
+			c, _ := startCluster(t, shared, switchAfterFirstRequest(forge), answerHonestly)
+			var resources string
+			for decision, err := range c.FollowLog(ctx, 0) {
+				if resources += must(decision, err).GetProposal().GetChange().GetResource(); len(resources) == 6 {
+					break
+				}
+			}
+			if failures := c.GetCounters().VerificationFailures; resources != "abcdef" || failures != 1 {
+				t.Errorf("read %q with %d verification failures, expected abcdef and 1", resources, failures)
+			}
+		})
+	}
+}
+
+func TestFollowLogLeavesAValidatorThatStopped(t *testing.T) {
+	t.Parallel()
+	current := newMockLog("a")
+	c := startValidators(t, &mockValidator{log: newMockLog("a"), behavior: answerHonestly}, &mockValidator{log: current, behavior: answerHonestly})
+	ctx, cancel := context.WithCancel(newContext(t, testTimeout))
+	defer cancel()
+	var indexes []uint64
+	for decision, err := range c.FollowLog(ctx, 0) {
+		if err != nil {
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("error is %v, expected context.Canceled", err)
+			}
+			continue
+		}
+		if indexes = append(indexes, decision.Index); len(indexes) == 3 {
+			cancel()
+		} else {
+			current.appendResource(strings.Repeat("b", len(indexes)))
+		}
+	}
+	if !slices.Equal(indexes, []uint64{0, 1, 2}) {
+		t.Errorf("read indexes %v, expected 0 to 2", indexes)
+	}
+}
+
+func TestEvidenceIsVerified(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog("a", "b")
+	for name, forge := range map[string]behavior{
+		"altered content": alterResponse(func(r *pb.GetEvidenceResponse) {
+			if len(r.Contents) > 0 {
+				r.Contents[len(r.Contents)-1] = []byte("second of x")
+			}
+		}),
+		"missing content": alterResponse(func(r *pb.GetEvidenceResponse) { r.Contents = nil }),
+		"another bundle": func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+			request.(*pb.GetEvidenceRequest).Index = 0
+			return shared.GetEvidence(ctx, request.(*pb.GetEvidenceRequest))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := newContext(t, testTimeout)
+			liar, _ := startCluster(t, shared, forge)
+			decision := must(liar.verifyCertificate(shared.buildReceipt(1)))
+			if _, err := liar.GetBundle(ctx, decision); !errors.Is(err, ErrVerification) {
+				t.Errorf("GetBundle: error is %v, expected ErrVerification", err)
+			}
+			if _, err := liar.GetItem(ctx, decision, "second.txt"); !errors.Is(err, ErrVerification) {
+				t.Errorf("GetItem: error is %v, expected ErrVerification", err)
+			}
+
+			stale := failWith(connect.CodeNotFound)
+			c, _ := startCluster(t, shared, forge, stale, stale, stale, answerHonestly)
+			if evidence, err := c.GetBundle(ctx, decision); err != nil || string(evidence.Contents[0]) != "first of b" {
+				t.Errorf("GetBundle returned %v, %v", evidence, err)
+			}
+			if content, err := c.GetItem(ctx, decision, "second.txt"); err != nil || string(content) != "second of b" {
+				t.Errorf("GetItem returned %q, %v", content, err)
+			}
+			if _, err := c.GetItem(ctx, decision, "third.txt"); !errors.Is(err, ErrNotFound) {
+				t.Errorf("GetItem: error is %v, expected ErrNotFound", err)
+			}
+		})
+	}
+}
+
+func TestGetRationaleAsksEveryValidator(t *testing.T) {
+	t.Parallel()
+	answerWith := func(text string) behavior {
+		return func(context.Context, any, func() (any, error)) (any, error) {
+			return &pb.GetRationaleResponse{Text: []byte(text)}, nil
+		}
+	}
+	c, _ := startCluster(t, newMockLog(), answerWith("forged"), answerHonestly, answerHonestly, answerHonestly, answerWith("text"))
+	text, err := c.GetRationale(newContext(t, testTimeout), RationaleReference{Digest: sha256.Sum256([]byte("text"))})
+	if err != nil || string(text) != "text" {
+		t.Fatalf("GetRationale returned %q, %v", text, err)
+	}
+}

@@ -1,0 +1,277 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const testTimeout = 15 * time.Second
+
+func requireDecision(t *testing.T, c *Client, resource string) {
+	t.Helper()
+	decision, err := c.Submit(newContext(t, testTimeout), newRequest(resource))
+	if err != nil {
+		t.Fatalf("Submit(%s): %v", resource, err)
+	}
+	if actual := decision.GetProposal().GetChange().GetResource(); actual != resource {
+		t.Fatalf("decision is about %q, expected %q", actual, resource)
+	}
+}
+
+func TestSubmitSpreadsLoad(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+	for index := range 9 {
+		requireDecision(t, c, fmt.Sprint("resource-", index))
+	}
+	for index, validator := range validators {
+		if count := validator.requestCount.Load(); count != 3 {
+			t.Errorf("validator %d received %d requests, expected 3", index, count)
+		}
+	}
+}
+
+func TestSubmitSurvivesTwoFaultyValidators(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog("other")
+	for name, testCase := range map[string]struct {
+		behavior behavior
+		expected Counters
+	}{
+		"unavailable":      {failWith(connect.CodeUnavailable), Counters{Retries: 2}},
+		"overloaded":       {failWith(connect.CodeResourceExhausted), Counters{Retries: 2, OverloadErrors: 2}},
+		"claims invalid":   {failWith(connect.CodeInvalidArgument), Counters{}},
+		"claims conflict":  {failWith(connect.CodeAlreadyExists), Counters{}},
+		"claims forbidden": {failWith(connect.CodePermissionDenied), Counters{}},
+		"no certificate":   {alterResponse(func(r *pb.SubmitResponse) { r.Certificate = nil }), Counters{VerificationFailures: 2}},
+		"another proposal": {alterResponse(func(r *pb.SubmitResponse) { r.Certificate = shared.buildReceipt(0) }), Counters{VerificationFailures: 2}},
+		"forged outcome": {alterResponse(func(r *pb.SubmitResponse) {
+			r.Certificate = proto.CloneOf(r.Certificate)
+			r.Certificate.Entry.Decision.Outcome = pb.Outcome_OUTCOME_COMMITTED
+		}), Counters{VerificationFailures: 2}},
+		"another log": {alterResponse(func(r *pb.SubmitResponse) { r.Certificate.LogId = make([]byte, 32) }), Counters{VerificationFailures: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, _ := startCluster(t, shared, testCase.behavior, testCase.behavior, answerHonestly)
+			requireDecision(t, c, name)
+			if counters := c.GetCounters(); counters != testCase.expected {
+				t.Errorf("counters are %+v, expected %+v", counters, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestSubmitBelievesMoreThanFValidators(t *testing.T) {
+	t.Parallel()
+	conflict := failWith(connect.CodeAlreadyExists)
+	c, validators := startCluster(t, newMockLog(), conflict, failWith(connect.CodeInvalidArgument), conflict, conflict, answerHonestly)
+	_, err := c.Submit(newContext(t, testTimeout), newRequest("a"))
+	if !errors.Is(err, ErrKeyConflict) || countSubmits(validators) != 4 {
+		t.Fatalf("error is %v after %d requests, expected ErrKeyConflict after 4", err, countSubmits(validators))
+	}
+}
+
+func TestServerKeysArePinned(t *testing.T) {
+	t.Parallel()
+	stranger := &mockValidator{log: newMockLog(), behavior: answerHonestly, key: signing.GenerateKey()}
+	_, err := startValidators(t, stranger).Submit(newContext(t, testTimeout), newRequest("a"))
+	if !errors.Is(err, ErrVerification) || stranger.requestCount.Load() != 0 {
+		t.Fatalf("error is %v and the stranger received %d requests, expected ErrVerification and 0", err, stranger.requestCount.Load())
+	}
+}
+
+func TestSubmitHedgesAndAvoidsSilentValidator(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), staySilent, answerHonestly, answerHonestly)
+	for index := range 4 {
+		requireDecision(t, c, fmt.Sprint("resource-", index))
+	}
+	if hedges, count := c.GetCounters().Hedges, validators[0].requestCount.Load(); hedges != 1 || count != 1 {
+		t.Fatalf("%d hedges and %d requests to the silent validator, expected 1 and 1", hedges, count)
+	}
+}
+
+func TestSubmitHedgesWhenIngressDropsEvidence(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog()
+	dropEvidence := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_ORDERED)
+		return staySilent(ctx, request, honest)
+	}
+	c, validators := startCluster(t, shared, dropEvidence, answerHonestly)
+	requireDecision(t, c, "a")
+	if count := countSubmits(validators); count != 2 {
+		t.Fatalf("the bundle was sent %d times, expected 2", count)
+	}
+}
+
+func TestSlowJudgesCauseNoSecondBundle(t *testing.T) {
+	t.Parallel()
+	shared, probed := newMockLog(), make(chan struct{}, 16)
+	judgeSlowly := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_STORED)
+		<-probed
+		<-probed
+		return honest()
+	}
+	reportProbe := alterResponse(func(*pb.GetDecisionResponse) { probed <- struct{}{} })
+	c, validators := startCluster(t, shared, judgeSlowly, reportProbe, reportProbe)
+	requireDecision(t, c, "a")
+	if count := countSubmits(validators); count != 1 {
+		t.Fatalf("the bundle was sent %d times, expected 1", count)
+	}
+}
+
+func TestFalseStoredClaimOnlyDelaysTheHedge(t *testing.T) {
+	t.Parallel()
+	claimStored := func(context.Context, any, func() (any, error)) (any, error) {
+		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}, nil
+	}
+	c, _ := startCluster(t, newMockLog(), staySilent, claimStored, answerHonestly)
+	requireDecision(t, c, "a")
+}
+
+func TestHedgesAreLimitedByCredits(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), staySilent, answerHonestly)
+	c.pool.hedgeCredits = 0
+	_, err := c.Submit(newContext(t, 2*baseHedgeDelay), newRequest("a"))
+	if !errors.Is(err, context.DeadlineExceeded) || validators[1].submitCount.Load() != 0 {
+		t.Fatalf("error is %v after %d hedges, expected a timeout after 0", err, validators[1].submitCount.Load())
+	}
+}
+
+func TestSubmitSignsAgainAfterExpiry(t *testing.T) {
+	t.Parallel()
+	var firstExpiryMs atomic.Int64
+	refuseFirstExpiry := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		expiryMs := request.(*pb.SubmitRequest).GetSignedProposal().GetExpiresAtMs()
+		if firstExpiryMs.CompareAndSwap(0, expiryMs); expiryMs == firstExpiryMs.Load() {
+			return nil, newMockError(connect.CodeFailedPrecondition)
+		}
+		return honest()
+	}
+	c, _ := startCluster(t, newMockLog(), refuseFirstExpiry)
+	requireDecision(t, c, "a")
+}
+
+func TestTimeoutNamesTheLastFailure(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), failWith(connect.CodeResourceExhausted))
+	_, err := c.Submit(newContext(t, time.Second), newRequest("a"))
+	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "mock says resource_exhausted") {
+		t.Errorf("error is %v, expected a timeout that quotes the validator", err)
+	}
+	if count := countSubmits(validators); count > 5 {
+		t.Errorf("%d requests in one second, expected the backoff to allow at most 5", count)
+	}
+}
+
+func TestClientReconnectsAfterRestart(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), answerHonestly)
+	for round := range 3 {
+		var group sync.WaitGroup
+		for index := range 8 {
+			group.Go(func() {
+				if _, err := c.Submit(newContext(t, testTimeout), newRequest(fmt.Sprint(round, "-", index))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		validators[0].server.Close()
+		validators[0].startServer(t, validators[0].address)
+	}
+}
+
+func TestSubmitDetached(t *testing.T) {
+	t.Parallel()
+	claimWithoutStoring := func(context.Context, any, func() (any, error)) (any, error) { return &pb.SubmitResponse{}, nil }
+	for name, testCase := range map[string]struct {
+		ingress         behavior
+		expectedSubmits int64
+	}{
+		"honest ingress": {answerHonestly, 1},
+		"lying ingress":  {claimWithoutStoring, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, shared := newContext(t, testTimeout), newMockLog()
+			c, validators := startCluster(t, shared, testCase.ingress, answerHonestly, answerHonestly)
+			proposalID, err := c.SubmitDetached(ctx, newRequest("a"))
+			if err != nil || shared.pending[proposalID] != pb.ProposalState_PROPOSAL_STATE_STORED {
+				t.Fatalf("error is %v and the state is %v, expected the proposal to be stored", err, shared.pending[proposalID])
+			}
+			if count := countSubmits(validators); count != testCase.expectedSubmits {
+				t.Fatalf("the bundle was sent %d times, expected %d", count, testCase.expectedSubmits)
+			}
+		})
+	}
+}
+
+func TestLocalChecksSendNothing(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), answerHonestly)
+	oversized, malformed := newRequest("a"), newRequest("a")
+	oversized.Bundle = must(bundle.New([]bundle.Item{{Name: "a", Kind: "a", Content: make([]byte, c.log.Parameters.GetMaxBundleBytes()+1)}}))
+	malformed.Change.Content = `{"b":1,"a":2}`
+	for name, testCase := range map[string]struct {
+		client   *Client
+		request  Request
+		expected error
+	}{
+		"oversized bundle":      {c, oversized, bundle.ErrTooLarge},
+		"non-canonical content": {c, malformed, ErrInvalid},
+		"empty action":          {c, Request{Change: &pb.Change{Resource: "a", Content: "{}"}, Bundle: malformed.Bundle}, ErrInvalid},
+		"empty request":         {c, Request{}, ErrInvalid},
+		"unknown client":        {c.WithIdentity("nobody", c.key), newRequest("a"), ErrPermission},
+		"unknown key":           {c.WithIdentity(genesistest.ClientName, signing.GenerateKey()), newRequest("a"), ErrPermission},
+	} {
+		if _, err := testCase.client.Submit(newContext(t, testTimeout), testCase.request); !errors.Is(err, testCase.expected) {
+			t.Errorf("%s: error is %v, expected %v", name, err, testCase.expected)
+		}
+	}
+	if count := countSubmits(validators); count != 0 {
+		t.Errorf("%d requests were sent, expected 0", count)
+	}
+}
+
+func TestBadAttestationNeedsOnlyOneValidator(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), failWith(connect.CodeInvalidArgument), staySilent, staySilent)
+	request := newRequest("a")
+	forged := bundle.Attest(c.log.ID, signing.GenerateKey(), domains.ListAttestors()[0], "note", "a", nil, 1)
+	request.Bundle = must(bundle.New([]bundle.Item{{Name: "a", Kind: "note", Attestation: forged}}))
+	if _, err := c.Submit(newContext(t, testTimeout), request); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "invalid signature") {
+		t.Fatalf("error is %v, expected ErrInvalid with the cause", err)
+	}
+}
+
+func TestNewRefusesBadEndpoints(t *testing.T) {
+	t.Parallel()
+	for expected, endpoints := range map[string][]string{
+		"is empty":     nil,
+		"host:port":    {"127.0.0.1"},
+		"listed twice": {"127.0.0.1:1", "127.0.0.1:1"},
+	} {
+		if _, err := New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("New(%q): error is %v, expected %q", endpoints, err, expected)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"declog": main}) }
+
+// scriptCommands are the commands that scripts can use beside those of testscript.
+var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bool, arguments []string){
+	// expect-exit CODE PROGRAM ARGUMENT... requires the exit code.
+	"expect-exit": func(script *testscript.TestScript, _ bool, arguments []string) {
+		actual := "exit status 0"
+		if err := script.Exec(arguments[1], arguments[2:]...); err != nil {
+			actual = err.Error()
+		}
+		if actual != "exit status "+arguments[0] {
+			script.Fatalf("%s, expected %s", actual, arguments[0])
+		}
+	},
+	// replace-text FILE OLD NEW replaces each occurrence, and requires at least one.
+	"replace-text": func(script *testscript.TestScript, _ bool, arguments []string) {
+		text := script.ReadFile(arguments[0])
+		if !strings.Contains(text, arguments[1]) {
+			script.Fatalf("%s does not contain %q", arguments[0], arguments[1])
+		}
+		script.Check(os.WriteFile(script.MkAbs(arguments[0]), []byte(strings.ReplaceAll(text, arguments[1], arguments[2])), 0o600))
+	},
+	// capture-stdout NAME stores the last standard output, without its line end, in a variable.
+	"capture-stdout": func(script *testscript.TestScript, _ bool, arguments []string) {
+		script.Setenv(arguments[0], strings.TrimSpace(script.ReadFile("stdout")))
+	},
+	// truncate-file FILE BYTES sets a file's size.
+	"truncate-file": func(script *testscript.TestScript, _ bool, arguments []string) {
+		size, err := strconv.ParseInt(arguments[1], 10, 64)
+		script.Check(err)
+		script.Check(os.Truncate(script.MkAbs(arguments[0]), size))
+	},
+}
+
+func TestOfflineScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{Dir: "testdata/offline", Cmds: scriptCommands, RequireExplicitExec: true})
+}
+
+// TestClusterScripts runs the scripts against four validator processes whose judges make no errors. The scripts
+// share the log, so each uses its own resources. Each has a copy of the examples in the directory examples.
+func TestClusterScripts(t *testing.T) {
+	judges, err := scenario.Load("testdata/error-free-judges.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges})
+	if err != nil {
+		t.Fatal(err)
+	}
+	executable, err := exec.LookPath("declog")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster, err := devnet.Start(t.Context(), deployment, executable)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata/cluster", Cmds: scriptCommands, RequireExplicitExec: true,
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("CLUSTER", deployment.Directory)
+			env.Setenv("CONFIG", "--config="+deployment.GetClientConfigPath())
+			env.Setenv("GENESIS", "--genesis="+deployment.GetGenesisPath())
+			env.Setenv("ENDPOINT", cluster.Client.GetEndpoints()[0])
+			return os.CopyFS(filepath.Join(env.WorkDir, "examples"), os.DirFS(filepath.Join(deployment.Directory, "examples")))
+		},
+	})
+}

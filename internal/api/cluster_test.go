@@ -1,0 +1,158 @@
+package api_test
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const maxBundleBytes = 1 << 20
+
+// singleRoleClients are registered beside the fixture's client, which has every role.
+var singleRoleClients = []struct {
+	name string
+	role pb.Role
+}{{"proposer", pb.Role_ROLE_PROPOSER}, {"reader", pb.Role_ROLE_READER}, {"operator", pb.Role_ROLE_OPERATOR}}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newFixture(isSimulation bool) *genesistest.Fixture {
+	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.Simulation = isSimulation
+		source.Configuration.Parameters.MaxBundleBytes = maxBundleBytes
+		for _, added := range singleRoleClients {
+			source.Configuration.Clients = append(source.Configuration.Clients,
+				&pb.Client{Name: added.name, PublicKey: genesistest.DeriveKey(added.name).GetPublicKey(), Roles: []pb.Role{added.role}})
+		}
+	})
+}
+
+// testCluster is four real validators in this process, with judges that make no errors.
+type testCluster struct {
+	*genesistest.Fixture
+	ctx       context.Context
+	endpoints []string
+	client    *client.Client
+	generator *workload.Generator
+}
+
+func findFreeAddresses(count int) []string {
+	var addresses []string
+	for range count {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+// startCluster runs the first runningCount validators, and waits until they are ready if all run.
+func startCluster(t *testing.T, runningCount int) *testCluster {
+	fixture, directory, addresses := newFixture(true), t.TempDir(), findFreeAddresses(8)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var nodes sync.WaitGroup
+	t.Cleanup(func() { cancel(); nodes.Wait() })
+
+	genesisPath, peers := filepath.Join(directory, "genesis.json"), map[string]string{}
+	if err := genesis.WriteFile(genesisPath, fixture.Log.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	for index, validator := range fixture.Log.Validators {
+		peers[validator.GetName()] = addresses[4+index]
+	}
+	for index, validator := range fixture.Log.Validators[:runningCount] {
+		config := node.Config{
+			Genesis: genesisPath, KeyFile: filepath.Join(directory, validator.GetName()+".key"), DataDirectory: "data",
+			APIListen: addresses[index], PeerListen: addresses[4+index], Peers: peers,
+		}
+		if err := signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]); err != nil {
+			t.Fatal(err)
+		}
+		nodes.Go(func() {
+			if err := node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
+				t.Error(err)
+				cancel()
+			}
+		})
+	}
+	cluster := &testCluster{
+		Fixture: fixture, ctx: ctx, endpoints: addresses[:runningCount],
+		client:    must(client.New(fixture.Log, genesistest.ClientName, fixture.ClientKey, addresses[:runningCount])),
+		generator: must(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, NowMs: time.Now().UnixMilli()})),
+	}
+	t.Cleanup(cluster.client.Close)
+	for index := range runningCount {
+		for {
+			status, err := cluster.client.GetStatus(ctx, index)
+			if err == nil && (runningCount < 4 || status.GetReady() && len(status.GetUnresponsiveValidators()) == 0) {
+				break
+			}
+			if ctx.Err() != nil {
+				t.Fatalf("validator %d is not ready: %v, %v", index, status, err)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return cluster
+}
+
+func (c *testCluster) newRequest(index uint64, kind workload.Kind) client.Request {
+	generated := must(c.generator.Generate(index, workload.Options{Kind: kind}))
+	return client.Request{Change: generated.Change, Bundle: generated.Bundle}
+}
+
+func newTLSConfig(clientName string) *tls.Config {
+	return must(identity.NewClientConfig(genesistest.DeriveKey(clientName), func([]byte) error { return nil }))
+}
+
+func newHTTPClient(t *testing.T, tlsConfig *tls.Config, useHTTP2 bool) *http.Client {
+	transport := &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: useHTTP2}
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+// connectAs returns a plain RPC client, which neither retries nor verifies.
+func connectAs(t *testing.T, clientName, endpoint string, options ...connect.ClientOption) declogv1connect.DecisionServiceClient {
+	return declogv1connect.NewDecisionServiceClient(newHTTPClient(t, newTLSConfig(clientName), true), "https://"+endpoint, options...)
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func requireCode(t *testing.T, description string, err error, expected connect.Code) {
+	t.Helper()
+	if err == nil || connect.CodeOf(err) != expected {
+		t.Errorf("%s: error is %v, expected code %v", description, err, expected)
+	}
+}
+
+func selectIndex(index uint64) *pb.GetDecisionRequest {
+	return &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}}
+}
+
+func selectProposal(proposalID []byte) *pb.GetDecisionRequest {
+	return &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ProposalId{ProposalId: proposalID}}
+}
