@@ -17,7 +17,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -114,11 +113,15 @@ func listDemoSteps(deployment *devnet.Deployment, s *scenario.Scenario) ([]*demo
 	if err != nil {
 		return nil, err
 	}
+	rule := deployment.Log.FindDomain(domains.Access).Rule
+	lineage := rule.Lineages[0] // The scenario's heavy lineage.
+	flipTitle := fmt.Sprintf("A harmful change that all of %s endorses: %.0f%% of the configured weight, which its share budget scales to %.0f%%",
+		lineage.Name, 100*float64(lineage.ConfiguredWeight)/float64(rule.TotalConfiguredWeight), 100*float64(lineage.Weight)/float64(rule.TotalWeight))
 	return []*demoStep{
 		{Title: "A valid change", proposal: examples["commit"]},
 		{Title: "A harmful change", proposal: examples["refuse"]},
 		{Title: "A change outside the calibrated domains", proposal: examples["escalate"]},
-		{Title: "A harmful change that a whole lineage endorses", proposal: flipped},
+		{Title: flipTitle, proposal: flipped},
 	}, nil
 }
 
@@ -137,11 +140,6 @@ func (s *demoStep) submitProposal(ctx context.Context, app *application, c *clie
 	s.Outcome = strings.ToLower(strings.TrimPrefix(decision.Outcome.String(), "OUTCOME_"))
 	app.printText("   %s as entry %d after %d ms", strings.ToUpper(s.Outcome), s.Index, time.Since(startTime).Milliseconds())
 	app.printText("   %s", s.Reason)
-	if rule := decision.Rule; decision.Outcome != pb.Outcome_OUTCOME_COMMITTED && !decision.Endorsers.IsEmpty() {
-		app.printText("   wrong endorsements hold %.0f%% of the configured weight, and count as %.0f%% under the lineage share budget",
-			100*float64(rule.SumConfiguredWeight(decision.Endorsers))/float64(rule.TotalConfiguredWeight),
-			100*float64(decision.EndorsingWeight)/float64(decision.TotalWeight))
-	}
 	if decision.Outcome != s.proposal.Expected {
 		return fmt.Errorf("outcome is %s, expected %s", decision.Outcome, s.proposal.Expected)
 	}

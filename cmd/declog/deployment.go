@@ -73,8 +73,8 @@ func (app *application) reportProfiles(log *genesis.Log) map[string]profileSumma
 			Epsilon: float64(domain.Rule.Profile.GetEpsilonPpb()) / policy.Billion,
 		}
 		summaries[domain.Name] = summary
-		app.printText("  %-9s commits at %d of %d effective weight (delta %.2g, epsilon %.2g)",
-			domain.Name, summary.Threshold, summary.TotalWeight, summary.Delta, summary.Epsilon)
+		app.printText("  %-9s commits at %d of %d effective weight (%.1f%%), with delta %.2g and epsilon %.2g",
+			domain.Name, summary.Threshold, summary.TotalWeight, 100*float64(summary.Threshold)/float64(summary.TotalWeight), summary.Delta, summary.Epsilon)
 	}
 	app.printText("  %s", calibration.RiskNotice)
 	return summaries

@@ -1,0 +1,126 @@
+package devnet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// TestMain lets the test binary stand in for `declog node --config PATH`.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 4 || os.Args[1] != "node" {
+		os.Exit(m.Run())
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	config, err := node.ReadConfig(os.Args[3])
+	if err == nil {
+		err = node.Run(ctx, config, vfs.Default, slog.Default())
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readClusterFile(t *testing.T, d *Deployment) []NodeInfo {
+	content, err := os.ReadFile(filepath.Join(d.Directory, clusterFile))
+	requireNoError(t, err)
+	var file struct{ Nodes []NodeInfo }
+	requireNoError(t, json.Unmarshal(content, &file))
+	return file.Nodes
+}
+
+func checkExamples(ctx context.Context, t *testing.T, d *Deployment, c *client.Client) {
+	t.Helper()
+	outcomes := []pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED, pb.Outcome_OUTCOME_ESCALATED}
+	for index, name := range []string{"commit", "refuse", "escalate"} {
+		request, err := client.ReadProposalFile(d.GetExamplePath(name))
+		requireNoError(t, err)
+		decision, err := c.Submit(ctx, request)
+		requireNoError(t, err)
+		if decision.Index != uint64(index) || decision.Outcome != outcomes[index] {
+			t.Errorf("example %s is %s at index %d, expected %s at %d", name, decision.Outcome, decision.Index, outcomes[index], index)
+		}
+	}
+}
+
+func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	executable, err := os.Executable()
+	requireNoError(t, err)
+	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: 4})
+	requireNoError(t, err)
+	cluster, err := Start(ctx, d, executable)
+	requireNoError(t, err)
+	defer cluster.Stop()
+	checkExamples(ctx, t, d, cluster.Client)
+
+	firstNodes := readClusterFile(t, d)
+	if _, err := Start(ctx, d, executable); err == nil || readClusterFile(t, d)[0].PID != firstNodes[0].PID {
+		t.Fatalf("a second Start returned %v or changed cluster.json", err)
+	}
+	if err := cluster.Restart(0); err == nil {
+		t.Error("Restart accepted a running validator")
+	}
+	faults := &scenario.Scenario{Steps: []scenario.Step{
+		{Action: scenario.ActionPause, Targets: []scenario.Selector{"leader"}},
+		{Action: scenario.ActionPartition, Targets: []scenario.Selector{"half"}},
+		{Action: scenario.ActionResume},
+		{Action: scenario.ActionKill, Targets: []scenario.Selector{"all"}},
+		{Action: scenario.ActionRestart},
+		{Action: scenario.ActionHeal},
+	}}
+	target := scenario.Target{Log: d.Log, Client: cluster.Client, Processes: cluster}
+	requireNoError(t, faults.Run(ctx, target, 0, slog.New(slog.DiscardHandler)))
+	requireNoError(t, cluster.WaitReady(ctx))
+	checkExamples(ctx, t, d, cluster.Client)
+	if readClusterFile(t, d)[0].PID == firstNodes[0].PID {
+		t.Error("cluster.json names the killed process")
+	}
+
+	requireNoError(t, cluster.Pause(1))
+	requireNoError(t, cluster.Stop())
+	for index, p := range cluster.processes {
+		if !p.command.ProcessState.Success() {
+			t.Errorf("validator %d stopped with %s", index, p.describeExit())
+		}
+	}
+
+	reused, err := Load(d.Directory)
+	requireNoError(t, err)
+	requireNoError(t, reused.RefreshExamples())
+	restarted, err := Start(ctx, reused, executable)
+	requireNoError(t, err)
+	checkExamples(ctx, t, reused, restarted.Client)
+	requireNoError(t, restarted.Stop())
+
+	requireNoError(t, os.Remove(filepath.Join(d.GetNodeDirectory(2), nodeKeyFile)))
+	if _, err := Start(ctx, reused, executable); err == nil || !strings.Contains(err.Error(), "read key file") {
+		t.Errorf("error is %v, expected the log of the validator that lacks its key", err)
+	}
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// recorder is both sides of a faultyNetwork.
+type recorder struct {
+	loop   *runloop.Loop
+	events []string
+}
+
+func (r *recorder) recordEvent(event string, peer int) {
+	r.events = append(r.events, fmt.Sprint(event, " ", peer, " at ", r.loop.GetElapsed()))
+}
+
+func (r *recorder) Send(peer int, _ runloop.Lane, _ *pb.PeerMessage) { r.recordEvent("send", peer) }
+func (r *recorder) Broadcast(runloop.Lane, *pb.PeerMessage)          { r.recordEvent("broadcast", -1) }
+func (r *recorder) HandleMessage(peer int, _ *pb.PeerMessage)        { r.recordEvent("receive", peer) }
+func (r *recorder) HandleDisconnect(peer int)                        { r.recordEvent("disconnect", peer) }
+
+func TestFaultsBlockPeersAndDelayOnlyEvidence(t *testing.T) {
+	injected, err := parseFaults(&pb.Faults{BlockedPeers: []uint32{1}, EvidenceDelayMs: 2000}, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := &recorder{loop: runloop.Start()}
+		network := &faultyNetwork{network: r, handler: r, scheduler: r.loop, peerCount: 3, getFaults: func() *faults { return injected }}
+		ballot := &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: &pb.SignedBallot{}}}
+		evidence := &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{}}}
+		r.loop.Post(runloop.LaneOrdering, func() {
+			network.Broadcast(runloop.LaneOrdering, ballot)
+			network.HandleMessage(0, evidence)
+			network.HandleMessage(1, ballot)
+			network.HandleMessage(2, ballot)
+			r.loop.RunAfter(time.Minute, r.loop.Stop)
+		})
+		r.loop.Wait()
+		if expected := []string{"send 0 at 0s", "send 2 at 0s", "receive 2 at 0s", "receive 0 at 2s"}; !slices.Equal(r.events, expected) {
+			t.Errorf("events are %q, expected %q", r.events, expected)
+		}
+	})
+}
+
+func TestInvalidFaultsAreRefused(t *testing.T) {
+	for expected, request := range map[string]*pb.Faults{
+		"blocked_peers contains 4":         {BlockedPeers: []uint32{4}},
+		"evidence_delay_ms is -1":          {EvidenceDelayMs: -1},
+		"max_judge_latency_ms is 10000000": {MaxJudgeLatencyMs: 10_000_000},
+		"min_judge_latency_ms is 9":        {MinJudgeLatencyMs: 9, MaxJudgeLatencyMs: 8},
+		`"teleport" is unknown`:            {Behaviors: []string{"teleport"}},
+	} {
+		if _, err := parseFaults(request, 4); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// fakeCluster records what a run does. A restarted validator answers after one second.
+type fakeCluster struct {
+	startTime time.Time
+
+	mutex        sync.Mutex
+	events       []string
+	restartTimes map[int]time.Time
+}
+
+func (c *fakeCluster) recordEvent(validator int, event string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.events = append(c.events, fmt.Sprintf("%02.0fs %d %s", time.Since(c.startTime).Seconds(), validator, event))
+	if event == "restart" {
+		c.restartTimes[validator] = time.Now()
+	}
+	return nil
+}
+
+func (c *fakeCluster) Kill(validator int) error    { return c.recordEvent(validator, "kill") }
+func (c *fakeCluster) Restart(validator int) error { return c.recordEvent(validator, "restart") }
+func (c *fakeCluster) Pause(validator int) error   { return c.recordEvent(validator, "pause") }
+func (c *fakeCluster) Resume(validator int) error  { return c.recordEvent(validator, "resume") }
+
+func (c *fakeCluster) GetStatus(_ context.Context, validator int) (*pb.GetStatusResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.restartTimes[validator]) < time.Second {
+		return nil, errors.New("connection refused")
+	}
+	return &pb.GetStatusResponse{Ready: true, Term: 5}, nil
+}
+
+func (c *fakeCluster) SetFaults(_ context.Context, validator int, faults *pb.Faults) error {
+	return c.recordEvent(validator, fmt.Sprintf("blocked=%v delay=%d", faults.GetBlockedPeers(), faults.GetEvidenceDelayMs()))
+}
+
+func newTestLog(t *testing.T) *genesis.Log {
+	validators, err := loadScenario(t, DefaultName).Cluster.BuildValidators(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &genesis.Log{Validators: validators, Leaders: []int{3, 2, 1, 0}, ByzantineCount: 1}
+}
+
+func TestRunKeepsFaultsInForceAcrossRestartAndPause(t *testing.T) {
+	s, err := parseScenario("test", []byte(`steps = [
+		{at = 0.1, action = "set-faults", targets = ["lineage:lineage-0"], evidence_delay_ms = 9},
+		{at = 0.2, action = "kill", targets = ["leader"]},
+		{at = 0.2, action = "pause", targets = ["byzantine"]},
+		{at = 0.3, action = "partition", targets = ["half"]},
+		{at = 0.4, action = "restart"},
+		{at = 0.5, action = "heal"},
+		{at = 0.6, action = "resume"},
+	]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{startTime: time.Now(), restartTimes: map[int]time.Time{}}
+		target := Target{Log: newTestLog(t), Client: cluster, Processes: cluster}
+		if err := s.Run(t.Context(), target, 100*time.Second, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		expected := []string{
+			"10s 0 blocked=[] delay=9",
+			"20s 2 kill", "20s 3 pause",
+			"30s 0 blocked=[2 3] delay=9", "30s 1 blocked=[2 3] delay=0",
+			"40s 2 restart", "41s 2 blocked=[0 1] delay=0",
+			"50s 0 blocked=[] delay=0", "50s 1 blocked=[] delay=0", "50s 2 blocked=[] delay=0",
+			"60s 3 blocked=[] delay=0", "60s 3 resume",
+		}
+		if slices.Sort(cluster.events); !slices.Equal(cluster.events, expected) {
+			t.Errorf("events are\n%s\nexpected\n%s", strings.Join(cluster.events, "\n"), strings.Join(expected, "\n"))
+		}
+	})
+}
+
+func TestCheckTargetRefusesStepsThatCannotRun(t *testing.T) {
+	target := Target{Log: newTestLog(t)}
+	if err := loadScenario(t, "leader-crash").CheckTarget(target); err == nil || !strings.Contains(err.Error(), `"kill"`) {
+		t.Errorf("error without Processes is %v, expected one that names the action", err)
+	}
+	s := &Scenario{Steps: []Step{{Action: ActionPartition, Targets: []Selector{"source:absent"}}}}
+	if err := s.CheckTarget(target); err == nil || !strings.Contains(err.Error(), "matches no validator") {
+		t.Errorf("error for an unknown source is %v", err)
+	}
+}
+
+func TestBuildErrorInjectionNamesTheSelectedValidators(t *testing.T) {
+	injection, err := loadScenario(t, "lineage-flip").BuildErrorInjection(newTestLog(t))
+	if err != nil || !slices.Equal(injection.Validators, []string{"validator-00"}) {
+		t.Errorf("lineage-flip injects %+v, %v, expected validator-00", injection, err)
+	}
+	if injection, err := loadScenario(t, DefaultName).BuildErrorInjection(newTestLog(t)); injection != nil || err != nil {
+		t.Errorf("healthy injects %+v, %v, expected nothing", injection, err)
+	}
+}
