@@ -167,6 +167,7 @@ func TestReadRefusesMalformedStatements(t *testing.T) {
 		"truncated rationale":   {"00" + "1c010000", "ends inside"},
 		"offset overflow":       {"00" + "80" + maxUint32 + "00", "exceeds 32 bits"},
 		"height overflow":       {"00" + "40" + maxUint64 + "4001", "exceeds 0"},
+		"repeated height":       {"00" + "c00105" + "c00000", "expected at least 1"},
 		"wide integer":          {"00" + "80" + maxUint64, "exceeds 4294967295"},
 		"statement count":       {"00" + strings.Repeat("01", MaxStatements+1), "more than 16384"},
 	} {

@@ -136,6 +136,9 @@ func (r *Reader) readRecord(record *Record) {
 func (r *Reader) readPosition(flags byte, position *Position) {
 	if flags&flagHeight != 0 {
 		heightDelta := r.readVarint(math.MaxUint64 - position.Height)
+		if heightDelta == 0 {
+			r.setError(fmt.Errorf("height delta after height %d is 0, expected at least 1", position.Height))
+		}
 		*position = Position{Height: position.Height + heightDelta}
 	}
 	offsetDelta := uint32(1)
