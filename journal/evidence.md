@@ -5,7 +5,7 @@
 Each of 64 validators receives every bundle. At 2,000 bundles of 50 KB a second, plain broadcast moves 6.3 GB/s,
 and each microsecond at a receiver costs 64 in the cluster. The ingress's work is paid once, so it may be traded for the receivers'.
 
-All figures are microbenchmarks on one core of a shared AMD EPYC VM whose load average was 18 to 40, with 1,000 generated
+Unless stated otherwise, figures are microbenchmarks on one core of a shared AMD EPYC VM whose load average was 18 to 40, with 1,000 generated
 bundles. Times are the median of three runs, with the range in brackets.
 
 ## Compress each item, not the bundle
@@ -43,6 +43,9 @@ Asking the receivers would add a round trip or a small message per peer; a wrong
 | Receiver | 129 us (123 to 138) | 92 us (90 to 124) |
 | Receiver's allocation | 58.9 KB | 44.2 KB |
 | Ingress | 346 us (312 to 445) | 306 us (276 to 320) |
+
+End to end, with `declog bench --validators 16 --rate 300 --duration 8s --seed S` and the cache capacity set to 0 for the comparison,
+all traffic per decision fell from 281, 288 and 286 KB to 212, 219 and 217 KB for seeds 11 to 13. Commit p99 was 133 to 140 ms either way.
 
 On `incompressible` bundles the cache changes nothing measurable at a receiver: 80 us (77 to 86) against 82 us (79 to 85).
 
