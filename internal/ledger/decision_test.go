@@ -21,6 +21,8 @@ import (
 const judgeTimeout = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
 
 // queueDistinctVotes makes each validator cite a location of its own, which leaves every vote unconfirmed.
+const uncertain = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
+
 func (h *harness) queueDistinctVotes(validators validatorset.Set, id signing.Digest, newVote func(location string) *pb.Vote) {
 	for validator := range validators.All() {
 		h.queueVote(validatorset.New(validator), id, newVote(fmt.Sprint("L", validator)))
@@ -156,6 +158,10 @@ func TestSlowLineageIsHeard(t *testing.T) {
 		}, escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT},
 		"is uncertain": {func(h *harness, id signing.Digest) *Result {
 			h.queueVote(firstLineage, id, newAbstention(uncertain))
+			return h.executeBlock(0)
+		}, committed, 0},
+		"fails its justification check": {func(h *harness, id signing.Digest) *Result {
+			h.queueVote(firstLineage, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
 			return h.executeBlock(0)
 		}, committed, 0},
 		"times out": {func(h *harness, id signing.Digest) *Result {

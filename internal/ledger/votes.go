@@ -109,7 +109,7 @@ func (t *voteTable) applyAbstention(validator int, record *ballot.Record) bool {
 	if reason == pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED || pb.AbstentionReason_name[int32(reason)] == "" || record.MissingObligation > t.obligationCount {
 		return false
 	}
-	if index := t.findAbstention(validator); index >= 0 && (t.abstentions[index].reason == uncertain || reason != uncertain) {
+	if index := t.findAbstention(validator); index >= 0 && (!isAwaitingJudge(t.abstentions[index].reason) || isAwaitingJudge(reason)) {
 		return false
 	}
 	t.removeAbstention(validator)
@@ -122,7 +122,10 @@ func (t *voteTable) applyAbstention(validator int, record *ballot.Record) bool {
 	return true
 }
 
-const uncertain = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
+// isAwaitingJudge reports whether a verdict may still follow an abstention for this reason.
+func isAwaitingJudge(reason pb.AbstentionReason) bool {
+	return reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
+}
 
 func (t *voteTable) findAbstention(validator int) int {
 	return slices.IndexFunc(t.abstentions, func(a abstention) bool { return a.validators.Contains(validator) })
@@ -183,11 +186,11 @@ func (t *voteTable) getVerdict(validator int) pb.Verdict {
 	}
 }
 
-// getAnswered returns the validators whose judge has answered: with a final vote, or that it is uncertain.
+// getAnswered returns the validators from which no further verdict is expected.
 func (t *voteTable) getAnswered() validatorset.Set {
 	answered := t.endorsedBy.Union(t.rejectedBy)
 	for _, row := range t.abstentions {
-		if row.reason == uncertain {
+		if !isAwaitingJudge(row.reason) {
 			answered = answered.Union(row.validators)
 		}
 	}

@@ -108,7 +108,7 @@ func (in *ingress) handleLedgerError(entered *admission, err error) {
 	case errors.Is(err, ledger.ErrDuplicateKey):
 		in.close(entered)
 		var index *uint64
-		in.config.Scheduler.RunJob(runloop.PoolDisk, func() { index, err = in.findDecision(entered.keyID, entered.ProposalID) }, func() {
+		in.config.Scheduler.RunJob(runloop.PoolDisk, func() { index, err = in.findDecision(entered.attempt.GetSignedProposal().GetProposal()) }, func() {
 			switch {
 			case err != nil:
 				in.fail(entered, err)

@@ -109,7 +109,7 @@ func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
 	switch {
 	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
 		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
-	case !t.hasBundle && now-t.admittedAt >= timeout:
+	case t.signed == nil && now-t.admittedAt >= timeout:
 		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
 }

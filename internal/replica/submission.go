@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
@@ -55,17 +57,10 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, err
 	}
 
-	// The ledger remembers a key for one proposal lifetime after its decision. This time is read before the
-	// lookup, so a decision that the lookup misses is still remembered when the proposal expires.
-	ledgerTimeMs := r.ingress.ledgerTimeMs.Load()
-	if submission.decidedIndex, err = r.findDecision(submission.keyID, submission.ProposalID); err != nil {
+	if submission.decidedIndex, err = r.checkIdempotencyKey(signed); err != nil {
 		return nil, err
 	} else if submission.decidedIndex != nil {
 		return submission, nil
-	}
-	if latestMs := ledgerTimeMs + log.Parameters.GetMaxProposalLifetimeMs(); signed.GetExpiresAtMs() > latestMs {
-		return nil, fmt.Errorf("%w: expires_at_ms %d is after %d, this validator's ledger time plus the maximum lifetime",
-			ErrExpired, signed.GetExpiresAtMs(), latestMs)
 	}
 
 	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
@@ -98,14 +93,28 @@ func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID sign
 	return nil
 }
 
-// findDecision returns the index of the entry with the idempotency key, or nil if the log has none.
-func (r *Replica) findDecision(keyID, proposalID signing.Digest) (*uint64, error) {
+// checkIdempotencyKey returns the index of the proposal's entry. If it returns nil without an error,
+// the signature cannot lead to a second entry for its key.
+func (r *Replica) checkIdempotencyKey(signed *pb.SignedProposal) (*uint64, error) {
+	// The ledger remembers a key for one proposal lifetime after its decision. This time is read before the
+	// lookup, so a decision that the lookup misses is still remembered when the signature expires.
+	latestMs := r.ingress.ledgerTimeMs.Load() + r.config.Log.Parameters.GetMaxProposalLifetimeMs()
+	index, err := r.findDecision(signed.GetProposal())
+	if index == nil && err == nil && signed.GetExpiresAtMs() > latestMs {
+		return nil, fmt.Errorf("%w: expires_at_ms %d is after %d, this validator's ledger time plus the maximum lifetime",
+			ErrExpired, signed.GetExpiresAtMs(), latestMs)
+	}
+	return index, err
+}
+
+// findDecision returns the index of the entry with the proposal's idempotency key, or nil if the log has none.
+func (r *Replica) findDecision(proposal *pb.Proposal) (*uint64, error) {
 	if r.GetView() == nil {
 		return nil, errCatchingUp
 	}
 	store := r.config.Store
 	_, hadGap := store.GetEntryGap()
-	index, err := store.FindKey(keyID)
+	index, err := store.FindKey(signing.HashIdempotencyKey(proposal))
 	if errors.Is(err, storage.ErrNotFound) {
 		if _, hasGap := store.GetEntryGap(); hadGap || hasGap {
 			return nil, fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
@@ -119,7 +128,7 @@ func (r *Replica) findDecision(keyID, proposalID signing.Digest) (*uint64, error
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if signing.HashProposal(entries[0].GetDecision().GetSignedProposal().GetProposal()) != proposalID {
+	if !proto.Equal(entries[0].GetDecision().GetSignedProposal().GetProposal(), proposal) {
 		return nil, newKeyConflict(index)
 	}
 	return &index, nil

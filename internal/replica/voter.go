@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -46,8 +47,10 @@ type task struct {
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
-	hasBundle       bool
-	isChecked       bool
+	// signed is set once the bundle has arrived.
+	signed *pb.SignedProposal
+	// isEvidenceChecked and an unused idempotency key together make isChecked.
+	isEvidenceChecked, isLookingUpKey, isChecked bool
 	judgment
 
 	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
@@ -84,7 +87,7 @@ func (v *voter) HandleShard(attemptID signing.Digest) {
 
 func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
 	t := v.ensureTask(attemptID)
-	t.hasBundle = true
+	t.signed = attempt.GetSignedProposal()
 	proposal := attempt.GetSignedProposal().GetProposal()
 	domain := v.config.Log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	change, err := justification.ParseChange(proposal.GetChange())
@@ -100,8 +103,25 @@ func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, rece
 
 func (v *voter) HandleCheck(attemptID signing.Digest) {
 	t := v.ensureTask(attemptID)
-	t.isChecked = true
-	v.markUnsent(t)
+	t.isEvidenceChecked = true
+	v.completeCheck(t)
+}
+
+// completeCheck vouches for an attempt unless its idempotency key is decided. The ledger's duplicate window is
+// short, so without this lookup a faulty ingress could have a client's late retry decided a second time.
+func (v *voter) completeCheck(t *task) {
+	if !t.isEvidenceChecked || t.isChecked || t.isLookingUpKey || t.signed == nil {
+		return
+	}
+	t.isLookingUpKey = true
+	signed, isUnused := t.signed, false
+	v.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		index, err := v.checkIdempotencyKey(signed)
+		isUnused = index == nil && err == nil
+	}, func() {
+		t.isLookingUpKey, t.isChecked = false, isUnused
+		v.markUnsent(t)
+	})
 }
 
 func (v *voter) HandleExpiry(attemptID signing.Digest) { v.removeTask(attemptID) }
@@ -185,9 +205,10 @@ func (v *voter) reconcile() {
 		switch {
 		case t.admitted != nil && isParticipating:
 			v.requireEvidence(t, now-t.admittedAt)
+			v.completeCheck(t)
 			v.startJudging(t)
 			v.checkJudgeTimeout(t, now)
-		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && !t.hasBundle:
+		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.signed == nil:
 			// With evidence, the task ends through HandleExpiry.
 			v.removeTask(t.id)
 		}
@@ -198,8 +219,8 @@ func (v *voter) reconcile() {
 func (v *voter) requireEvidence(t *task, age time.Duration) {
 	attempt := t.admitted
 	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && age >= checkWideningDelay
-	needsCheck := !t.isChecked && !attempt.IsAvailable() && (lacksOnlyChecks || evidence.IsChecker(v.config.Log, t.id, v.config.Self))
-	lacksEvidence := t.shardSyncNumber == 0 || !t.hasBundle
+	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && (lacksOnlyChecks || evidence.IsChecker(v.config.Log, t.id, v.config.Self))
+	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil
 	if (lacksEvidence && age >= pullDelay) || (needsCheck && !lacksEvidence) {
 		v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck)
 	}
