@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// commitDeadline is the promised time from a heal to a commit.
+	commitDeadline = 10 * time.Second
+	// settlingTimeout exceeds the decision deadline and the lifetime of a signature.
+	settlingTimeout = 100 * time.Second
+	repairTimeout   = 40 * time.Second
+)
+
+// checkCommitResumes submits a valid change, and fails unless its client has a verified commit within commitDeadline.
+func (s *simulation) checkCommitResumes() time.Duration {
+	submittedAt, probe := s.now, s.submit(requestOptions{hedgeDelay: 500 * time.Millisecond})
+	s.runUntil(commitDeadline, 50*time.Millisecond, func() error {
+		if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED {
+			return fmt.Errorf("no commit after the heal: %v has last error %w", probe, probe.lastError)
+		}
+		return nil
+	})
+	return probe.decidedAt - submittedAt
+}
+
+// findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.
+func (s *simulation) findUnansweredRequest() error {
+	for _, r := range s.requests {
+		index, isKeyDecided := s.checker.indexesByKey[r.proposal.GetIdempotencyKey()]
+		isDecided := isKeyDecided && s.checker.entries[index].ProposalID == r.proposalID
+		switch {
+		case !r.isAnswered():
+			return fmt.Errorf("%v has no answer; the last error is %w", r, r.lastError)
+		case !isDecided && (r.receipt != nil || r.isStored):
+			return fmt.Errorf("%v was confirmed, but the log has no decision", r)
+		case r.receipt != nil && !proto.Equal(r.receipt.GetEntry(), s.checker.entries[index].Entry):
+			s.failf("%v has a receipt for index %d that differs from the log", r, r.receipt.GetEntry().GetIndex())
+		}
+	}
+	return nil
+}
+
+// checkHistoryIsComplete waits until every honest node holds every entry, block and shard.
+func (s *simulation) checkHistoryIsComplete() {
+	incomplete, height := s.listHonestNodes(), uint64(len(s.checker.finalizedIDs))
+	s.runUntil(repairTimeout, 250*time.Millisecond, func() (firstErr error) {
+		incomplete = slices.DeleteFunc(incomplete, func(n *node) bool {
+			err := n.findMissingHistory(height)
+			if err != nil && firstErr == nil {
+				firstErr = fmt.Errorf("%v has incomplete history: %w", n, err)
+			}
+			return err == nil
+		})
+		return firstErr
+	})
+}
+
+// findMissingHistory reads all entries and shards, and the blocks up to height. A failed read starts a repair.
+func (n *node) findMissingHistory(height uint64) error {
+	p := n.process
+	if p == nil {
+		return errProcessStopped
+	}
+	status := p.replica.GetStatus()
+	if !status.GetReady() || status.GetLogSize() < uint64(len(n.checker.entries)) || status.GetHeight() < height ||
+		!status.GetHistoryComplete() && !n.exceedsByzantineCount {
+		return fmt.Errorf("status is %v", status)
+	}
+	var lastErr error
+	for index, decision := range n.checker.entries {
+		if encoded, err := p.store.GetEntries(uint64(index), 1, math.MaxInt32); err != nil {
+			lastErr = err
+		} else if !slices.Equal(encoded[0], signing.Marshal(decision.Entry)) {
+			n.failf("%v holds a wrong entry at index %d", n, index)
+		}
+		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil {
+			lastErr = err
+		}
+		if !n.exceedsByzantineCount && !hasShard(p.store, decision.Entry.GetDecision().GetEncoding()) {
+			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
+		}
+	}
+	for index, id := range n.checker.finalizedIDs[:height] {
+		if block, err := p.store.GetBlock(uint64(index + 1)); err != nil {
+			lastErr = err
+		} else if signing.HashBlockHeader(block.GetHeader()) != id {
+			n.failf("fork: %v holds another block at height %d", n, index+1)
+		}
+	}
+	if lastErr != nil && status.GetHistoryComplete() && !n.disk.hasDamage {
+		n.failf("%v reports a complete history, but %v", n, lastErr)
+	}
+	return lastErr
+}
+
+// checkEvidenceIsRetrievable restores the bundle of every entry through a random honest node.
+func (s *simulation) checkEvidenceIsRetrievable() {
+	outstandingCount, honestNodes := len(s.checker.entries), s.listHonestNodes()
+	for _, decision := range s.checker.entries {
+		n, expected := drawElement(s, honestNodes), s.requestsByID[decision.ProposalID].source.Bundle
+		n.process.replica.RetrieveBundle(decision.Entry.GetDecision(), func(restored *bundle.Bundle, err error) {
+			if outstandingCount--; err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
+				s.failf("the evidence of entry %d is lost or wrong at %v: %v", decision.Index, n, err)
+			}
+		})
+	}
+	s.runUntil(repairTimeout, 20*time.Millisecond, func() error {
+		if outstandingCount > 0 {
+			return fmt.Errorf("%d retrievals of evidence have not ended", outstandingCount)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+)
+
+const (
+	// startTimeMs is the true Unix time at the start of every simulation.
+	startTimeMs = 1_800_000_000_000
+	// snapshotIntervalBlocks is small, so that an outage of a few seconds needs a snapshot transfer.
+	snapshotIntervalBlocks = 32
+	// evidenceRenewalInterval is shorter than the time for which generated evidence is fresh.
+	evidenceRenewalInterval = 12 * time.Hour
+)
+
+// committee selects a genesis.
+type committee struct {
+	validatorCount int
+	// byzantineCount is f.
+	byzantineCount int
+	// heavyWeight, if not 0, is the configured weight of each member of lineage-0. All others have weight 1.
+	heavyWeight uint32
+}
+
+type generatorKey struct {
+	committee
+	issuedAtMs int64
+}
+
+// Compiling policies costs more than a typical seed, so simulations share the immutable results.
+var fixtures, generators sync.Map
+
+func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
+	value, _ := cache.LoadOrStore(key, sync.OnceValue(build))
+	return value.(func() T)()
+}
+
+func (c committee) getFixture() *genesistest.Fixture {
+	return loadOrBuild(&fixtures, c, func() *genesistest.Fixture {
+		return genesistest.New(c.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
+			configuration := source.GetConfiguration()
+			configuration.ByzantineCount = uint32(c.byzantineCount)
+			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			for _, validator := range configuration.GetValidators() {
+				if c.heavyWeight > 0 && validator.GetLineage() == "lineage-0" {
+					validator.Weight = c.heavyWeight
+				}
+			}
+		})
+	})
+}
+
+// getGenerator returns a source of cases whose evidence is fresh at the simulated time now.
+func (c committee) getGenerator(now time.Duration) *workload.Generator {
+	issuedAtMs := startTimeMs + now.Truncate(evidenceRenewalInterval).Milliseconds()
+	return loadOrBuild(&generators, generatorKey{c, issuedAtMs}, func() *workload.Generator {
+		fixture := c.getFixture()
+		return mustSucceed(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: issuedAtMs}))
+	})
+}
+
+// mustSucceed is for operations that no simulated fault reaches.
+func mustSucceed[T any](value T, err error) T {
+	requireNoError(err)
+	return value
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// network holds the conditions of all links. Without faults, each lane of a link delivers in order.
+type network struct {
+	baseLatency time.Duration
+	// links is indexed by the sending and the receiving node.
+	links [][]link
+
+	lossRate, duplicationRate float64
+	// With probability delayRate, a message is held for up to maxDelay and overtaken by later ones.
+	delayRate float64
+	maxDelay  time.Duration
+}
+
+type link struct {
+	// blockCount is the number of partitions that cut the link.
+	blockCount    int
+	lastArrivalAt [runloop.LaneBulk + 1]time.Duration
+}
+
+func (p *process) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
+	if p.observeSend(message) {
+		for _, receiver := range p.nodes {
+			p.transmit(receiver, lane, message)
+		}
+	}
+}
+
+func (p *process) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if p.observeSend(message) {
+		for _, receiver := range p.nodesByValidator[peer] {
+			p.transmit(receiver, lane, message)
+		}
+	}
+}
+
+// observeSend reports whether the process can still send.
+func (p *process) observeSend(message *pb.PeerMessage) bool {
+	if !p.isStopped {
+		p.checker.observeMessage(p, message)
+	}
+	return !p.isStopped
+}
+
+func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessage) {
+	conditions, target := &n.network, receiver.process
+	route := &conditions.links[n.index][receiver.index]
+	if receiver.validator == n.validator || target == nil || route.blockCount > 0 || n.drawChance(conditions.lossRate) {
+		return
+	}
+	deliver := func() {
+		if n.tracesMessages {
+			n.tracef("%v -> %v: %s", n, receiver, describeMessage(message))
+		}
+		target.handler.HandleMessage(n.validator, message)
+	}
+	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], n.now+n.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
+	delay := route.lastArrivalAt[lane] - n.now
+	if message.GetEvidence() != nil {
+		delay += receiver.evidenceDelay
+	}
+	if n.drawChance(conditions.delayRate) {
+		delay += n.drawDuration(0, conditions.maxDelay)
+	}
+	n.scheduleEvent(delay, target, deliver)
+	if n.drawChance(conditions.duplicationRate) {
+		n.scheduleEvent(delay+n.drawDuration(0, 2*time.Second), target, deliver)
+	}
+}
+
+// resetConnection tells peer that its connection to n is lost.
+func (n *node) resetConnection(peer *node) {
+	if target := peer.process; target != nil && peer.validator != n.validator {
+		n.scheduleEvent(n.network.baseLatency, target, func() { target.replica.HandleDisconnect(n.validator) })
+	}
+}
+
+// blockLinks drops what senders send to receivers, until the returned function is called.
+func (s *simulation) blockLinks(senders, receivers []*node) (unblock func()) {
+	s.tracef("block %v -> %v", senders, receivers)
+	addBlocks := func(count int) {
+		for _, sender := range senders {
+			for _, receiver := range receivers {
+				s.network.links[sender.index][receiver.index].blockCount += count
+			}
+		}
+	}
+	addBlocks(1)
+	return func() {
+		s.tracef("unblock %v -> %v", senders, receivers)
+		addBlocks(-1)
+	}
+}
+
+// partition separates side from all other nodes in both directions, until the returned function is called.
+func (s *simulation) partition(side []*node) (unblock func()) {
+	others := s.listOthers(side)
+	unblockOutgoing, unblockIncoming := s.blockLinks(side, others), s.blockLinks(others, side)
+	return func() {
+		unblockOutgoing()
+		unblockIncoming()
+	}
+}
+
+// describeMessage returns the names of the nested message bodies and a digest of the content.
+func describeMessage(message *pb.PeerMessage) string {
+	var description string
+	for current := message.ProtoReflect(); current.Descriptor().Oneofs().Len() > 0; {
+		field := current.WhichOneof(current.Descriptor().Oneofs().Get(0))
+		if field == nil || field.Message() == nil {
+			break
+		}
+		description, current = description+string(field.Name())+" ", current.Get(field).Message()
+	}
+	return description + signing.Hash("trace", signing.Marshal(message)).String()[:8]
+}

@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// reopenInterval is the time after which a validator reopens a failed store, as in package node.
+	reopenInterval = time.Second
+	// maxOutstandingCallbacks bounds the timers and jobs of one honest replica.
+	maxOutstandingCallbacks = 5000
+)
+
+// node is a machine with a validator's key. A twin is a second node with the same key.
+type node struct {
+	*simulation
+	index, validator int
+	logger           *slog.Logger
+	disk             disk
+	// process is nil while the node is down.
+	process *process
+	// isByzantine nodes are exempt from all checks.
+	isByzantine bool
+	behaviors   []string
+
+	clockOffset   time.Duration
+	judgeLatency  time.Duration
+	diskLatency   time.Duration
+	evidenceDelay time.Duration
+}
+
+// process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
+type process struct {
+	*node
+	replica   *replica.Replica
+	store     *storage.Store
+	handler   messageHandler
+	startedAt time.Duration
+	isStopped bool
+	isPaused  bool
+	// deferred holds the callbacks that became due during a pause.
+	deferred             []func()
+	outstandingCallbacks int
+	observation          processObservation
+}
+
+func (s *simulation) addNode(validator int) *node {
+	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}}
+	n.logger = s.newLogger(n)
+	s.nodes = append(s.nodes, n)
+	s.nodesByValidator[validator] = append(s.nodesByValidator[validator], n)
+	return n
+}
+
+func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
+
+// start starts a process unless one runs.
+func (n *node) start() {
+	if n.process != nil {
+		return
+	}
+	n.tracef("%v: start", n)
+	p := &process{node: n, startedAt: n.now}
+	n.process, p.observation = p, n.checker.observeStart()
+	store, recovered, err := n.openStore(errorfs.Wrap(n.disk.files, errorfs.InjectorFunc(p.injectDiskFault)))
+	if err != nil {
+		p.handleFailure(err)
+		return
+	}
+	config := replica.Config{
+		Log: n.log, Self: n.validator, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p,
+		Judge: p.newJudgeFunc(), Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
+	}
+	p.store = store
+	p.startReplica(config)
+}
+
+func (p *process) handleFailure(err error) {
+	if p.isStopped {
+		return
+	}
+	if p.disk.writeError == nil && p.disk.readError == nil && !isInjected(err) {
+		p.failf("%v failed on a working disk: %v", p, err)
+	}
+	p.tracef("%v: storage failure: %v", p, err)
+	p.kill()
+	p.runAfter(reopenInterval, p.start)
+}
+
+// stop ends the process without any notice to its peers.
+func (n *node) stop() {
+	if n.process != nil {
+		n.process.isStopped = true
+		n.process = nil
+	}
+	n.disk.crash = nil
+}
+
+// kill ends the process. The page cache survives, and peers see their connections reset.
+func (n *node) kill() {
+	n.tracef("%v: kill", n)
+	n.stop()
+	for _, peer := range n.nodes {
+		n.resetConnection(peer)
+	}
+}
+
+func (n *node) cutPower() {
+	n.tracef("%v: power loss", n)
+	n.stop()
+	n.dropUnsyncedWrites()
+}
+
+// replaceDisk stops the node and gives it other files, such as a backup.
+func (n *node) replaceDisk(files *vfs.MemFS) {
+	n.tracef("%v: replace the disk", n)
+	n.stop()
+	n.disk.files = files
+}
+
+func (n *node) setPaused(isPaused bool) {
+	p := n.process
+	if p == nil || p.isPaused == isPaused {
+		return
+	}
+	n.tracef("%v: paused = %v", n, isPaused)
+	deferred := p.deferred
+	p.isPaused, p.deferred = isPaused, nil
+	for _, callback := range deferred {
+		p.runCallback(callback)
+	}
+}
+
+func (p *process) runCallback(callback func()) {
+	switch {
+	case p.isStopped:
+	case p.isPaused:
+		p.deferred = append(p.deferred, callback)
+	default:
+		callback()
+		p.checker.checkCatchUp(p)
+	}
+}
+
+func (p *process) GetElapsed() time.Duration { return p.now - p.startedAt }
+
+func (p *process) GetWallClockMs() int64 { return startTimeMs + (p.now + p.clockOffset).Milliseconds() }
+
+func (p *process) RunAfter(delay time.Duration, callback func()) {
+	if p.outstandingCallbacks++; p.outstandingCallbacks > maxOutstandingCallbacks && !p.isByzantine {
+		p.failf("%v has more than %d outstanding timers and jobs", p, maxOutstandingCallbacks)
+	}
+	p.scheduleEvent(delay, p, func() {
+		p.outstandingCallbacks--
+		callback()
+	})
+}
+
+// RunJob makes work and done separate events, so that jobs overtake each other and a crash can come between the two.
+func (p *process) RunJob(pool runloop.Pool, work, done func()) {
+	maxDelay := 300 * time.Microsecond
+	if pool != runloop.PoolEvidence {
+		maxDelay = 2*time.Millisecond + p.diskLatency
+	}
+	p.RunAfter(p.drawDuration(0, maxDelay), func() {
+		work()
+		p.RunAfter(p.drawDuration(0, maxDelay/4), done)
+	})
+}
+
+func (p *process) Sign(message signing.Digest) []byte {
+	p.checker.observeSignature(p, message)
+	return p.fixture.Validators[p.validator].Sign(message)
+}
+
+// newJudgeFunc returns a judge that errs only as a case's injection says, except on borderline cases.
+// Its errors on those are drawn anew for each process, as a model's would be.
+func (p *process) newJudgeFunc() replica.JudgeFunc {
+	exact := simulated.New(simulated.Config{Seed: p.seed}, p.log.Validators, p.validator)
+	noisy := simulated.New(simulated.Config{Seed: p.random.Uint64(), WrongRejectionRate: 0.4}, p.log.Validators, p.validator)
+	return func(judged *justification.Case, done func(judge.Judgment, error)) {
+		selected, source := exact, p.requestsByID[judged.ProposalID]
+		if source != nil && source.isBorderline {
+			selected = noisy
+		}
+		judgment, _ := selected.Decide(judged)
+		if source != nil {
+			source.recordVerdict(p.validator, judgment.Vote.GetVerdict())
+		}
+		p.RunAfter(p.drawDuration(p.judgeLatency/2, p.judgeLatency+time.Millisecond), func() { done(judgment, nil) })
+	}
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed      = flag.Uint64("sim.first", 0, "first seed of TestSeeds")
+	seedCount      = flag.Uint64("sim.count", 60, "number of seeds of TestSeeds")
+	printsTrace    = flag.Bool("sim.trace", false, "print faults, answers, entries and the replicas' logs")
+	tracesMessages = flag.Bool("sim.messages", false, "with -sim.trace, also print each delivered message")
+)
+
+// newTracedSimulation applies the trace flags.
+func newTracedSimulation(seed uint64) *simulation {
+	s := newSimulation(seed)
+	if *printsTrace {
+		s.trace, s.tracesMessages = os.Stdout, *tracesMessages
+	}
+	return s
+}
+
+// TestSeeds runs a range of seeds on all cores.
+func TestSeeds(t *testing.T) {
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	var mutex sync.Mutex
+	var recoveryTimes []time.Duration
+	var entryCount int
+	runCounts := map[int]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < *seedCount; offset = startedCount.Add(1) - 1 {
+				s := newTracedSimulation(*firstSeed + offset)
+				if err := s.run(runRandomFaults); err != nil {
+					t.Error(err)
+					continue
+				}
+				mutex.Lock()
+				runCounts[s.committee.validatorCount]++
+				recoveryTimes = append(recoveryTimes, s.recoveryTime)
+				entryCount += len(s.checker.entries)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d of %d seeds from %d passed, with %d decisions", len(recoveryTimes), *seedCount, *firstSeed, entryCount)
+	for _, validatorCount := range slices.Sorted(maps.Keys(runCounts)) {
+		t.Logf("%d validators: %d seeds", validatorCount, runCounts[validatorCount])
+	}
+	if count := len(recoveryTimes); count > 0 {
+		slices.Sort(recoveryTimes)
+		t.Logf("heal to commit: p50 %v, p99 %v, maximum %v", recoveryTimes[count/2], recoveryTimes[count*99/100], recoveryTimes[count-1])
+	}
+}
+
+func TestSameSeedGivesSameTrace(t *testing.T) {
+	t.Parallel()
+	recordTrace := func(seed uint64) []string {
+		var trace bytes.Buffer
+		s := newSimulation(seed)
+		s.trace, s.tracesMessages = &trace, true
+		if err := s.run(runRandomFaults); err != nil {
+			t.Fatal(err)
+		}
+		return strings.Split(trace.String(), "\n")
+	}
+	var previous []string
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+		first, second := recordTrace(seed), recordTrace(seed)
+		for index := range min(len(first), len(second)) {
+			if first[index] != second[index] {
+				t.Fatalf("seed %d: line %d of the trace is %q, then %q", seed, index+1, first[index], second[index])
+			}
+		}
+		if slices.Equal(first, previous) {
+			t.Fatalf("seeds %d and %d give the same trace", seed-1, seed)
+		}
+		previous = first
+	}
+}
