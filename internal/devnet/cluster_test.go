@@ -77,7 +77,7 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 	requireNoError(t, err)
 	cluster, err := Start(ctx, d, executable)
 	requireNoError(t, err)
-	defer cluster.Stop()
+	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
 	checkExamples(ctx, t, d, cluster.Client)
 
 	firstNodes := readClusterFile(t, d)

@@ -97,7 +97,9 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
 	})
 	onStart()
-	peerTransport.Run(ctx, listener.(*net.TCPListener), network)
+	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), network); err != nil {
+		return err
+	}
 	return context.Cause(ctx)
 }
 

@@ -84,7 +84,9 @@ func (n *testNode) startRunning(t testing.TB) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		n.Run(ctx, n.listener, n)
+		if err := n.Run(ctx, n.listener, n); err != nil {
+			t.Error(err)
+		}
 	}()
 	n.stop = func() {
 		cancel()

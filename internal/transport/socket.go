@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -18,8 +19,10 @@ var ciphertextWriterPool = sync.Pool{
 
 // socket buffers beneath crypto/tls, which otherwise makes a system call for each 16 KiB record.
 type socket struct {
-	*net.TCPConn
+	// Conn supplies the addresses. All I/O uses rawConn and closer, which a poller may replace.
+	net.Conn
 	rawConn   syscall.RawConn
+	closer    io.Closer
 	sentBytes *atomic.Uint64
 
 	// writeMutex is needed because crypto/tls writes alerts and key updates from the reading goroutine.
@@ -39,7 +42,7 @@ type socket struct {
 
 func newSocket(conn *net.TCPConn, sentBytes *atomic.Uint64) (*socket, error) {
 	rawConn, err := conn.SyscallConn()
-	s := &socket{TCPConn: conn, rawConn: rawConn, sentBytes: sentBytes}
+	s := &socket{Conn: conn, rawConn: rawConn, closer: conn, sentBytes: sentBytes}
 	s.tryRead = s.readDescriptor
 	return s, err
 }
@@ -94,14 +97,22 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	if s.batch != nil {
 		return s.batch.Write(ciphertext)
 	}
-	return s.TCPConn.Write(ciphertext)
+	return (*descriptorWriter)(s).Write(ciphertext)
+}
+
+// Close discards unsent data, which the kernel would otherwise deliver after an outage.
+func (s *socket) Close() error {
+	_ = s.rawConn.Control(func(descriptor uintptr) { // Both calls fail only on a closed socket.
+		_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
+	return s.closer.Close()
 }
 
 func (s *socket) beginBatch() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.batch = ciphertextWriterPool.Get().(*bufio.Writer)
-	s.batch.Reset(s.TCPConn)
+	s.batch.Reset((*descriptorWriter)(s))
 }
 
 func (s *socket) flushBatch() error {
@@ -111,4 +122,21 @@ func (s *socket) flushBatch() error {
 	ciphertextWriterPool.Put(s.batch)
 	s.batch = nil
 	return err
+}
+
+// descriptorWriter writes to the kernel without buffering.
+type descriptorWriter socket
+
+func (w *descriptorWriter) Write(data []byte) (int, error) {
+	unwritten := data
+	var writeErr error
+	err := w.rawConn.Write(func(descriptor uintptr) bool {
+		for writeErr = nil; writeErr == nil && len(unwritten) > 0; {
+			var size int
+			size, writeErr = syscall.Write(int(descriptor), unwritten)
+			unwritten = unwritten[max(size, 0):]
+		}
+		return writeErr != syscall.EAGAIN
+	})
+	return len(data) - len(unwritten), cmp.Or(err, writeErr)
 }

@@ -194,7 +194,7 @@ func TestHandshakeRefusesOtherKeysAndLogs(t *testing.T) {
 
 // BenchmarkTransfer measures one saturated connection, from Send to the receiver's handler.
 func BenchmarkTransfer(b *testing.B) {
-	const maxMessagesInFlight = 64
+	const maxMessagesInFlight = 512
 	for _, size := range []int{300, 15_000, 50_000} {
 		b.Run(fmt.Sprintf("bytes=%d", size), func(b *testing.B) {
 			nodes := startTestNodes(b, 2)
