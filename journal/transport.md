@@ -65,3 +65,9 @@ A starved process's kernel still acknowledges keepalives, and a partitioned one'
 `TCP_INFO` shows retransmissions or unanswered probes, which is when TCP's backoff would outlast the outage. Otherwise the limit is 5 s.
 The 20 later runs reported no disconnect. `TCP_USER_TIMEOUT` was not tried, because it also ends a connection whose receiver applies
 backpressure.
+
+## Garbage collector
+
+Received bundles are most of a validator's garbage. With 64 validators at 600 proposals/s for 14 s, one run each, `GOGC=100` used 45 ms of
+CPU per decision and at most 137 MB a process, with a commit p99 of 945 ms. `GOGC=400` used 44 ms and 257 MB, with 497 ms. A second pair,
+overloaded by other work on the machine, used 61 ms and 203 MB against 50 ms and 421 MB. The default is 400, with a memory limit of 400 MiB.
