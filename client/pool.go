@@ -92,8 +92,7 @@ func newPool(log *genesis.Log, key signing.PrivateKey, addresses []string) (*poo
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	options := connect.WithClientOptions(
-		rpc.WithCanonicalCodec(),
-		connect.WithAcceptCompression("gzip", nil, nil),
+		rpc.NewClientOptions(),
 		connect.WithReadMaxBytes(int(log.Parameters.GetMaxBundleBytes())+rpc.MaxBallotProofBytes+4<<20),
 	)
 	for index, address := range addresses {

@@ -3,11 +3,14 @@ package api_test
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +28,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const maxBundleBytes = 1 << 20
+const (
+	maxBundleBytes       = 1 << 20
+	maxPendingPerIngress = 16
+)
 
 // singleRoleClients are registered beside the fixture's client, which has every role.
 var singleRoleClients = []struct {
@@ -44,6 +50,7 @@ func newFixture(isSimulation bool) *genesistest.Fixture {
 	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		source.Simulation = isSimulation
 		source.Configuration.Parameters.MaxBundleBytes = maxBundleBytes
+		source.Configuration.Parameters.MaxPendingPerIngress = maxPendingPerIngress
 		for _, added := range singleRoleClients {
 			source.Configuration.Clients = append(source.Configuration.Clients,
 				&pb.Client{Name: added.name, PublicKey: genesistest.DeriveKey(added.name).GetPublicKey(), Roles: []pb.Role{added.role}})
@@ -60,12 +67,18 @@ type testCluster struct {
 	generator *workload.Generator
 }
 
+// portCounter gives parallel tests distinct ports.
+var portCounter atomic.Int64
+
+// findFreeAddresses avoids the ephemeral range, where an outgoing connection could take a port before its listener.
 func findFreeAddresses(count int) []string {
 	var addresses []string
-	for range count {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+	for len(addresses) < count {
+		address := fmt.Sprint("127.0.0.1:", 4000+(int64(os.Getpid())*100+portCounter.Add(1))%6000)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			listener.Close()
+			addresses = append(addresses, address)
+		}
 	}
 	return addresses
 }
@@ -123,6 +136,14 @@ func startCluster(t *testing.T, runningCount int) *testCluster {
 func (c *testCluster) newRequest(index uint64, kind workload.Kind) client.Request {
 	generated := must(c.generator.Generate(index, workload.Options{Kind: kind}))
 	return client.Request{Change: generated.Change, Bundle: generated.Bundle}
+}
+
+func (c *testCluster) setJudgeLatency(t *testing.T, latencyMs int64) {
+	for index := range c.endpoints {
+		if err := c.client.SetFaults(c.ctx, index, &pb.Faults{MinJudgeLatencyMs: latencyMs, MaxJudgeLatencyMs: latencyMs}); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func newTLSConfig(clientName string) *tls.Config {

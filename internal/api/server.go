@@ -69,8 +69,7 @@ type Server struct {
 // NewServer returns a server that does not listen yet.
 func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
-		rpc.WithCanonicalCodec(),
-		connect.WithCompression("gzip", nil, nil), // Unregisters gzip: it costs more CPU than a whole decision.
+		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler)),
 	)

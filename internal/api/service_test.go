@@ -164,11 +164,7 @@ func TestOversizedBodyIsRefusedBeforeItArrives(t *testing.T) {
 func TestPendingProposalIsDecidedWithoutItsClient(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	for index := range c.endpoints {
-		if err := c.client.SetFaults(c.ctx, index, &pb.Faults{MinJudgeLatencyMs: 3000, MaxJudgeLatencyMs: 3000}); err != nil {
-			t.Fatal(err)
-		}
-	}
+	c.setJudgeLatency(t, 3000)
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	detached := must(service.Submit(c.ctx, must(c.client.SignRequest(c.newRequest(0, workload.Valid), true))))
 	request := selectProposal(detached.GetProposalId())
@@ -185,6 +181,21 @@ func TestPendingProposalIsDecidedWithoutItsClient(t *testing.T) {
 	page := must(service.ReadLog(c.ctx, &pb.ReadLogRequest{FirstIndex: 1, KnownLogSize: 1, WaitMs: 30_000}))
 	if err := group.Wait(); err != nil || len(page.GetRange().GetEntries()) != 1 {
 		t.Errorf("error is %v and the page is %v, expected the second entry", err, page)
+	}
+}
+
+func TestOverloadIsRetryable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.setJudgeLatency(t, 9000)
+	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+	for index := range uint64(maxPendingPerIngress) {
+		must(service.Submit(c.ctx, must(c.client.SignRequest(c.newRequest(index, workload.Valid), true))))
+	}
+	excess := must(c.client.SignRequest(c.newRequest(maxPendingPerIngress, workload.Valid), true))
+	requireCode(t, "excess proposal", getError(service.Submit(c.ctx, excess)), connect.CodeResourceExhausted)
+	if _, err := connectAs(t, genesistest.ClientName, c.endpoints[1]).Submit(c.ctx, excess); err != nil {
+		t.Errorf("retry at another validator: %v", err)
 	}
 }
 

@@ -2,14 +2,8 @@
 package rpc
 
 import (
-	"fmt"
 	"net/http"
 	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // MaxWait is the upper bound of a request's wait_ms.
@@ -29,30 +23,4 @@ func NewHTTP2Config() *http.HTTP2Config {
 		SendPingTimeout:               3 * time.Second,
 		PingTimeout:                   5 * time.Second,
 	}
-}
-
-// WithCanonicalCodec replaces the binary codec with one that discards unknown fields, which no digest may cover.
-func WithCanonicalCodec() connect.Option { return connect.WithCodec(canonicalCodec{}) }
-
-type canonicalCodec struct{}
-
-func (canonicalCodec) Name() string { return "proto" }
-
-func (c canonicalCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
-
-// MarshalAppend lets Connect encode into its pooled buffers.
-func (canonicalCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return nil, fmt.Errorf("%T is not a protobuf message", value)
-	}
-	return proto.MarshalOptions{}.MarshalAppend(buffer, message)
-}
-
-func (canonicalCodec) Unmarshal(encoded []byte, value any) error {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return fmt.Errorf("%T is not a protobuf message", value)
-	}
-	return signing.Unmarshal(encoded, message)
 }

@@ -1,0 +1,43 @@
+// Package wire bounds the memory of decoding an untrusted protobuf message, in which a two-byte field can
+// become a struct of a hundred bytes.
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Unmarshal is signing.Unmarshal for a message that has, with its submessages, at most maxFieldCount fields.
+func Unmarshal(encoded []byte, message proto.Message, maxFieldCount int) error {
+	const minFieldBytes = 2
+	if len(encoded)/minFieldBytes > maxFieldCount {
+		if count := countFields(encoded, message.ProtoReflect().Descriptor()); count > maxFieldCount {
+			return fmt.Errorf("message has %d fields, expected at most %d", count, maxFieldCount)
+		}
+	}
+	return signing.Unmarshal(encoded, message)
+}
+
+// countFields stops at the first malformed field. No message type contains itself, so the schema bounds the recursion.
+func countFields(encoded []byte, descriptor protoreflect.MessageDescriptor) int {
+	count := 0
+	for len(encoded) > 0 {
+		number, wireType, fieldSize := protowire.ConsumeField(encoded)
+		if fieldSize < 0 {
+			break
+		}
+		count++
+		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(encoded)
+			submessage, _ := protowire.ConsumeBytes(encoded[tagSize:])
+			count += countFields(submessage, field.Message())
+		}
+		encoded = encoded[fieldSize:]
+	}
+	return count
+}
