@@ -55,7 +55,9 @@ type Config struct {
 	GetUsage func() *pb.ResourceUsage
 	// SetFaults is called only in a simulation log.
 	SetFaults func(*pb.Faults) error
-	Logger    *slog.Logger
+	// Interceptors run around each handler, after admission.
+	Interceptors []connect.Interceptor
+	Logger       *slog.Logger
 }
 
 // Server is the client API of one validator.
@@ -72,6 +74,7 @@ func NewServer(config Config) *Server {
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler)),
+		connect.WithInterceptors(config.Interceptors...),
 	)
 	_, handler := declogv1connect.NewDecisionServiceHandler(newService(config), options)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -3,8 +3,14 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -13,10 +19,11 @@ import (
 
 const maxInjectedDelayMs = 600_000
 
-// faults is the immutable set of injected network faults.
+// faults is the immutable set of injected faults.
 type faults struct {
 	blockedPeers  validatorset.Set
 	evidenceDelay time.Duration
+	behaviors     []adversary.Behavior
 }
 
 // setFaults replaces all injected faults. The API calls it only in a simulation log.
@@ -36,17 +43,16 @@ func (n *node) setFaults(request *pb.Faults) error {
 }
 
 func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
-	if behaviors := request.GetBehaviors(); len(behaviors) > 0 {
-		return nil, fmt.Errorf("behavior %q is unknown", behaviors[0])
-	}
+	behaviors, err := adversary.ParseBehaviors(request.GetBehaviors())
 	if err := cmp.Or(
+		err,
 		checkDelay("evidence_delay_ms", request.GetEvidenceDelayMs(), maxInjectedDelayMs),
 		checkDelay("max_judge_latency_ms", request.GetMaxJudgeLatencyMs(), maxInjectedDelayMs),
 		checkDelay("min_judge_latency_ms", request.GetMinJudgeLatencyMs(), request.GetMaxJudgeLatencyMs()),
 	); err != nil {
 		return nil, err
 	}
-	parsed := &faults{evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond}
+	parsed := &faults{evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond, behaviors: behaviors}
 	for _, peer := range request.GetBlockedPeers() {
 		if int(peer) >= validatorCount {
 			return nil, fmt.Errorf("blocked_peers contains %d, expected indexes below %d", peer, validatorCount)
@@ -61,6 +67,49 @@ func checkDelay(name string, delayMs, maxDelayMs int64) error {
 		return fmt.Errorf("%s is %d, expected 0 to %d", name, delayMs, maxDelayMs)
 	}
 	return nil
+}
+
+// newInterceptors returns the API's lying-server behavior in a simulation log, and nothing in any other.
+func (n *node) newInterceptors() ([]connect.Interceptor, error) {
+	if !n.log.Genesis.GetSimulation() {
+		return nil, nil
+	}
+	interceptor, err := adversary.NewLyingInterceptor(n.log, rand.Uint64(), func() bool {
+		return slices.Contains(n.faults.Load().behaviors, adversary.LyingServer)
+	})
+	return []connect.Interceptor{interceptor}, err
+}
+
+// injectFaults wraps the network and the judge of config in a simulation log, and changes nothing in any other.
+// The result wraps the started replica in the same way.
+func (n *node) injectFaults(config *replica.Config) (wrapHandler func(transport.Handler) transport.Handler, err error) {
+	if !n.log.Genesis.GetSimulation() {
+		return func(handler transport.Handler) transport.Handler { return handler }, nil
+	}
+	network := &faultyNetwork{network: config.Network, scheduler: config.Scheduler, peerCount: len(n.peers), getFaults: n.faults.Load}
+	byzantine, err := adversary.New(adversary.Config{
+		Log: n.log, Self: n.self, Signer: config.Signer, Scheduler: config.Scheduler, Network: network, Judge: config.Judge, Seed: rand.Uint64(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	config.Network, config.Judge = byzantine, byzantine.Judge
+	network.handler = switchedAdversary{Adversary: byzantine, getFaults: n.faults.Load}
+	return func(handler transport.Handler) transport.Handler {
+		byzantine.Attach(handler)
+		return network
+	}, nil
+}
+
+// switchedAdversary takes up the injected behaviors on the loop, with the next message.
+type switchedAdversary struct {
+	*adversary.Adversary
+	getFaults func() *faults
+}
+
+func (s switchedAdversary) HandleMessage(peer int, message *pb.PeerMessage) {
+	s.SetBehaviors(s.getFaults().behaviors)
+	s.Adversary.HandleMessage(peer, message)
 }
 
 // faultyNetwork applies the injected faults between the transport and the replica, in both directions.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,8 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/transport"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 // recorder is both sides of a faultyNetwork.
@@ -61,6 +66,27 @@ func TestInvalidFaultsAreRefused(t *testing.T) {
 	} {
 		if _, err := parseFaults(request, 4); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func TestOnlyASimulationLogGetsFaultInjection(t *testing.T) {
+	for _, isSimulation := range []bool{false, true} {
+		fixture := genesistest.New(4, signingtest.Verifier{}, func(source *pb.Genesis) { source.Simulation = isSimulation })
+		n, endpoint := &node{log: fixture.Log}, &recorder{}
+		config := replica.Config{Network: endpoint}
+		wrapHandler, err := n.injectFaults(&config)
+		interceptors, interceptorErr := n.newInterceptors()
+		if err := errors.Join(err, interceptorErr); err != nil {
+			t.Fatal(err)
+		}
+		for part, isWrapped := range map[string]bool{
+			"network": config.Network != runloop.Network(endpoint), "judge": config.Judge != nil,
+			"handler": wrapHandler(endpoint) != transport.Handler(endpoint), "API": len(interceptors) > 0,
+		} {
+			if isWrapped != isSimulation {
+				t.Errorf("with simulation = %t, %s is wrapped: %t", isSimulation, part, isWrapped)
+			}
 		}
 	}
 }

@@ -90,9 +90,13 @@ func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, erro
 		judge:  simulated.New(config.SimulatedJudge, log.Validators, self),
 	}
 	n.faults.Store(&faults{})
+	interceptors, err := n.newInterceptors()
+	if err != nil {
+		return nil, err
+	}
 	n.server = api.NewServer(api.Config{
 		Log: log, Self: self, Key: key, Logger: n.logger,
-		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults,
+		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors,
 	})
 	return n, nil
 }

@@ -71,23 +71,25 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	if err != nil {
 		return err
 	}
-	network := &faultyNetwork{network: peerTransport, scheduler: loop, peerCount: len(n.peers), getFaults: n.faults.Load}
 
 	ctx, endSession := context.WithCancelCause(ctx)
 	defer endSession(nil)
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
-		Scheduler: loop, Network: network, Judge: newJudgeFunc(loop, n.judge),
+		Scheduler: loop, Network: peerTransport, Judge: newJudgeFunc(loop, n.judge),
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
 		},
 	}
+	wrapHandler, err := n.injectFaults(&config)
+	if err != nil {
+		return err
+	}
 	started, err := startReplica(loop, config)
 	if err != nil {
 		return err
 	}
-	network.handler = started
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
@@ -97,7 +99,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
 	})
 	onStart()
-	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), network); err != nil {
+	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), wrapHandler(started)); err != nil {
 		return err
 	}
 	return context.Cause(ctx)

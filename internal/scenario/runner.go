@@ -90,7 +90,7 @@ func (r *runner) applyStep(ctx context.Context, step Step) (targets validatorset
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	leader := -1
-	if slices.Contains(step.Targets, selectLeader) {
+	if dependsOnLeader(step.Targets) {
 		if leader, err = r.findLeader(ctx); err != nil {
 			return targets, err
 		}
@@ -101,8 +101,9 @@ func (r *runner) applyStep(ctx context.Context, step Step) (targets validatorset
 	everyone := validatorset.NewRange(len(r.Log.Validators))
 	switch step.Action {
 	case ActionSetFaults:
-		for validator := range targets.All() {
-			r.faultSteps[validator] = step
+		ordered := slices.DeleteFunc(listLeadersFrom(r.Log, leader), func(validator int) bool { return !targets.Contains(validator) })
+		for index, validator := range ordered {
+			r.faultSteps[validator] = step.selectMix(index, len(ordered))
 		}
 		r.outdated = r.outdated.Union(targets)
 	case ActionPartition:

@@ -47,6 +47,7 @@ func ListNames() []string {
 	for _, entry := range entries {
 		names = append(names, strings.TrimSuffix(entry.Name(), ".toml"))
 	}
+	slices.Sort(names)
 	return names
 }
 
@@ -91,8 +92,8 @@ func (s *Scenario) validate() error {
 	if !isBetween(s.Load.HarmfulFraction, 0, 1) {
 		return fmt.Errorf("load.harmful_fraction is %v, expected 0 to 1", s.Load.HarmfulFraction)
 	}
-	if slices.Contains(s.Load.InjectErrors, selectLeader) {
-		return fmt.Errorf("load.inject_errors contains %q, which is valid only in a step", selectLeader)
+	if dependsOnLeader(s.Load.InjectErrors) {
+		return fmt.Errorf("load.inject_errors contains %q or %q, which is valid only in a step", selectLeader, selectNextLeaders)
 	}
 	previousAt := 0.0
 	for index, step := range s.Steps {

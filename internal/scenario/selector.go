@@ -19,14 +19,16 @@ const (
 	selectHalf Selector = "half"
 	// selectByzantine is the leaders of the first f terms.
 	selectByzantine Selector = "byzantine"
+	// selectNextLeaders is f consecutive leaders, from the current one.
+	selectNextLeaders Selector = "next-leaders"
 )
 
 func validateSelectors(selectors []Selector) error {
 	for _, selector := range selectors {
 		kind, name, _ := strings.Cut(string(selector), ":")
-		isKeyword := slices.Contains([]Selector{selectAll, selectLeader, selectHalf, selectByzantine}, selector)
+		isKeyword := slices.Contains([]Selector{selectAll, selectLeader, selectNextLeaders, selectHalf, selectByzantine}, selector)
 		if !isKeyword && (name == "" || !slices.Contains([]string{"lineage", "source", "validator"}, kind)) {
-			return fmt.Errorf("selector is %q, expected all, leader, half, byzantine, lineage:NAME, source:NAME or validator:NAME", selector)
+			return fmt.Errorf("selector is %q, expected all, leader, next-leaders, half, byzantine, lineage:NAME, source:NAME or validator:NAME", selector)
 		}
 	}
 	return nil
@@ -42,6 +44,8 @@ func selectValidators(selectors []Selector, log *genesis.Log, leader int) (valid
 			selected = validatorset.NewRange(len(log.Validators))
 		case selectLeader:
 			selected = validatorset.New(leader)
+		case selectNextLeaders:
+			selected = validatorset.New(listLeadersFrom(log, leader)[:log.ByzantineCount]...)
 		case selectHalf:
 			selected = validatorset.NewRange(len(log.Validators) / 2)
 		case selectByzantine:
@@ -54,6 +58,17 @@ func selectValidators(selectors []Selector, log *genesis.Log, leader int) (valid
 		union = union.Union(selected)
 	}
 	return union, nil
+}
+
+// dependsOnLeader reports whether a selector names the current leader.
+func dependsOnLeader(selectors []Selector) bool {
+	return slices.Contains(selectors, selectLeader) || slices.Contains(selectors, selectNextLeaders)
+}
+
+// listLeadersFrom returns the leader rotation from leader, or from its start if leader is negative.
+func listLeadersFrom(log *genesis.Log, leader int) []int {
+	start := max(slices.Index(log.Leaders, leader), 0)
+	return slices.Concat(log.Leaders[start:], log.Leaders[:start])
 }
 
 func selectByName(selector Selector, log *genesis.Log) validatorset.Set {

@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
 )
 
 // Action is what a step does.
@@ -42,10 +44,26 @@ type Step struct {
 	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
 	MaxJudgeLatencyMs int64    `toml:"max_judge_latency_ms"`
 	Behaviors         []string `toml:"behaviors"`
+	// BehaviorMix lists further sets of behaviors, which are assigned to the targets in turn, in leader order,
+	// until each target has a set and each set a target.
+	BehaviorMix [][]string `toml:"behavior_mix"`
+}
+
+// selectMix returns the step for the target at index, with its sets of BehaviorMix added to Behaviors.
+func (s *Step) selectMix(index, targetCount int) Step {
+	selected := *s
+	for turn := index; len(s.BehaviorMix) > 0 && turn < max(targetCount, len(s.BehaviorMix)); turn += targetCount {
+		selected.Behaviors = slices.Concat(selected.Behaviors, s.BehaviorMix[turn%len(s.BehaviorMix)])
+	}
+	return selected
 }
 
 func (s *Step) validate(previousAt float64) error {
-	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || len(s.Behaviors) > 0
+	behaviors, err := adversary.ParseBehaviors(slices.Concat(s.Behaviors, slices.Concat(s.BehaviorMix...)))
+	if err != nil {
+		return err
+	}
+	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || len(behaviors) > 0
 	switch isTargeted := slices.Contains(targetedActions, s.Action); {
 	case !isBetween(s.At, previousAt, 1):
 		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)
