@@ -4,13 +4,14 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // maxDecodedBlocks bounds the unfinalized blocks that are kept in decoded form.
@@ -29,8 +30,8 @@ type chain struct {
 	// certificate is the latest certified checkpoint that the ledger has reached.
 	certificate *pb.QuorumCertificate
 	finalizedAt time.Duration
-	// servedPeers have a block read in progress.
-	servedPeers validatorset.Set
+	quotas      quotas
+	reads       *readPacer
 }
 
 type decodedBlock struct {
@@ -39,7 +40,10 @@ type decodedBlock struct {
 }
 
 func newChain(r *Replica) *chain {
-	return &chain{Replica: r, leader: r.config.Log.Leaders[0], decoded: map[signing.Digest]decodedBlock{}}
+	return &chain{
+		Replica: r, leader: r.config.Log.Leaders[0], decoded: map[signing.Digest]decodedBlock{},
+		quotas: quotas{accounts: make([]account, r.config.Log.Committee.GetSize())}, reads: newReadPacer(r.config),
+	}
 }
 
 func wrapConsensusMessage(message *pb.ConsensusMessage) *pb.PeerMessage {
@@ -55,15 +59,11 @@ func (c *chain) Broadcast(message *pb.ConsensusMessage) {
 }
 
 func (c *chain) SendBlocks(peer int, firstHeight uint64, build func([]*pb.Block) *pb.ConsensusMessage) {
-	if c.servedPeers.Contains(peer) {
-		return
-	}
-	c.servedPeers.Add(peer)
 	var blocks []*pb.Block
-	c.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+	c.reads.startRead(peer, func() int {
 		blocks = readBlocks(c.config.Store, firstHeight, maxBlocksPerResponse, ascending)
+		return proto.Size(&pb.BlockResponse{Blocks: blocks})
 	}, func() {
-		c.servedPeers.Remove(peer)
 		c.config.Network.Send(peer, runloop.LaneBulk, wrapConsensusMessage(build(blocks)))
 	})
 }
@@ -113,7 +113,10 @@ func (c *chain) HasWork() bool {
 	return c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight()
 }
 
-func (c *chain) BuildPayload() []byte { return ballot.EncodePayload(c.pool.takeBallots()) }
+func (c *chain) BuildPayload() []byte {
+	c.pool.dropUseless(&c.quotas, c.ledger)
+	return ballot.EncodePayload(c.pool.takeBallots(&c.quotas))
+}
 
 func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	header := block.GetHeader()
@@ -127,7 +130,11 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	}
 
 	firstIndex := c.ledger.GetCheckpoint().GetLogSize()
+	c.quotas.prepareBlock(c.ledger, header)
 	result := c.ledger.Execute(header, batch)
+	if c.quotas.chargeBlock(c.ledger, block, batch, result) {
+		c.suspectWastefulLeader(header)
+	}
 	entries := make([]storage.Entry, len(result.Entries))
 	for offset, entry := range result.Entries {
 		entries[offset] = storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
@@ -136,6 +143,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.finalizedAt = c.getElapsed()
 
 	c.outbox.handleExecuted(batch)
+	c.watcher.dropSatisfied()
 	c.voter.handleExecuted(result)
 	c.ingress.handleExecuted(result)
 	if result.Snapshot != nil {
@@ -144,12 +152,24 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	return result.Checkpoint
 }
 
+// suspectWastefulLeader acts in a later turn of the loop, because the core is the caller.
+func (c *chain) suspectWastefulLeader(header *pb.BlockHeader) {
+	c.config.Scheduler.RunAfter(0, func() {
+		if c.core.GetStatus().Term == header.GetTerm() {
+			c.config.Logger.Warn("leader proposed a block with junk", "term", header.GetTerm(), "height", header.GetHeight())
+			c.core.SuspectLeader(c.getElapsed())
+			c.tickCore()
+		}
+	})
+}
+
 func (c *chain) Certify(certificate *pb.QuorumCertificate) { c.certificate = certificate }
 
-func (c *chain) EnterTerm(_ uint64, leader int) {
+func (c *chain) EnterTerm(term uint64, leader int) {
 	c.leader = leader
 	c.pool.resetOverdue()
-	c.watcher.reset()
+	c.quotas.enterTerm(term)
+	c.watcher.enterTerm()
 	c.voter.forgetProposedPositions()
 	c.outbox.restart()
 }

@@ -66,7 +66,9 @@ func (o *outbox) requestBallot() {
 	})
 }
 
-func (o *outbox) hasQueuedContent() bool { return o.ingress.hasUnsent() || o.voter.hasUnsent() }
+func (o *outbox) hasQueuedContent() bool {
+	return o.voter.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
+}
 
 func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() }
 
@@ -91,7 +93,11 @@ func (o *outbox) sendBallot() {
 // signBallot returns nil if there is no content and allowsEmpty is false.
 func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	sequence := max(o.sequence, o.ledger.GetSequence(o.config.Self)) + 1
-	attempts, attemptBytes := o.ingress.takeUnsent(sequence, ballotContentBytes/2)
+	maxAttemptBytes := ballotContentBytes / 2
+	if !o.chain.quotas.allowsAttempts(o.config.Self) {
+		maxAttemptBytes = 0
+	}
+	attempts, attemptBytes := o.ingress.takeUnsent(sequence, maxAttemptBytes)
 	statements := o.voter.takeStatements(sequence, ballotContentBytes-attemptBytes)
 	if len(attempts) == 0 && len(statements) == 0 && !allowsEmpty {
 		return nil
@@ -101,7 +107,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
 		Validator:   uint32(o.config.Self),
 		Sequence:    sequence,
-		TimestampMs: o.config.Scheduler.GetWallClockMs(),
+		TimestampMs: o.watcher.getTimestampMs(),
 		Attempts:    attempts,
 	}, statements)
 }

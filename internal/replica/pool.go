@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -22,7 +23,7 @@ type ballotPool struct {
 	// overdueSequences holds, per author, the highest overdue ballot accepted in this term.
 	overdueSequences []uint64
 	// overdueBallots has one slot per author, which ordinary ballots cannot displace.
-	overdueBallots []*pb.SignedBallot
+	overdueBallots []overdueBallot
 	// contentCount counts the pooled ballots that are not mere heartbeats.
 	contentCount int
 	nextAuthor   int
@@ -34,11 +35,16 @@ type pooledBallot struct {
 	hasContent bool
 }
 
+type overdueBallot struct {
+	signed   *pb.SignedBallot
+	sequence uint64
+}
+
 func newBallotPool(validatorCount int) *ballotPool {
 	return &ballotPool{
 		queues:           make([][]pooledBallot, validatorCount),
 		overdueSequences: make([]uint64, validatorCount),
-		overdueBallots:   make([]*pb.SignedBallot, validatorCount),
+		overdueBallots:   make([]overdueBallot, validatorCount),
 	}
 }
 
@@ -67,10 +73,10 @@ func (p *ballotPool) acceptsOverdue(author int, sequence uint64) bool {
 
 // addOverdue stores a verified ballot that acceptsOverdue allowed.
 func (p *ballotPool) addOverdue(author int, sequence uint64, signed *pb.SignedBallot) {
-	if p.overdueBallots[author] == nil {
+	if p.overdueBallots[author].signed == nil {
 		p.contentCount++
 	}
-	p.overdueSequences[author], p.overdueBallots[author] = sequence, signed
+	p.overdueSequences[author], p.overdueBallots[author] = sequence, overdueBallot{signed: signed, sequence: sequence}
 }
 
 // resetOverdue accepts each overdue ballot again, because its block may have been orphaned.
@@ -86,12 +92,25 @@ func (p *ballotPool) dropOlderThan(oldest time.Duration) {
 	}
 }
 
+// dropUseless removes the ordinary ballots of authors that are over their quota, and overdue ballots that a later one
+// has satisfied. The overdue ballot of an author that is over its quota waits.
+func (p *ballotPool) dropUseless(allowed *quotas, state *ledger.Ledger) {
+	for author := range p.queues {
+		for !allowed.allowsUnverified(author) && len(p.queues[author]) > 0 {
+			p.takeQueued(author)
+		}
+		if p.overdueBallots[author].signed != nil && p.overdueBallots[author].sequence <= state.GetSequence(author) {
+			p.takeOverdue(author)
+		}
+	}
+}
+
 // takeBallots removes one block's ballots: one per author in turn, so that no author can crowd out another.
-func (p *ballotPool) takeBallots() []*pb.SignedBallot {
+func (p *ballotPool) takeBallots(allowed *quotas) []*pb.SignedBallot {
 	var ballots []*pb.SignedBallot
 	freeBytes := ballot.MaxPayloadBytes
 	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes >= ballot.MaxBytes+ballotFramingBytes; {
-		signed := p.takeNext(p.nextAuthor)
+		signed := p.takeNext(p.nextAuthor, allowed)
 		p.nextAuthor = (p.nextAuthor + 1) % len(p.queues)
 		if signed == nil {
 			emptyCount++
@@ -104,16 +123,21 @@ func (p *ballotPool) takeBallots() []*pb.SignedBallot {
 	return ballots
 }
 
-func (p *ballotPool) takeNext(author int) *pb.SignedBallot {
-	if signed := p.overdueBallots[author]; signed != nil {
-		p.overdueBallots[author] = nil
-		p.contentCount--
-		return signed
+func (p *ballotPool) takeNext(author int, allowed *quotas) *pb.SignedBallot {
+	if p.overdueBallots[author].signed != nil && allowed.allowsOverdue(author) {
+		return p.takeOverdue(author)
 	}
 	if len(p.queues[author]) > 0 {
 		return p.takeQueued(author)
 	}
 	return nil
+}
+
+func (p *ballotPool) takeOverdue(author int) *pb.SignedBallot {
+	signed := p.overdueBallots[author].signed
+	p.overdueBallots[author] = overdueBallot{}
+	p.contentCount--
+	return signed
 }
 
 func (p *ballotPool) takeQueued(author int) *pb.SignedBallot {

@@ -29,8 +29,7 @@ type transfer struct {
 	nextPeer  int
 	// failedPeers are skipped until all have failed.
 	failedPeers validatorset.Set
-	// servedPeers have a disk read in progress.
-	servedPeers validatorset.Set
+	reads       *readPacer
 }
 
 type sentRequest struct {
@@ -39,7 +38,7 @@ type sentRequest struct {
 }
 
 func newTransfer(r *Replica) *transfer {
-	return &transfer{Replica: r, requests: map[uint64]sentRequest{}, nextPeer: r.config.Self}
+	return &transfer{Replica: r, requests: map[uint64]sentRequest{}, nextPeer: r.config.Self, reads: newReadPacer(r.config)}
 }
 
 // fetch sends request to the next peer in turn, so that a slow peer gets only its share.
@@ -101,13 +100,9 @@ func (t *transfer) handleRequest(peer int, request *pb.SyncRequest) {
 	respond := func() {
 		t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: response}})
 	}
-	if t.servedPeers.Contains(peer) {
-		respond()
-		return
-	}
-	t.servedPeers.Add(peer)
-	response.SnapshotParts = t.snapshots.listParts(request.GetSnapshotParts())
-	t.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+	snapshotParts := t.snapshots.listParts(request.GetSnapshotParts())
+	read := func() int {
+		response.SnapshotParts = snapshotParts
 		if entries := request.GetEntries(); entries != nil {
 			count := min(entries.GetCount(), maxEntriesPerResponse)
 			// The requester tries another peer after an empty response, whatever the cause.
@@ -116,10 +111,11 @@ func (t *transfer) handleRequest(peer int, request *pb.SyncRequest) {
 		if blocks := request.GetBlocks(); blocks != nil {
 			response.Blocks = readBlocks(t.config.Store, blocks.GetLastHeight(), min(blocks.GetCount(), maxBlocksPerResponse), descending)
 		}
-	}, func() {
-		t.servedPeers.Remove(peer)
+		return proto.Size(response)
+	}
+	if !t.reads.startRead(peer, read, respond) {
 		respond()
-	})
+	}
 }
 
 type direction int64

@@ -11,61 +11,105 @@ import (
 // watcher times the ballots that their authors report as overdue, so that a leader that omits
 // the ballots of a few validators draws complaints from all.
 //
-// A watcher forwards the ballot to the leader itself, and any later ballot of the author satisfies it.
-// Thus a faulty author cannot incriminate an honest leader.
+// A watcher forwards the ballot to each leader itself. Any later ballot of the author satisfies it, and so does
+// an author that exceeds its quota. Thus a faulty author cannot incriminate an honest leader.
 type watcher struct {
 	*Replica
 	watches []watch
+	// ignoredUntil holds, by peer, the end of the penalty for an invalid signature.
+	ignoredUntil []time.Duration
 }
 
+// watch is the zero value unless a ballot is being timed.
 type watch struct {
-	sequence  uint64
-	startedAt time.Duration
+	signed      *pb.SignedBallot
+	sequence    uint64
+	forwardedAt time.Duration
+	// startedAtMs is the wall clock time at which the ballot arrived.
+	startedAtMs int64
 }
 
 func newWatcher(r *Replica) *watcher {
-	return &watcher{Replica: r, watches: make([]watch, r.config.Log.Committee.GetSize())}
+	validatorCount := r.config.Log.Committee.GetSize()
+	return &watcher{Replica: r, watches: make([]watch, validatorCount), ignoredUntil: make([]time.Duration, validatorCount)}
 }
 
 func wrapOverdueBallot(signed *pb.SignedBallot) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_OverdueBallot{OverdueBallot: signed}}
 }
 
-func (w *watcher) reset() { clear(w.watches) }
-
-func (w *watcher) isWatching(author int) bool {
-	return w.watches[author].sequence > w.ledger.GetSequence(author)
+// getTimestampMs returns the timestamp of this validator's next ballot. It stands still while a ballot is overdue,
+// and so does ledger time. Otherwise leaders could omit a lineage until it counts as unresponsive, and thereby
+// commit a change that it rejects.
+func (w *watcher) getTimestampMs() int64 {
+	timestampMs := w.config.Scheduler.GetWallClockMs()
+	for _, watched := range w.watches {
+		if watched.signed != nil {
+			timestampMs = min(timestampMs, watched.startedAtMs)
+		}
+	}
+	return timestampMs
 }
 
 func (w *watcher) handleOverdueBallot(peer int, signed *pb.SignedBallot) {
 	body, err := ballot.Decode(signed)
-	if err != nil || int(body.GetValidator()) >= len(w.watches) {
+	if err != nil || int(body.GetValidator()) >= len(w.watches) || w.getElapsed() < w.ignoredUntil[peer] {
 		return
 	}
 	author, sequence := int(body.GetValidator()), body.GetSequence()
 	isLeader := w.chain.leader == w.config.Self
 	// A forwarded ballot is pooled also by a replica that has not yet learned that it leads.
 	shouldPool := (isLeader || peer != author) && w.pool.acceptsOverdue(author, sequence)
-	shouldWatch := !isLeader && peer == author && !w.isWatching(author)
+	shouldWatch := !isLeader && peer == author && w.watches[author].signed == nil && w.chain.quotas.allowsOverdue(author)
 	if sequence <= w.ledger.GetSequence(author) || (!shouldPool && !shouldWatch) {
 		return
 	}
 	if _, err := ballot.Verify(w.config.Log.Committee, signed); err != nil {
+		w.ignoredUntil[peer] = w.getElapsed() + w.getOrderingTimeout()
 		return
 	}
 	if shouldPool {
 		w.pool.addOverdue(author, sequence, signed)
 		return
 	}
-	w.watches[author] = watch{sequence: sequence, startedAt: w.getElapsed()}
-	w.config.Network.Send(w.chain.leader, runloop.LaneOrdering, wrapOverdueBallot(signed))
+	w.watches[author] = watch{signed: signed, sequence: sequence, startedAtMs: w.config.Scheduler.GetWallClockMs()}
+	w.forwardBallot(author)
+}
+
+// forwardBallot hands a watched ballot to the leader, and restarts its timer.
+func (w *watcher) forwardBallot(author int) {
+	watched := &w.watches[author]
+	watched.forwardedAt = w.getElapsed()
+	if w.chain.leader != w.config.Self {
+		w.config.Network.Send(w.chain.leader, runloop.LaneOrdering, wrapOverdueBallot(watched.signed))
+	} else if w.pool.acceptsOverdue(author, watched.sequence) {
+		w.pool.addOverdue(author, watched.sequence, watched.signed)
+	}
+}
+
+// enterTerm keeps the watches, so that a second censoring leader has only one timeout instead of two.
+func (w *watcher) enterTerm() {
+	for author, watched := range w.watches {
+		if watched.signed != nil {
+			w.forwardBallot(author)
+		}
+	}
+}
+
+// dropSatisfied is called whenever the ledger has advanced.
+func (w *watcher) dropSatisfied() {
+	for author, watched := range w.watches {
+		if watched.signed != nil && (watched.sequence <= w.ledger.GetSequence(author) || !w.chain.quotas.allowsOverdue(author)) {
+			w.watches[author] = watch{}
+		}
+	}
 }
 
 func (w *watcher) checkTimeouts() {
 	now := w.getElapsed()
 	for author, watched := range w.watches {
-		if w.isWatching(author) && now-watched.startedAt >= w.getOrderingTimeout() {
-			w.watches[author] = watch{}
+		if watched.signed != nil && now-watched.forwardedAt >= w.getOrderingTimeout() {
+			w.forwardBallot(author)
 			if w.isParticipating() {
 				w.core.SuspectLeader(now)
 			}
