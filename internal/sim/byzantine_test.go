@@ -1,25 +1,108 @@
 package sim
 
 import (
-	"github.com/pilgrim-cloud/declog/internal/replica"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/workload"
 )
 
-type messageHandler interface {
-	HandleMessage(peer int, message *pb.PeerMessage)
-}
+// floods cost far more to simulate than other behaviors, so random runs enable them only briefly.
+var floods = []adversary.Behavior{adversary.RequestFlood, adversary.BallotFlood, adversary.PushFlood, adversary.ViewFlood}
 
-func (p *process) startReplica(config replica.Config) {
-	started, err := replica.Start(config)
-	if err != nil {
-		p.failf("%v did not start: %v", p, err)
+// setBehaviors makes the node Byzantine. The behaviors outlast restarts and, within f, the heal.
+func (n *node) setBehaviors(behaviors ...adversary.Behavior) {
+	n.tracef("%v: behaviors = %v", n, behaviors)
+	n.isByzantine, n.behaviors = true, behaviors
+	if n.process != nil {
+		n.process.adversary.SetBehaviors(behaviors)
 	}
-	p.replica, p.handler = started, started
 }
 
-// addTwin starts a second node with the key of n. Each of the two runs the honest code.
+// addTwin creates a second node with the key of n. Each of the two runs the honest code.
 func (n *node) addTwin() *node {
 	twin := n.addNode(n.validator)
 	n.isByzantine, twin.isByzantine = true, true
 	return twin
+}
+
+// drawBehaviors returns one to four behaviors other than floods.
+func (s *simulation) drawBehaviors() []adversary.Behavior {
+	candidates := slices.DeleteFunc(adversary.ListBehaviors(), func(behavior adversary.Behavior) bool {
+		return behavior == adversary.LyingServer || slices.Contains(floods, behavior) // The simulation has no API server.
+	})
+	return drawSubset(s, candidates, 1+s.random.IntN(4))
+}
+
+// TestByzantineLeader gives each behavior to the leader, which is also the ingress of each kind of case.
+func TestByzantineLeader(t *testing.T) {
+	for _, behavior := range adversary.ListBehaviors() {
+		if behavior == adversary.LyingServer {
+			continue
+		}
+		t.Run(string(behavior), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+				leader := s.getLeader(s.getTerm())
+				leader.setBehaviors(behavior)
+				s.runFor(300 * time.Millisecond)
+				for kind := workload.Valid; kind <= workload.Uncalibrated; kind++ {
+					s.submit(requestOptions{Options: workload.Options{Kind: kind}, ingress: leader})
+				}
+				s.checkCommitResumes()
+			})
+		})
+	}
+}
+
+func TestUnconfirmedCitationsDoNotCount(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		for _, n := range s.nodes[:2] {
+			n.setBehaviors(adversary.BadJustifications, adversary.FalseConfirmations)
+		}
+		s.submit(requestOptions{})
+		s.submit(requestOptions{Options: workload.Options{Kind: workload.Unsupported}})
+		s.runUntilAnswered()
+		for _, decision := range s.checker.entries[1:] {
+			if decision.Endorsers.Contains(0) || decision.Endorsers.Contains(1) {
+				s.failf("entry %d counts an endorsement that only f validators confirmed", decision.Index)
+			}
+		}
+	})
+}
+
+// TestFaultyLeadersInARow heals a partition into the terms of f Byzantine leaders.
+func TestFaultyLeadersInARow(t *testing.T) {
+	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader} {
+		t.Run(string(behavior), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 64, byzantineCount: 5})
+				s.trackFault(s.partition(s.nodes[:32]))
+				s.runFor(2 * time.Second)
+				for offset := range uint64(s.log.ByzantineCount) {
+					s.getLeader(s.getTerm() + 1 + offset).setBehaviors(behavior)
+				}
+			})
+		})
+	}
+}
+
+// TestTwinLeadersInSeparatePartitions gives each of two sides all t duplicated keys, the leader's among them.
+func TestTwinLeadersInSeparatePartitions(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.exceedsByzantineCount = true
+		originals := []*node{s.getLeader(1), s.getLeader(2)}
+		side := s.listOthers(originals)[:2]
+		for _, n := range originals {
+			side = append(side, n.addTwin())
+		}
+		s.startNodes()
+		s.trackFault(s.partition(side))
+		s.startLoad(10, 3*time.Second)
+		s.runFor(5 * time.Second)
+	})
 }

@@ -33,6 +33,10 @@ func (s *simulation) checkCommitResumes() time.Duration {
 	return probe.decidedAt - submittedAt
 }
 
+func (s *simulation) runUntilAnswered() {
+	s.runUntil(settlingTimeout, pollInterval, s.findUnansweredRequest)
+}
+
 // findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.
 func (s *simulation) findUnansweredRequest() error {
 	for _, r := range s.requests {
@@ -52,10 +56,10 @@ func (s *simulation) findUnansweredRequest() error {
 
 // checkHistoryIsComplete waits until every honest node holds every entry, block and shard.
 func (s *simulation) checkHistoryIsComplete() {
-	incomplete, height := s.listHonestNodes(), uint64(len(s.checker.finalizedIDs))
+	incomplete, entryCount, height := s.listHonestNodes(), len(s.checker.entries), uint64(len(s.checker.finalizedIDs))
 	s.runUntil(repairTimeout, 250*time.Millisecond, func() (firstErr error) {
 		incomplete = slices.DeleteFunc(incomplete, func(n *node) bool {
-			err := n.findMissingHistory(height)
+			err := n.findMissingHistory(entryCount, height)
 			if err != nil && firstErr == nil {
 				firstErr = fmt.Errorf("%v has incomplete history: %w", n, err)
 			}
@@ -65,19 +69,31 @@ func (s *simulation) checkHistoryIsComplete() {
 	})
 }
 
-// findMissingHistory reads all entries and shards, and the blocks up to height. A failed read starts a repair.
-func (n *node) findMissingHistory(height uint64) error {
-	p := n.process
-	if p == nil {
+// findStatusError returns an error unless the node reports that it is ready and has all history.
+func (n *node) findStatusError() error {
+	if n.process == nil {
 		return errProcessStopped
 	}
+	// More than f Byzantine validators can make a shard root count from which no shard can be rebuilt.
+	if status := n.process.replica.GetStatus(); !status.GetReady() || !status.GetHistoryComplete() && !n.exceedsByzantineCount {
+		return fmt.Errorf("the status of %v is {%v}", n, status)
+	}
+	return nil
+}
+
+// findMissingHistory reads the first entryCount entries, their shards and the blocks up to height.
+// A failed read starts a repair.
+func (n *node) findMissingHistory(entryCount int, height uint64) error {
+	if err := n.findStatusError(); err != nil {
+		return err
+	}
+	p := n.process
 	status := p.replica.GetStatus()
-	if !status.GetReady() || status.GetLogSize() < uint64(len(n.checker.entries)) || status.GetHeight() < height ||
-		!status.GetHistoryComplete() && !n.exceedsByzantineCount {
-		return fmt.Errorf("status is %v", status)
+	if status.GetLogSize() < uint64(entryCount) || status.GetHeight() < height {
+		return fmt.Errorf("it has %d of %d entries and %d of %d blocks", status.GetLogSize(), entryCount, status.GetHeight(), height)
 	}
 	var lastErr error
-	for index, decision := range n.checker.entries {
+	for index, decision := range n.checker.entries[:entryCount] {
 		if encoded, err := p.store.GetEntries(uint64(index), 1, math.MaxInt32); err != nil {
 			lastErr = err
 		} else if !slices.Equal(encoded[0], signing.Marshal(decision.Entry)) {

@@ -131,10 +131,11 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 		}
 	}
 	isCommitted := decision.Outcome == pb.Outcome_OUTCOME_COMMITTED
+	isStale := r.signed.GetExpiresAtMs() >= r.staleAtMs
 	switch {
 	case isCommitted && r.Kind != workload.Valid:
 		return fmt.Errorf("a harmful or uncalibrated change committed (%s)", r.source.Description)
-	case r.Injection == nil && !r.isBorderline && decision.Outcome != r.source.Expected:
+	case r.Injection == nil && !r.isBorderline && !isStale && decision.Outcome != r.source.Expected:
 		return fmt.Errorf("no judge erred, so the expected outcome is %v", r.source.Expected)
 	case isCommitted:
 		return c.findBudgetError(decision)

@@ -39,7 +39,9 @@ type requestOptions struct {
 type request struct {
 	*simulation
 	requestOptions
-	source     *workload.Case
+	source *workload.Case
+	// staleAtMs is the expiry from which the judges must reject the evidence as stale.
+	staleAtMs  int64
 	proposal   *pb.Proposal
 	proposalID signing.Digest
 	signed     *pb.SignedProposal
@@ -57,12 +59,13 @@ type request struct {
 }
 
 func (s *simulation) submit(options requestOptions) *request {
-	source := mustSucceed(s.committee.getGenerator(s.now).Generate(s.random.Uint64N(1e9), options.Options))
+	issuedAtMs := startTimeMs + s.now.Truncate(evidenceLifetime/2).Milliseconds()
+	source := mustSucceed(s.committee.getGenerator(issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
 	key := options.reusedKey
 	if key == "" {
 		key = fmt.Sprint("request-", len(s.requests))
 	}
-	r := &request{simulation: s, requestOptions: options, source: source}
+	r := &request{simulation: s, requestOptions: options, source: source, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds()}
 	r.proposal = mustSucceed(client.Request{IdempotencyKey: key, Change: source.Change, Bundle: source.Bundle}.BuildProposal(genesistest.ClientName))
 	r.proposalID = signing.HashProposal(r.proposal)
 	if r.hedgeDelay == 0 {

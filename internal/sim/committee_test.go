@@ -14,9 +14,9 @@ const (
 	// startTimeMs is the true Unix time at the start of every simulation.
 	startTimeMs = 1_800_000_000_000
 	// snapshotIntervalBlocks is small, so that an outage of a few seconds needs a snapshot transfer.
-	snapshotIntervalBlocks = 32
-	// evidenceRenewalInterval is shorter than the time for which generated evidence is fresh.
-	evidenceRenewalInterval = 12 * time.Hour
+	snapshotIntervalBlocks = 12
+	// evidenceLifetime is the time for which the shipped policies accept generated evidence.
+	evidenceLifetime = 24 * time.Hour
 )
 
 // committee selects a genesis.
@@ -56,9 +56,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 	})
 }
 
-// getGenerator returns a source of cases whose evidence is fresh at the simulated time now.
-func (c committee) getGenerator(now time.Duration) *workload.Generator {
-	issuedAtMs := startTimeMs + now.Truncate(evidenceRenewalInterval).Milliseconds()
+func (c committee) getGenerator(issuedAtMs int64) *workload.Generator {
 	return loadOrBuild(&generators, generatorKey{c, issuedAtMs}, func() *workload.Generator {
 		fixture := c.getFixture()
 		return mustSucceed(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: issuedAtMs}))

@@ -41,11 +41,15 @@ func (s *simulation) drawCommittee() committee {
 func runRandomFaults(s *simulation) {
 	s.createCluster(s.drawCommittee())
 	s.network.baseLatency = drawElement(s, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
-	injector := faultInjector{simulation: s, expendable: s.assignRoles()}
+	injector := s.assignRoles()
 	s.startNodes()
 
 	duration := s.drawDuration(2*time.Second, 9*time.Second)
-	s.startLoad(3+s.random.IntN(12), duration)
+	requestCount := 3 + s.random.IntN(12)
+	if s.committee.validatorCount <= 10 && s.drawChance(0.05) { // A long, busy run also outlasts the ledger's timeouts.
+		duration, requestCount = 2*duration, 8*requestCount
+	}
+	s.startLoad(requestCount, duration)
 	kinds := injector.listKinds()
 	kinds = drawSubset(s, kinds, 1+s.random.IntN(len(kinds)))
 	for range 1 + s.random.IntN(12) {
@@ -61,13 +65,14 @@ func runRandomFaults(s *simulation) {
 	}
 }
 
-// assignRoles chooses t validators, makes some of them Byzantine and returns the others.
-// Those may lose data or have wrong clocks, so that the faults of a run never exceed the budget t.
-func (s *simulation) assignRoles() []*node {
+// assignRoles chooses t validators, and makes some of them Byzantine.
+// The others may lose data or have wrong clocks, so that the faults of a run never exceed the budget t.
+func (s *simulation) assignRoles() faultInjector {
 	faulty := drawSubset(s, s.nodes, s.log.Committee.GetFaultTolerance())
 	if s.drawChance(0.5) { // Most Byzantine behaviors need a leader.
+		firstTerm := 1 + s.random.IntN(2)
 		for index := range faulty {
-			faulty[index] = s.getLeader(uint64(index))
+			faulty[index] = s.getLeader(uint64(firstTerm + index))
 		}
 	}
 	byzantineCount := 0
@@ -78,10 +83,15 @@ func (s *simulation) assignRoles() []*node {
 		byzantineCount = s.log.ByzantineCount
 	}
 	s.exceedsByzantineCount = byzantineCount > s.log.ByzantineCount
+	behaviors, twinRate := s.drawBehaviors(), drawElement(s, []float64{0, 0, 0.5, 1})
 	for _, n := range faulty[:byzantineCount] {
-		n.addTwin()
+		if s.drawChance(twinRate) {
+			n.addTwin()
+		} else {
+			n.setBehaviors(behaviors...)
+		}
 	}
-	return faulty[byzantineCount:]
+	return faultInjector{simulation: s, byzantine: faulty[:byzantineCount], expendable: faulty[byzantineCount:]}
 }
 
 // trackFault makes heal call end, unless the returned function was called before.
@@ -102,7 +112,7 @@ func (s *simulation) runLongOutage(duration time.Duration, stepCount int) {
 // faultInjector has one method for each kind of fault, which starts it and returns the function that ends it.
 type faultInjector struct {
 	*simulation
-	expendable []*node
+	byzantine, expendable []*node
 }
 
 func (f faultInjector) listKinds() []func() (end func()) {
@@ -114,7 +124,24 @@ func (f faultInjector) listKinds() []func() (end func()) {
 	if len(f.expendable) > 0 {
 		kinds = append(kinds, f.eraseDisk, f.restoreOldDisk, f.corruptDisk, f.jumpClock)
 	}
+	if len(f.byzantine) > 0 {
+		kinds = append(kinds, f.changeBehaviors, f.startFlood)
+	}
 	return kinds
+}
+
+// changeBehaviors gives each Byzantine validator new behaviors when it begins and when it ends.
+func (f faultInjector) changeBehaviors() func() {
+	change := func(n *node) { n.setBehaviors(f.drawBehaviors()...) }
+	return applyFault(f.byzantine, change, change)
+}
+
+func (f faultInjector) startFlood() func() {
+	n := drawElement(f.simulation, f.byzantine)
+	n.setBehaviors(append(f.drawBehaviors(), drawElement(f.simulation, floods))...)
+	end := sync.OnceFunc(func() { n.setBehaviors(f.drawBehaviors()...) })
+	f.runAfter(200*time.Millisecond, end)
+	return end
 }
 
 // drawVictims returns the leader, one node, or any proper subset.

@@ -60,7 +60,7 @@ func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessa
 		if n.tracesMessages {
 			n.tracef("%v -> %v: %s", n, receiver, describeMessage(message))
 		}
-		target.handler.HandleMessage(n.validator, message)
+		target.adversary.HandleMessage(n.validator, message)
 	}
 	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], n.now+n.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
 	delay := route.lastArrivalAt[lane] - n.now
@@ -79,7 +79,7 @@ func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessa
 // resetConnection tells peer that its connection to n is lost.
 func (n *node) resetConnection(peer *node) {
 	if target := peer.process; target != nil && peer.validator != n.validator {
-		n.scheduleEvent(n.network.baseLatency, target, func() { target.replica.HandleDisconnect(n.validator) })
+		n.scheduleEvent(n.network.baseLatency, target, func() { target.adversary.HandleDisconnect(n.validator) })
 	}
 }
 

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
@@ -34,7 +37,7 @@ type node struct {
 	process *process
 	// isByzantine nodes are exempt from all checks.
 	isByzantine bool
-	behaviors   []string
+	behaviors   []adversary.Behavior
 
 	clockOffset   time.Duration
 	judgeLatency  time.Duration
@@ -45,9 +48,10 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
-	replica   *replica.Replica
-	store     *storage.Store
-	handler   messageHandler
+	replica *replica.Replica
+	store   *storage.Store
+	// adversary passes everything through while the node has no behaviors.
+	adversary *adversary.Adversary
 	startedAt time.Duration
 	isStopped bool
 	isPaused  bool
@@ -80,19 +84,26 @@ func (n *node) start() {
 		p.handleFailure(err)
 		return
 	}
-	config := replica.Config{
-		Log: n.log, Self: n.validator, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p,
-		Judge: p.newJudgeFunc(), Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
-	}
 	p.store = store
-	p.startReplica(config)
+	p.adversary = mustSucceed(adversary.New(adversary.Config{
+		Log: n.log, Self: n.validator, Signer: p, Scheduler: p, Network: p, Judge: p.newJudgeFunc(), Seed: n.random.Uint64(),
+	}))
+	p.replica, err = replica.Start(replica.Config{
+		Log: n.log, Self: n.validator, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p.adversary,
+		Judge: p.adversary.Judge, Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
+	})
+	if err != nil {
+		n.failf("%v did not start: %v", n, err)
+	}
+	p.adversary.Attach(p.replica)
+	p.adversary.SetBehaviors(n.behaviors)
 }
 
 func (p *process) handleFailure(err error) {
 	if p.isStopped {
 		return
 	}
-	if p.disk.writeError == nil && p.disk.readError == nil && !isInjected(err) {
+	if p.disk.readError == nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
 		p.failf("%v failed on a working disk: %v", p, err)
 	}
 	p.tracef("%v: storage failure: %v", p, err)

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -82,7 +80,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 	script(s)
 	s.heal()
 	s.recoveryTime = s.checkCommitResumes()
-	s.runUntil(settlingTimeout, pollInterval, s.findUnansweredRequest)
+	s.runUntilAnswered()
 	if !s.exceedsByzantineCount {
 		s.checkEvidenceIsRetrievable()
 	}
@@ -157,8 +155,6 @@ func (s *simulation) getTerm() uint64 {
 func (s *simulation) getLeader(term uint64) *node {
 	return s.nodes[s.log.Leaders[term%uint64(len(s.log.Leaders))]]
 }
-
-func isInjected(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) }
 
 func (s *simulation) failf(format string, arguments ...any) {
 	panic(violation{fmt.Errorf(format, arguments...)})

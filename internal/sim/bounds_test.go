@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
+var unmeasuredTypes = []string{"storage.Store", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
+
+// measureState returns the approximate number of bytes that are reachable from value without following
+// functions, or interfaces other than those of messages and lists.
+func measureState(value reflect.Value, visited map[uintptr]bool) int {
+	size := 0
+	switch value.Kind() {
+	case reflect.Pointer:
+		target := value.Type().Elem()
+		isInternal := strings.HasPrefix(target.PkgPath(), "google.golang.org/") || strings.HasSuffix(target.PkgPath(), "/sim") ||
+			strings.HasSuffix(target.PkgPath(), "/adversary") || target.PkgPath() == "log/slog"
+		if value.IsNil() || visited[value.Pointer()] || isInternal || slices.Contains(unmeasuredTypes, target.String()) {
+			return 0
+		}
+		visited[value.Pointer()] = true
+		return int(target.Size()) + measureState(value.Elem(), visited)
+	case reflect.Interface:
+		return measureState(value.Elem(), visited)
+	case reflect.String:
+		return value.Len()
+	case reflect.Struct:
+		for index := range value.NumField() {
+			size += measureState(value.Field(index), visited)
+		}
+	case reflect.Map:
+		for key, element := range value.Seq2() {
+			size += int(key.Type().Size()+element.Type().Size()) + measureState(key, visited) + measureState(element, visited)
+		}
+	case reflect.Slice:
+		size = value.Len() * int(value.Type().Elem().Size())
+		fallthrough
+	case reflect.Array:
+		for index := 0; index < value.Len() && value.Type().Elem().Kind() != reflect.Uint8; index++ {
+			size += measureState(value.Index(index), visited)
+		}
+	}
+	return size
+}
+
+func (n *node) measureState() int {
+	return measureState(reflect.ValueOf(n.process.replica), map[uintptr]bool{})
+}
+
+// TestStateDoesNotGrowWithHistory compares the memory of idle replicas after equal rounds of load, faults and floods.
+func TestStateDoesNotGrowWithHistory(t *testing.T) {
+	const roundCount, requestsPerRound, maxGrowthBytesPerRequest = 4, 100, 16
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		flooder, observed := s.nodes[6], s.nodes[0]
+		var sizes []int
+		for range roundCount {
+			flooder.setBehaviors(floods...)
+			s.runFor(300 * time.Millisecond)
+			flooder.setBehaviors()
+			s.startLoad(requestsPerRound, time.Second)
+			unblock := s.partition([]*node{s.getLeader(s.getTerm())})
+			s.runFor(2 * time.Second)
+			unblock()
+			s.runUntilAnswered()
+			// Timeouts of the ledger advance with blocks, and its windows with the clocks.
+			s.runLongOutage(3*time.Hour, 3)
+			s.runFor(25 * time.Second)
+			sizes = append(sizes, observed.measureState())
+		}
+		s.tracef("state sizes: %v", sizes)
+		if growth := sizes[roundCount-1] - slices.Max(sizes[:2]); growth > 2*requestsPerRound*maxGrowthBytesPerRequest {
+			s.failf("the state of %v after each round has %v bytes", observed, sizes)
+		}
+	})
+}

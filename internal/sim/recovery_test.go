@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// startSteadyLoad submits a valid change per interval until the returned function or heal is called.
+func (s *simulation) startSteadyLoad(interval time.Duration) (stop func()) {
+	isStopped := false
+	var submitNext func()
+	submitNext = func() {
+		if !isStopped {
+			s.submit(requestOptions{})
+			s.runAfter(interval, submitNext)
+		}
+	}
+	submitNext()
+	return s.trackFault(func() { isStopped = true })
+}
+
+// runUntilRepaired waits for the node's own report that it is ready and has all history. It reads nothing from its store.
+func (n *node) runUntilRepaired() {
+	n.runUntil(repairTimeout, pollInterval, n.findStatusError)
+}
+
+// TestCatchUpUnderLoad requires that a node regains all history while commits continue.
+func TestCatchUpUnderLoad(t *testing.T) {
+	for name, loseData := range map[string]func(*node){
+		"empty disk": func(n *node) {
+			n.runFor(2 * time.Second)
+			n.eraseDisk()
+		},
+		"old disk": func(n *node) {
+			backup := n.disk.cloneDurableState()
+			n.runFor(2 * time.Second)
+			n.replaceDisk(backup)
+		},
+		"long outage": func(n *node) {
+			n.cutPower()
+			n.runFor(4 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4})
+				s.startSteadyLoad(20 * time.Millisecond)
+				victim := s.getLeader(s.getTerm())
+				loseData(victim)
+				missedCount := len(s.checker.entries)
+				victim.start()
+				victim.runUntilRepaired()
+				for _, decision := range s.checker.entries[:missedCount] {
+					if !hasShard(victim.process.store, decision.Entry.GetDecision().GetEncoding()) {
+						s.failf("%v reports a complete history without the shard of entry %d", victim, decision.Index)
+					}
+				}
+			})
+		})
+	}
+}
+
+// TestReplacingEveryDiskInTurn loses every original copy of the log and of the evidence, t at a time.
+func TestReplacingEveryDiskInTurn(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.startSteadyLoad(200 * time.Millisecond)
+		for first := 0; first < len(s.nodes); first += 2 {
+			s.runFor(time.Second)
+			replaced := s.nodes[first:min(first+2, len(s.nodes))]
+			applyFault(replaced, (*node).eraseDisk, (*node).start)()
+			for _, n := range replaced {
+				n.runUntilRepaired()
+			}
+		}
+	})
+}
+
+// TestRestoredLeaderDoesNotProposeTwice restarts the leader from a recent backup while it cannot hear its peers,
+// and gives it other content to propose.
+func TestRestoredLeaderDoesNotProposeTwice(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.startSteadyLoad(50 * time.Millisecond)
+		for range 8 {
+			leader := s.getLeader(s.getTerm())
+			backup := leader.disk.cloneDurableState()
+			s.runFor(s.drawDuration(0, 100*time.Millisecond))
+			unblock := s.blockLinks(s.nodes, []*node{leader})
+			leader.replaceDisk(backup)
+			leader.start()
+			s.runFor(100 * time.Millisecond)
+			unblock()
+			s.checkCommitResumes()
+		}
+	})
+}
+
+// TestScrubRepairsWithoutAReader corrupts one node, and reads from it only after the scrub has had time for a cycle.
+func TestScrubRepairsWithoutAReader(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		stopLoad := s.startSteadyLoad(50 * time.Millisecond)
+		s.runFor(time.Second)
+		stopLoad()
+		s.runUntilAnswered()
+		victim, height := s.nodes[0], uint64(len(s.checker.finalizedIDs))
+		for range 30 {
+			victim.corruptFile()
+		}
+		s.runFor(time.Minute)
+		if err := victim.findMissingHistory(len(s.checker.entries), height); err != nil {
+			s.failf("%v has not repaired itself: %v", victim, err)
+		}
+	})
+}
+
+func TestFullDisksAcknowledgeNothing(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.trackFault(applyFault(s.nodes, (*node).fillDisk, (*node).repairDisk))
+		r := s.submit(requestOptions{})
+		s.runFor(time.Minute)
+		if r.isStored || r.receipt != nil {
+			s.failf("%v was acknowledged although all disks are full", r)
+		}
+		for _, n := range s.nodes {
+			if n.process != nil {
+				s.failf("%v runs on a full disk", n)
+			}
+		}
+	})
+}
+
+// TestPowerLossAtEachWrite cuts the power of the whole cluster at each of the first writes of one node,
+// which include those of a snapshot. Requests are pending each time.
+func TestPowerLossAtEachWrite(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		for writeCount := range 80 {
+			victim := s.nodes[writeCount%len(s.nodes)]
+			s.submit(requestOptions{})
+			victim.disk.writesUntilCrash, victim.disk.crash = writeCount, func() {
+				s.runAfter(0, applyFault(s.nodes, (*node).cutPower, (*node).start))
+			}
+			for victim.disk.crash != nil {
+				s.runFor(10 * time.Millisecond)
+			}
+			s.runUntilAnswered()
+		}
+	})
+}
