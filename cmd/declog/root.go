@@ -65,6 +65,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newAttestCommand(app),
 		newKeygenCommand(app),
 		newBenchCommand(app),
+		newChaosCommand(app),
 		newCalibrateCommand(app),
 		newDemoCommand(app),
 		newDevCommand(app),

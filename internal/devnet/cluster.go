@@ -147,6 +147,13 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return group.Wait()
 }
 
+// GetDataDirectory returns the path of a validator's data directory.
+func (c *Cluster) GetDataDirectory(validator int) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes[validator].DataDirectory
+}
+
 // Kill sends SIGKILL to a validator and waits for its exit.
 func (c *Cluster) Kill(validator int) error { return c.getProcess(validator).kill() }
 

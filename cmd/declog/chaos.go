@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/chaos"
+	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
+	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+)
+
+const chaosClientCount = 100
+
+type chaosFlags struct {
+	validatorCount         int
+	shapeName, historyPath string
+	checkedPaths           []string
+	isRecording            bool
+	options                chaos.Options
+}
+
+func newChaosCommand(app *application) *cobra.Command {
+	var flags chaosFlags
+	command := &cobra.Command{
+		Use:   "chaos (--validators N | --config C | --check HISTORY) [--rate R --duration D --seed S]",
+		Short: "Check every promise while validators fail under load",
+		Long: "Record what clients send and receive while validators fail, and check that history against every promise.\n" +
+			"The exit code is 0 only if all held. A failed run keeps its history and the validators' logs.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			flags.isRecording = command.Flags().Changed("validators") || command.Flags().Changed("config")
+			if !command.Flags().Changed("seed") {
+				flags.options.Seed = uint64(rand.Uint32())
+			}
+			if err := flags.resolve(); err != nil {
+				return newUsageError("%v", err)
+			}
+			if !flags.isRecording {
+				return app.checkHistories(flags.checkedPaths)
+			}
+			return app.runChaos(command.Context(), &flags)
+		},
+	}
+	set := command.Flags()
+	set.IntVar(&flags.validatorCount, "validators", 0, "start a temporary cluster of this size, and inject faults into it")
+	set.StringVar(&flags.options.ConfigPath, "config", "", "client.toml of a running cluster from dev or init, whose faults somebody else injects")
+	set.StringArrayVar(&flags.checkedPaths, "check", nil, "check this saved `HISTORY` too; repeatable")
+	set.StringVar(&flags.historyPath, "history", "", "write the history to this new `FILE`")
+	set.Float64Var(&flags.options.Rate, "rate", 100, "proposals per second")
+	set.DurationVar(&flags.options.Duration, "duration", time.Minute, "length of the load")
+	set.Uint64Var(&flags.options.Seed, "seed", 0, "seed of the faults and proposals (default: random)")
+	set.StringVar(&flags.shapeName, "workload", "typical", "typical, incompressible or small")
+	set.DurationVar(&flags.options.Timeout, "timeout", 20*time.Second, "time after which a client gives up a submission")
+	set.IntVar(&flags.options.EvidenceSampleSize, "evidence-sample", 20_000, "largest number of committed entries whose evidence is retrieved")
+	set.IntSliceVar(&flags.options.Byzantine, "byzantine", nil, "indexes of the validators to make Byzantine (default with --validators: the first f leaders)")
+	set.StringSliceVar(&flags.options.Behaviors, "behaviors", nil, "what the Byzantine validators do (default: drawn anew every 5 s)")
+	command.MarkFlagsOneRequired("validators", "config", "check")
+	command.MarkFlagsMutuallyExclusive("validators", "config")
+	command.MarkFlagsMutuallyExclusive("validators", "check")
+	return command
+}
+
+func (f *chaosFlags) resolve() (err error) {
+	const minRate, maxRate = 1, 1e6
+	switch options := f.options; {
+	case !(options.Rate >= minRate && options.Rate <= maxRate):
+		return fmt.Errorf("--rate is %v, expected %d to %.0f", options.Rate, minRate, maxRate)
+	case options.Duration <= 0 || options.Timeout <= 0 || options.EvidenceSampleSize <= 0:
+		return errors.New("--duration, --timeout and --evidence-sample must be positive")
+	case f.isRecording && options.ConfigPath == "":
+		if err := checkValidatorCount("--validators", f.validatorCount); err != nil {
+			return err
+		}
+	}
+	if _, err := adversary.ParseBehaviors(f.options.Behaviors); err != nil {
+		return err
+	}
+	f.options.Shape, err = workload.ParseShape(f.shapeName)
+	return err
+}
+
+func (app *application) runChaos(ctx context.Context, flags *chaosFlags) error {
+	directory, err := os.MkdirTemp("", "declog-chaos-")
+	if err != nil {
+		return err
+	}
+	if flags.historyPath == "" {
+		flags.historyPath = filepath.Join(directory, "history.jsonl")
+	}
+	flags.options.Logger = app.newLogger(slog.LevelInfo)
+	flags.options.Logger.Info("starting", "seed", flags.options.Seed, "history", flags.historyPath)
+	if err = app.recordHistory(ctx, flags, directory); err == nil {
+		err = app.checkHistories(append(flags.checkedPaths, flags.historyPath))
+	}
+	if kept, _ := os.ReadDir(directory); err != nil && ctx.Err() == nil && len(kept) > 0 {
+		return fmt.Errorf("%w; the run's files are in %s", err, directory)
+	}
+	return errors.Join(err, os.RemoveAll(directory))
+}
+
+func (app *application) recordHistory(ctx context.Context, flags *chaosFlags, directory string) error {
+	options := flags.options
+	if options.ConfigPath != "" {
+		return chaos.Record(ctx, options, flags.historyPath)
+	}
+	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: chaosClientCount})
+	if err != nil {
+		return err
+	}
+	app.reportProfiles(deployment.Log)
+	if options.Cluster, err = startCluster(ctx, deployment); err != nil {
+		return err
+	}
+	options.ConfigPath = deployment.GetClientConfigPath()
+	if options.Byzantine == nil {
+		options.Byzantine = deployment.Log.Leaders[:deployment.Log.ByzantineCount]
+	}
+	return errors.Join(chaos.Record(ctx, options, flags.historyPath), options.Cluster.Stop())
+}
+
+func (app *application) checkHistories(paths []string) error {
+	recorded, err := history.ReadFiles(paths...)
+	if err != nil {
+		return err
+	}
+	report, err := checker.Check(recorded)
+	if err != nil {
+		return err
+	}
+	if err := app.printChaosReport(report); err != nil || report.HasPassed {
+		return err
+	}
+	return errors.New("a promise was violated")
+}
+
+func (app *application) printChaosReport(report *checker.Report) error {
+	if app.jsonOutput {
+		return app.printJSON(report)
+	}
+	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
+	if len(report.Faults) > 0 {
+		fmt.Fprintln(table, "\nfault\tlength\tlongest commit gap\tcommit after the heal\tleader changes")
+	}
+	for _, fault := range report.Faults {
+		resumeTime := "none"
+		if fault.ResumeMs >= 0 {
+			resumeTime = fmt.Sprintf("%d ms", fault.ResumeMs)
+		}
+		fmt.Fprintf(table, "%s\t%d ms\t%d ms\t%s\t%d\n", escapeText(fault.Name), fault.HealMs-fault.StartMs, fault.LongestGapMs, resumeTime, fault.LeaderChanges)
+	}
+	if len(report.Faults) == 0 {
+		for _, gap := range report.Gaps {
+			fmt.Fprintf(table, "no commit for %d ms from %s\n", gap.LengthMs, time.UnixMilli(gap.StartMs).Format(time.StampMilli))
+		}
+	}
+	fmt.Fprintln(table)
+	for _, result := range slices.Sorted(maps.Keys(report.Results)) {
+		fmt.Fprintf(table, "submissions, %s\t%d\n", escapeText(string(result)), report.Results[result])
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(report.Outcomes)) {
+		fmt.Fprintf(table, "entries, %s\t%d\n", escapeText(outcome), report.Outcomes[outcome])
+	}
+	fmt.Fprintf(table, "validators that served the whole log\t%d\n", report.FinalReadCount)
+	fmt.Fprintf(table, "evidence bundles retrieved\t%d\n", report.RetrievalCount)
+	fmt.Fprintf(table, "largest honest validator\t%d MiB resident\n", report.MaxRSSBytes>>20)
+	fmt.Fprintln(table, "\npromise\tchecks\tviolations")
+	for _, verdict := range report.Verdicts {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", verdict.Promise, verdict.CheckCount, verdict.ViolationCount)
+	}
+	for _, verdict := range report.Verdicts {
+		for _, example := range verdict.Examples {
+			fmt.Fprintf(table, "%s: %s\n", verdict.Promise, escapeText(example))
+		}
+	}
+	return table.Flush()
+}

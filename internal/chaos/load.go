@@ -1,0 +1,182 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/bench"
+	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
+	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	// maxLoadExtension bounds the load after Duration. The last fault and its recovery take less.
+	maxLoadExtension = 5 * time.Minute
+	maxRepeatDelay   = 5 * time.Second
+)
+
+// labelsByExpectation carries a proposal's label through bench.Proposal.Expected.
+var labelsByExpectation = map[pb.Outcome]history.Label{
+	pb.Outcome_OUTCOME_COMMITTED:   history.Valid,
+	pb.Outcome_OUTCOME_REFUSED:     history.Harmful,
+	pb.Outcome_OUTCOME_ESCALATED:   history.Uncalibrated,
+	pb.Outcome_OUTCOME_UNSPECIFIED: history.Disputed,
+}
+
+// load adds the special cases, retries and key reuse to the benchmark's valid proposals.
+type load struct {
+	*recorder
+	start     time.Time
+	generator *workload.Generator
+	repeats   sync.WaitGroup
+}
+
+// driveLoad sends proposals for Duration and then while shouldExtend is true. It returns the length of the load.
+func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend func() bool) (duration time.Duration, err error) {
+	arrivals, err := bench.GenerateArrivals(bench.Load{
+		Rate: r.Rate, Duration: r.Duration + maxLoadExtension, Shape: r.Shape, Seed: r.Seed, Scenario: &scenario.Scenario{},
+	}, r.log, r.keys)
+	if err != nil {
+		return 0, err
+	}
+	signers := map[string]signing.Signer{}
+	for name, key := range r.keys.Attestors {
+		signers[name] = key
+	}
+	l := &load{recorder: r, start: start}
+	l.generator, err = workload.New(workload.Config{Seed: ^r.Seed, LogID: r.log.ID, Signers: signers, Shape: r.Shape, NowMs: start.UnixMilli()})
+	if err != nil {
+		return 0, err
+	}
+	defer l.repeats.Wait()
+	random := rand.New(rand.NewPCG(r.Seed, streamCases))
+	err = bench.Drive(ctx, start, func(yield func(bench.Arrival) bool) {
+		for arrival := range arrivals {
+			if duration = arrival.Offset; duration >= r.Duration && !shouldExtend() {
+				return
+			}
+			if !yield(l.varyArrival(random, arrival)) {
+				return
+			}
+		}
+	}, func(_ context.Context, arrival bench.Arrival, proposal bench.Proposal) {
+		l.sendArrival(ctx, arrival, proposal) // Repeats outlive Drive's own context.
+	})
+	return duration, err
+}
+
+// varyArrival replaces 6% of the valid proposals with other cases.
+func (l *load) varyArrival(random *rand.Rand, arrival bench.Arrival) bench.Arrival {
+	lineage := &simulated.ErrorInjection{Lineages: []string{l.log.Validators[random.IntN(len(l.log.Validators))].GetLineage()}}
+	options, expected := workload.Options{Kind: workload.Harmful, Injection: lineage}, pb.Outcome_OUTCOME_REFUSED
+	switch random.IntN(100) {
+	case 0, 1: // One lineage endorses a harmful case.
+	case 2:
+		options.Injection = l.selectMisledValidators(random)
+	case 3:
+		options = workload.Options{Kind: workload.Unsupported}
+	case 4:
+		options, expected = workload.Options{Kind: workload.Uncalibrated}, pb.Outcome_OUTCOME_ESCALATED
+	case 5:
+		options.Kind, expected = workload.Valid, pb.Outcome_OUTCOME_UNSPECIFIED
+	default:
+		return arrival
+	}
+	caseIndex := random.Uint64()
+	arrival.Build = func() (bench.Proposal, error) {
+		request, err := l.buildRequest(fmt.Sprintf("chaos-%x", caseIndex), caseIndex, options)
+		return bench.Proposal{Request: request, Expected: expected}, err
+	}
+	return arrival
+}
+
+// selectMisledValidators returns as many validators as can endorse, with f others, without reaching any threshold.
+func (l *load) selectMisledValidators(random *rand.Rand) *simulated.ErrorInjection {
+	injection := &simulated.ErrorInjection{}
+	var misled validatorset.Set
+	for _, validator := range random.Perm(len(l.log.Validators)) {
+		misled.Add(validator)
+		for _, domain := range l.log.ListDomains() {
+			if rule := domain.Rule; rule != nil && rule.SumWeight(misled)+rule.ByzantineWeight >= rule.Threshold {
+				return injection
+			}
+		}
+		injection.Validators = append(injection.Validators, l.log.Validators[validator].GetName())
+	}
+	return injection
+}
+
+func (l *load) buildRequest(key string, caseIndex uint64, options workload.Options) (client.Request, error) {
+	generated, err := l.generator.Generate(caseIndex, options)
+	if err != nil {
+		return client.Request{}, err
+	}
+	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle}, nil
+}
+
+// sendArrival submits a proposal. It detaches 1% of them, repeats 2% and reuses the key of 2%, half of those at once.
+// The client library takes validators in turn, so a repeat goes to another validator.
+func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal bench.Proposal) {
+	proposer, label := l.client.WithIdentity(arrival.Client.Name, arrival.Client.Key), labelsByExpectation[proposal.Expected]
+	random := rand.New(rand.NewPCG(l.Seed, uint64(arrival.Offset)))
+	draw, delay := random.IntN(100), time.Duration(random.Int64N(2)*random.Int64N(int64(maxRepeatDelay)))
+	if draw < 4 {
+		l.repeats.Go(func() {
+			request, repeatLabel := proposal.Request, label
+			if draw < 2 {
+				// Generate fails only for an unknown kind or domain.
+				request, _ = l.buildRequest(request.IdempotencyKey, random.Uint64(), workload.Options{Kind: workload.Valid})
+				repeatLabel = history.Valid
+			}
+			if sleepFor(ctx, delay) {
+				l.submitRequest(ctx, proposer, arrival.Client.Name, request, repeatLabel, time.Now(), false)
+			}
+		})
+	}
+	l.submitRequest(ctx, proposer, arrival.Client.Name, proposal.Request, label, l.start.Add(arrival.Offset), draw == 4)
+}
+
+func (l *load) submitRequest(ctx context.Context, proposer *client.Client, name string, request client.Request, label history.Label, sentAt time.Time, isDetached bool) {
+	ctx, cancel := context.WithDeadline(ctx, sentAt.Add(l.Timeout))
+	defer cancel()
+	proposal, err := request.BuildProposal(name)
+	var decision *verify.Decision
+	if err == nil && isDetached {
+		_, err = proposer.SubmitDetached(ctx, request)
+	} else if err == nil {
+		decision, err = proposer.Submit(ctx, request)
+	}
+	submission := &history.Submission{
+		SentMs: sentAt.UnixMilli(), EndedMs: time.Now().UnixMilli(), Client: name, Key: request.IdempotencyKey,
+		ProposalID: checker.HashProposal(proposal), Label: label,
+	}
+	switch {
+	case errors.Is(err, client.ErrKeyConflict):
+		submission.Result = history.KeyConflict
+	case errors.Is(err, context.DeadlineExceeded):
+		submission.Result, submission.Error = history.TimedOut, err.Error()
+	case err != nil:
+		submission.Result, submission.Error = history.Failed, err.Error()
+	case isDetached:
+		submission.Result = history.Stored
+	default:
+		submission.Result, submission.Receipt = history.Decided, new(l.recordCertificate(decision.Certificate, decision.Index))
+		l.confirmedSize.Store(decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize())
+		if decision.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			l.lastCommitMs.Store(decision.Entry.GetLedgerTimeMs())
+		}
+	}
+	l.writer.WriteRecord(history.Record{Submission: submission})
+}
