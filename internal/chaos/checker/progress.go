@@ -84,9 +84,8 @@ func (c *checker) checkProgress() {
 		}
 		summary := c.summarizeFault(fault, nextFaultMs, commits, gaps)
 		c.report.Faults = append(c.report.Faults, summary)
-		if nextFaultMs-fault.HealMs >= resumeDeadlineMs {
-			c.assertTrue(CommitsResume, summary.ResumeMs >= 0 && summary.ResumeMs <= resumeDeadlineMs,
-				"no commit within %v after the heal of %s at %d", ResumeDeadline, fault.Name, fault.HealMs)
+		if hasResumed := summary.ResumeMs >= 0 && summary.ResumeMs <= resumeDeadlineMs; hasResumed || nextFaultMs-fault.HealMs >= resumeDeadlineMs {
+			c.assertTrue(CommitsResume, hasResumed, "no commit within %v after the heal of %s at %d", ResumeDeadline, fault.Name, fault.HealMs)
 		}
 	}
 	for _, status := range c.history.Statuses {
