@@ -27,7 +27,7 @@ func (c *checker) checkSubmissions() {
 		case history.Decided:
 			c.checkDecidedSubmission(submission)
 		case history.Stored:
-			c.assertTrue(NothingLost, decidedID == submission.ProposalID, "proposal %s was confirmed as stored, and has no entry", submission.ProposalID)
+			c.assertTrue(NothingLost, isDecided && decidedID == submission.ProposalID, "proposal %s was confirmed as stored, and has no entry", submission.ProposalID)
 		case history.KeyConflict:
 			c.assertTrue(OneDecisionPerKey, reusedKeys[key] || (isDecided && decidedID != submission.ProposalID),
 				"key %q of client %s got a conflict, and no other proposal has it", key.key, key.client)
