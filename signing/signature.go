@@ -41,7 +41,9 @@ type Signer interface {
 type PrivateKey ed25519.PrivateKey
 
 // Sign implements Signer.
-func (k PrivateKey) Sign(message Digest) []byte { return ed25519.Sign(ed25519.PrivateKey(k), message[:]) }
+func (k PrivateKey) Sign(message Digest) []byte {
+	return ed25519.Sign(ed25519.PrivateKey(k), message[:])
+}
 
 // GetPublicKey returns the encoded public key.
 func (k PrivateKey) GetPublicKey() []byte { return k[ed25519.SeedSize:] }

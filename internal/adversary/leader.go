@@ -84,14 +84,13 @@ func newSlowLeader(a *Adversary) strategy {
 	}}
 }
 
-// newCensoringLeader censors the lineage of the validator before it, by index, that has another lineage.
+// newCensoringLeader censors the lineage of the last validator that has another lineage, so that censors collude.
 func newCensoringLeader(a *Adversary) strategy {
 	validators := a.config.Log.Validators
-	ownLineage := validators[a.config.Self].GetLineage()
 	var censoredLineage string
-	for offset := 1; offset < len(validators); offset++ {
-		if lineage := validators[(a.config.Self+offset)%len(validators)].GetLineage(); lineage != ownLineage {
-			censoredLineage = lineage
+	for _, validator := range validators {
+		if validator.GetLineage() != validators[a.config.Self].GetLineage() {
+			censoredLineage = validator.GetLineage()
 		}
 	}
 	return strategy{dropsReceived: func(_ int, message *pb.PeerMessage) bool {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
@@ -91,7 +92,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	reads.fillReport(report)
 	counters := options.Client.GetCounters()
 	report.VerificationFailures, report.Retries, report.OverloadErrors = counters.VerificationFailures, counters.Retries, counters.OverloadErrors
-	report.PassesGate = report.HarmfulCommitted == 0 && report.VerificationFailures == 0 &&
+	isFailureExpected := options.Scenario.HasBehavior(adversary.LyingServer)
+	report.PassesGate = report.HarmfulCommitted == 0 && (report.VerificationFailures == 0 || isFailureExpected) &&
 		report.ValidCommittedFraction >= minValidCommittedFraction
 	return report, nil
 }

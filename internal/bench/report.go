@@ -55,7 +55,8 @@ type Report struct {
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
 	MaxRSSBytes             uint64  `json:"max_rss_bytes"`
 
-	// PassesGate is set if nothing harmful committed, every certificate verified and 99% of valid proposals committed.
+	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate verified
+	// unless the scenario has a lying server.
 	PassesGate bool `json:"passes_gate"`
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -113,8 +114,8 @@ func (r *traceReader) parseLine(encoded []byte) (Arrival, error) {
 	if expected == pb.Outcome_OUTCOME_UNSPECIFIED {
 		return Arrival{}, fmt.Errorf("field \"expected\" is %q, expected committed, refused or escalated", line.Expected)
 	}
-	if line.AtMs < 0 {
-		return Arrival{}, fmt.Errorf("field \"at_ms\" is negative: %v", line.AtMs)
+	if maxAtMs := float64(math.MaxInt64 / time.Millisecond); line.AtMs < 0 || line.AtMs >= maxAtMs {
+		return Arrival{}, fmt.Errorf("field \"at_ms\" is %v, expected at least 0 and less than %v", line.AtMs, maxAtMs)
 	}
 	request, err := r.buildRequest(line.Proposal)
 	if err != nil {

@@ -49,6 +49,15 @@ type Step struct {
 	BehaviorMix [][]string `toml:"behavior_mix"`
 }
 
+func (s *Step) listBehaviors() []string {
+	return slices.Concat(s.Behaviors, slices.Concat(s.BehaviorMix...))
+}
+
+// HasBehavior reports whether any step gives a validator the behavior.
+func (s *Scenario) HasBehavior(behavior adversary.Behavior) bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return slices.Contains(step.listBehaviors(), string(behavior)) })
+}
+
 // selectMix returns the step for the target at index, with its sets of BehaviorMix added to Behaviors.
 func (s *Step) selectMix(index, targetCount int) Step {
 	selected := *s
@@ -59,7 +68,7 @@ func (s *Step) selectMix(index, targetCount int) Step {
 }
 
 func (s *Step) validate(previousAt float64) error {
-	behaviors, err := adversary.ParseBehaviors(slices.Concat(s.Behaviors, slices.Concat(s.BehaviorMix...)))
+	behaviors, err := adversary.ParseBehaviors(s.listBehaviors())
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// These tests bound what a behavior costs. TestByzantineLeader and the random runs check that it breaks no promise.
+
+func TestHarmfulLeaderIsReplaced(t *testing.T) {
+	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader, adversary.CensoringLeader, adversary.JunkLeader} {
+		t.Run(string(behavior), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 12, byzantineCount: 1})
+				term := s.getTerm()
+				s.getLeader(term).setBehaviors(behavior)
+				s.startLoad(10, time.Second)
+				if s.runFor(4500 * time.Millisecond); s.getTerm() != term+1 {
+					s.failf("the term is %d, expected %d", s.getTerm(), term+1)
+				}
+			})
+		})
+	}
+}
+
+func TestByzantineFollowerCannotReplaceAnHonestLeader(t *testing.T) {
+	for _, behavior := range slices.Concat(floods, []adversary.Behavior{adversary.BadSignatures, adversary.FalseHeights, adversary.InconsistentShards}) {
+		t.Run(string(behavior), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+				term := s.getTerm()
+				follower := s.getLeader(term + 1)
+				follower.setBehaviors(behavior)
+				s.startLoad(10, 3*time.Second)
+				if s.runFor(4 * time.Second); s.getTerm() != term {
+					s.failf("the term went from %d to %d", term, s.getTerm())
+				}
+				follower.setBehaviors()
+			})
+		})
+	}
+}
+
+// TestCensoringLeadersCannotHideADissent has consecutive leaders omit the only lineage that rejects a harmful change.
+func TestCensoringLeadersCannotHideADissent(t *testing.T) {
+	for _, censorCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(censorCount, " leaders"), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
+				term := s.getTerm()
+				victim := s.log.Validators[len(s.log.Validators)-1].GetLineage()
+				for offset := range uint64(censorCount) {
+					s.getLeader(term + offset).setBehaviors(adversary.CensoringLeader)
+				}
+				injection := &simulated.ErrorInjection{}
+				for _, validator := range s.log.Validators {
+					if validator.GetLineage() != victim {
+						injection.Validators = append(injection.Validators, validator.GetName())
+					}
+				}
+				// While the cluster is idle, the lineage's last heartbeat ages without any ballot being overdue.
+				s.runFor(500 * time.Millisecond)
+				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful, Injection: injection}, ingress: s.getLeader(term)})
+				s.runUntil(commitDeadline, pollInterval, s.findUnansweredRequest)
+				harmful.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+			})
+		})
+	}
+}
+
+func TestBallotFloodDoesNotFillBlocks(t *testing.T) {
+	const duration, maxBytesPerSecond = 4 * time.Second, 256 << 10
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		flooder := s.getLeader(s.getTerm() + 1)
+		flooder.setBehaviors(adversary.BallotFlood)
+		s.runFor(9 * time.Second) // The overdue ballots, at 640 KiB/s, use up the quota of 4 MiB.
+		firstIndex := len(s.checker.finalizedIDs)
+		s.runFor(duration)
+		flooder.setBehaviors()
+		payloadBytes := 0
+		for _, id := range s.checker.finalizedIDs[firstIndex:] {
+			payloadBytes += len(s.checker.blocks[id].GetPayload())
+		}
+		if rate := payloadBytes / int(duration.Seconds()); rate > maxBytesPerSecond {
+			s.failf("blocks carry %d bytes per second, expected at most %d", rate, maxBytesPerSecond)
+		}
+	})
+}
