@@ -14,6 +14,8 @@ type Judgment struct {
 	Vote *pb.Vote
 	// Rationale is optional free text. It never affects a decision.
 	Rationale string
+	// Version names the model and prompt that produced the vote.
+	Version string
 }
 
 // Judge assesses a change against its evidence. The validator does not trust the output: it calls

@@ -24,6 +24,8 @@ type Case struct {
 	Policy     *Policy
 	// ExpiresAtMs is the signed proposal's expiry, at which the age of an attestation is measured.
 	ExpiresAtMs int64
+	// JudgeVersion selects the judge: the one that the profile was measured on. The check ignores it.
+	JudgeVersion string
 
 	mutex     sync.Mutex
 	documents []parsedDocument

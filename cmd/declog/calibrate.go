@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -37,7 +38,8 @@ func newCalibrateCommand(app *application) *cobra.Command {
 		Long: `Derive each domain's budgets and commit threshold from labelled votes.
 
 VOTES.csv has one row per validator and case, with the columns item_id, domain, truth (valid, invalid),
-validator, lineage and verdict (endorse, reject, abstain), and optionally weight and source.
+validator, lineage and verdict (endorse, reject, abstain), and optionally weight, source,
+judge_version and policy_digest. "declog judge collect" writes it.
 An uncalibrated domain is a result, not an error: the exit code is 0.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error { return app.calibrateFile(arguments[0], &flags) },
@@ -55,20 +57,27 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	return command
 }
 
+const minFraction, maxRisk = 1.0 / policy.Billion, float64(policy.MaxRiskPPB) / policy.Billion
+
+func isFraction(value, maxValue float64) bool { return value >= minFraction && value <= maxValue }
+
+func checkRisks(delta, epsilon float64) error {
+	if !isFraction(delta, maxRisk) || !isFraction(epsilon, maxRisk) {
+		return newUsageError("--delta is %g and --epsilon is %g, expected %g to %g", delta, epsilon, minFraction, maxRisk)
+	}
+	return nil
+}
+
 func (f *calibrateFlags) validateValues() error {
-	const minFraction, maxRisk = 1.0 / policy.Billion, float64(policy.MaxRiskPPB) / policy.Billion
-	isWithin := func(value, maxValue float64) bool { return value >= minFraction && value <= maxValue }
 	switch {
-	case !isWithin(f.delta, maxRisk) || !isWithin(f.epsilon, maxRisk):
-		return newUsageError("--delta is %g and --epsilon is %g, expected %g to %g", f.delta, f.epsilon, minFraction, maxRisk)
-	case f.Changed("max-lineage-share") && !isWithin(f.maxShare, 1):
+	case f.Changed("max-lineage-share") && !isFraction(f.maxShare, 1):
 		return newUsageError("--max-lineage-share is %g, expected a fraction above 0 and up to 1", f.maxShare)
 	case f.outputPath != "" && (f.genesisPath == "" || f.Changed("byzantine")):
 		return newUsageError("--output requires --genesis, and takes f from there instead of --byzantine")
 	case f.validity <= 0:
 		return newUsageError("--valid-for is %s, expected a positive duration", f.validity)
 	}
-	return nil
+	return checkRisks(f.delta, f.epsilon)
 }
 
 func (app *application) calibrateFile(path string, flags *calibrateFlags) error {
@@ -147,6 +156,10 @@ func (app *application) printCalibrationReport(domain string, report *calibratio
 	fmt.Fprintf(table, "  weight\tW = %d, F = %d, lineage share up to %.4g\n", report.TotalWeight, report.ByzantineWeight, report.MaxLineageShare)
 	fmt.Fprintf(table, "  e\tmeasured %s at delta %g, floor %d (largest fault domain)\n", formatBudget(report.MeasuredE), report.Delta, report.FaultDomainWeight)
 	fmt.Fprintf(table, "  u\tmeasured %s at epsilon %g, floor %d (outage reserve)\n", formatBudget(report.MeasuredU), report.Epsilon, report.OutageReserve)
+	if report.IsFeasible {
+		fmt.Fprintf(table, "  interval\tthresholds %d to %d are feasible\n", *report.MinThreshold, *report.MaxThreshold)
+		fmt.Fprintf(table, "  fault domains\t%s must fail to reach the threshold, or %s with f lying validators\n", describeFailures(report.Failures), describeFailures(report.FailuresWithByzantine))
+	}
 	fmt.Fprintf(table, "  plain quorum\tthreshold %d would need delta %g and epsilon %g\n", report.PlainQuorum.Threshold, report.PlainQuorum.Delta, report.PlainQuorum.Epsilon)
 	for _, point := range report.Supported {
 		fmt.Fprintf(table, "  supported\tthreshold %d at delta %g and epsilon %g\n", point.Threshold, point.Delta, point.Epsilon)
@@ -169,5 +182,33 @@ func (app *application) printCalibrationReport(domain string, report *calibratio
 		fmt.Fprintf(table, "  warning\t%s\n", warning)
 	}
 	fmt.Fprintln(table)
+	printCorrelations(table, "wrong endorsements", report.Lineages, report.WrongEndorsementCorrelation)
+	printCorrelations(table, "unusable votes", report.Lineages, report.UnusableVoteCorrelation)
 	_ = table.Flush()
+}
+
+func describeFailures(failures *calibration.FailureCount) string {
+	if failures.Minimum < len(failures.Domains) {
+		return fmt.Sprintf("%d to %d", failures.Minimum, len(failures.Domains))
+	}
+	return strconv.Itoa(failures.Minimum)
+}
+
+// printCorrelations prints the lower triangle of matrix, with columns numbered like its rows.
+func printCorrelations(table io.Writer, subject string, lineages []calibration.LineageReport, matrix [][]*float64) {
+	fmt.Fprintf(table, "  correlation of %s between lineages (- if one never varies)\n  \t", subject)
+	for column := range len(matrix) - 1 {
+		fmt.Fprintf(table, "%5d  ", column+1)
+	}
+	for row, correlations := range matrix {
+		fmt.Fprintf(table, "\n  %d %s\t", row+1, escapeText(lineages[row].Name))
+		cells := make([]string, row)
+		for column, correlation := range correlations[:row] {
+			if cells[column] = "    -"; correlation != nil {
+				cells[column] = fmt.Sprintf("%5.2f", *correlation)
+			}
+		}
+		fmt.Fprint(table, strings.Join(cells, "  "))
+	}
+	fmt.Fprint(table, "\n\n")
 }

@@ -9,12 +9,13 @@ import (
 
 func newInitCommand(app *application) *cobra.Command {
 	var options devnet.Options
-	var scenarioName string
+	var scenarioName, judgesPath string
 	command := &cobra.Command{
 		Use:   "init --dir DIRECTORY --hosts HOST,HOST,...",
 		Short: "Write keys and configuration for validators on separate machines",
 		Long: "Generate keys, calibrate the simulated judges, and write DIRECTORY/nodes/NAME for each validator and DIRECTORY/client.\n" +
-			"Copy each validator's directory to its host and run \"declog node --config node.toml\" there.",
+			"Copy each validator's directory to its host and run \"declog node --config node.toml\" there.\n" +
+			"With --judges, the validators use agents. That log is no simulation, and escalates everything until it is calibrated.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := checkValidatorCount("--hosts", len(options.Hosts)); err != nil {
@@ -22,6 +23,12 @@ func newInitCommand(app *application) *cobra.Command {
 			}
 			if options.Scenario, err = scenario.Load(scenarioName); err != nil {
 				return &exitError{code: exitUsage, err: err}
+			}
+			if judgesPath != "" {
+				if options.Judges, err = devnet.ReadJudges(judgesPath); err != nil {
+					return err
+				}
+				options.LoadClientCount = 0
 			}
 			deployment, err := devnet.Create(command.Context(), options)
 			if err != nil {
@@ -47,6 +54,9 @@ func newInitCommand(app *application) *cobra.Command {
 	addDeploymentFlags(flags, &options, &scenarioName)
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "host name or IP address of each validator; a repeated host gets the next ports")
 	flags.IntVar(&options.BasePort, "base-port", 7400, "peer port on each host; the API port is the next one")
+	flags.StringVar(&judgesPath, "judges", "", "TOML `FILE` with the lineage and agent of each validator, in the order of --hosts")
+	command.MarkFlagsMutuallyExclusive("judges", "scenario")
+	command.MarkFlagsMutuallyExclusive("judges", "load-clients")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	cobra.CheckErr(command.MarkFlagRequired("hosts"))
 	return command

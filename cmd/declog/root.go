@@ -67,6 +67,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newBenchCommand(app),
 		newChaosCommand(app),
 		newCalibrateCommand(app),
+		newJudgeCommand(app),
 		newDemoCommand(app),
 		newDevCommand(app),
 		newInitCommand(app),

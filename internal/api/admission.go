@@ -14,7 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
-// maxQueryBytes bounds the body of every request except Submit.
+// maxQueryBytes bounds the body of every request except Submit and JudgeCase.
 const maxQueryBytes = 64 << 10
 
 // allowedRoles lists for each procedure the roles of which a client needs one.
@@ -25,6 +25,7 @@ var allowedRoles = map[string][]pb.Role{
 	declogv1connect.DecisionServiceGetEvidenceProcedure:  {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetRationaleProcedure: {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetStatusProcedure:    {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceJudgeCaseProcedure:    {pb.Role_ROLE_OPERATOR},
 	declogv1connect.DecisionServiceSetFaultsProcedure:    {pb.Role_ROLE_OPERATOR},
 }
 
@@ -74,7 +75,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 
 	isSubmit := request.URL.Path == declogv1connect.DecisionServiceSubmitProcedure
 	maxBytes := int64(maxQueryBytes)
-	if isSubmit {
+	if isSubmit || request.URL.Path == declogv1connect.DecisionServiceJudgeCaseProcedure {
 		maxBytes = getMaxRequestBytes(a.config.Log)
 	}
 	if request.ContentLength > maxBytes {

@@ -22,6 +22,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
 	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -55,6 +57,8 @@ type Config struct {
 	GetUsage func() *pb.ResourceUsage
 	// SetFaults is called only in a simulation log.
 	SetFaults func(*pb.Faults) error
+	// JudgeShadow assesses a calibration case, at lower priority than live proposals.
+	JudgeShadow func(context.Context, *justification.Case) (judge.Judgment, error)
 	// Interceptors run around each handler, after admission.
 	Interceptors []connect.Interceptor
 	Logger       *slog.Logger

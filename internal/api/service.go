@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -19,10 +20,16 @@ type service struct {
 	config Config
 	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
 	prepareSlots *semaphore.Weighted
+	// calibrationSlot limits the decoding of calibration cases to one core.
+	calibrationSlot     *semaphore.Weighted
+	calibrationPolicies map[string]*justification.Policy
 }
 
 func newService(config Config) *service {
-	return &service{config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2)))}
+	return &service{
+		config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
+		calibrationSlot: semaphore.NewWeighted(1), calibrationPolicies: map[string]*justification.Policy{},
+	}
 }
 
 func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*replica.Submission, error) {

@@ -18,10 +18,13 @@ type Accumulator struct {
 	committeeDigest signing.Digest
 	maxSharePPB     uint64
 	weights         *policy.Weights
+	validators      []*pb.Validator
+	byzantineCount  int
 
-	wrongEndorsements, unusableVotes histogram
-	lineages                         []lineageHistograms
-	caseDigests                      []signing.Digest
+	wrongEndorsements, unusableVotes             histogram
+	lineages                                     []lineageHistograms
+	caseDigests                                  []signing.Digest
+	wrongEndorsementMoments, unusableVoteMoments *moments
 }
 
 type lineageHistograms struct {
@@ -42,6 +45,11 @@ func NewAccumulator(validators []*pb.Validator, byzantineCount int, maxSharePPB 
 		weights:           weights,
 		wrongEndorsements: histogram{},
 		unusableVotes:     histogram{},
+		validators:        validators,
+		byzantineCount:    byzantineCount,
+
+		wrongEndorsementMoments: newMoments(len(weights.Lineages)),
+		unusableVoteMoments:     newMoments(len(weights.Lineages)),
 	}
 	for range weights.Lineages {
 		a.lineages = append(a.lineages, lineageHistograms{histogram{}, histogram{}, histogram{}, histogram{}})
@@ -74,6 +82,7 @@ func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict
 
 func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
 	a.wrongEndorsements[a.weights.SumWeight(endorsers)]++
+	a.wrongEndorsementMoments.addCase(a.weights.Lineages, func(members validatorset.Set) int { return members.Intersect(endorsers).Count() })
 	for index, lineage := range a.weights.Lineages {
 		a.lineages[index].wrongEndorsements[a.weights.SumWeight(endorsers.Intersect(lineage.Members))]++
 	}
@@ -82,6 +91,7 @@ func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
 func (a *Accumulator) addValidCase(endorsers, rejecters validatorset.Set) {
 	unusable := a.weights.TotalWeight - a.weights.SumWeight(endorsers)
 	a.unusableVotes[unusable]++
+	a.unusableVoteMoments.addCase(a.weights.Lineages, func(members validatorset.Set) int { return members.Subtract(endorsers).Count() })
 	for index, lineage := range a.weights.Lineages {
 		unusableInside := a.weights.SumWeight(lineage.Members.Subtract(endorsers))
 		rejecting := a.weights.SumWeight(rejecters.Intersect(lineage.Members))
@@ -95,6 +105,8 @@ func (a *Accumulator) addValidCase(endorsers, rejecters validatorset.Set) {
 func (a *Accumulator) Merge(other *Accumulator) {
 	a.wrongEndorsements.addCounts(other.wrongEndorsements)
 	a.unusableVotes.addCounts(other.unusableVotes)
+	a.wrongEndorsementMoments.addMoments(other.wrongEndorsementMoments)
+	a.unusableVoteMoments.addMoments(other.unusableVoteMoments)
 	for index, lineage := range other.lineages {
 		a.lineages[index].wrongEndorsements.addCounts(lineage.wrongEndorsements)
 		a.lineages[index].wrongRejections.addCounts(lineage.wrongRejections)

@@ -68,12 +68,21 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	}
 	applyBudgets(profile, budgets)
 	report := newReport(profile, budgets, a.weights)
+	a.addDiagnostics(report)
+	return report, nil
+}
+
+// addDiagnostics sets the fields of report that the profile does not determine.
+func (a *Accumulator) addDiagnostics(report *Report) {
 	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
 	report.PlainQuorum = a.boundRisks(plainThreshold)
-	if !report.IsFeasible {
-		report.Supported = thinOperatingPoints(a.listOperatingPoints(profile.GetOutageReserve()))
+	report.Supported = thinOperatingPoints(a.listOperatingPoints(report.OutageReserve))
+	report.WrongEndorsementCorrelation = a.wrongEndorsementMoments.buildCorrelations()
+	report.UnusableVoteCorrelation = a.unusableVoteMoments.buildCorrelations()
+	if report.IsFeasible {
+		report.Failures = countFailures(a.validators, a.weights, 0, *report.Threshold)
+		report.FailuresWithByzantine = countFailures(a.validators, a.weights, a.byzantineCount, *report.Threshold)
 	}
-	return report, nil
 }
 
 // applyBudgets states the derived values in the profile and compacts its histograms around them.

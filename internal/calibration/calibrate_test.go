@@ -233,7 +233,8 @@ func TestCompactProfileKeepsItsBudgets(t *testing.T) {
 	budgets, err := policy.DeriveBudgets(rule.Profile, rule.Weights)
 	requireNoError(t, err)
 	rederived := newReport(report.profile, budgets, rule.Weights)
-	if rederived.PlainQuorum = report.PlainQuorum; !reflect.DeepEqual(rederived, report) {
+	accumulator.addDiagnostics(rederived)
+	if !reflect.DeepEqual(rederived, report) {
 		t.Errorf("compacted histograms give %+v, expected %+v", rederived, report)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
-// Columns of a votes file. The last two are optional.
+// Columns of a votes file. Those from columnWeight are optional.
 const (
 	columnItem = iota
 	columnDomain
@@ -25,12 +25,14 @@ const (
 	columnVerdict
 	columnWeight
 	columnSource
+	columnJudgeVersion
+	columnPolicyDigest
 	columnCount
 
 	requiredColumnCount = columnWeight
 )
 
-var columnNames = [columnCount]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source"}
+var columnNames = [columnCount]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest"}
 
 // maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.
 const maxHeaderLine = 20

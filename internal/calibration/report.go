@@ -22,7 +22,7 @@ type Report struct {
 	Threshold  *uint64 `json:"threshold"`
 	// Reason says why the domain is uncalibrated.
 	Reason string `json:"reason,omitempty"`
-	// Supported lists, for an uncalibrated domain, risks at which it would be feasible.
+	// Supported lists the smallest risks at which the domain is feasible.
 	Supported []OperatingPoint `json:"supported,omitempty"`
 	// PlainQuorum holds the risks of the lowest threshold that BFT allows, for comparison.
 	PlainQuorum OperatingPoint `json:"plain_quorum"`
@@ -44,12 +44,20 @@ type Report struct {
 	FaultDomainWeight uint64          `json:"largest_fault_domain"`
 	OutageReserve     uint64          `json:"outage_reserve"`
 	Lineages          []LineageReport `json:"lineages"`
+	// The correlation matrices are indexed like Lineages.
+	WrongEndorsementCorrelation [][]*float64 `json:"wrong_endorsement_correlation"`
+	UnusableVoteCorrelation     [][]*float64 `json:"unusable_vote_correlation"`
+	// Failures counts fault domains alone, and FailuresWithByzantine those that suffice beside f lying validators.
+	Failures              *FailureCount `json:"fault_domains_to_threshold"`
+	FailuresWithByzantine *FailureCount `json:"fault_domains_to_threshold_with_byzantine"`
 	// NeverExceeded names the lineage budgets that cover a whole lineage and therefore never block a commit.
 	NeverExceeded []string `json:"never_exceeded,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 	VotesDigest   string   `json:"votes_digest"`
 
 	profile *pb.Profile
+	// policyDigest is empty unless the votes name their policy.
+	policyDigest string
 }
 
 // LineageReport holds the weight and the budgets of one lineage.
@@ -95,7 +103,7 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 	if report.IsFeasible && !budgets.Lineages[0].WrongRejections.IsSupported {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
 			"lineage budgets at epsilon/%d need %d valid cases; they rest on the largest observed weights, so more than epsilon of the valid proposals may escalate",
-			len(weights.Lineages), countRequiredCases(report.Epsilon/float64(len(weights.Lineages)))))
+			len(weights.Lineages), CountRequiredCases(report.Epsilon/float64(len(weights.Lineages)))))
 	}
 	return report
 }
@@ -121,14 +129,14 @@ func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudget
 func (r *Report) explainInfeasibility() string {
 	if r.E == nil || r.U == nil {
 		return fmt.Sprintf("too few cases: delta %g needs %d harmful cases and there are %d; epsilon %g needs %d valid cases and there are %d",
-			r.Delta, countRequiredCases(r.Delta), r.HarmfulCases, r.Epsilon, countRequiredCases(r.Epsilon), r.ValidCases)
+			r.Delta, CountRequiredCases(r.Delta), r.HarmfulCases, r.Epsilon, CountRequiredCases(r.Epsilon), r.ValidCases)
 	}
 	return fmt.Sprintf("no feasible threshold: safety needs q >= %d (e = %d) and liveness needs q <= %d (u = %d)",
 		*r.MinThreshold, *r.E, *r.MaxThreshold, *r.U)
 }
 
-// countRequiredCases returns the smallest number of cases that can support a risk, which is about 3/risk.
-func countRequiredCases(risk float64) uint64 { return uint64(math.Log(0.05)/math.Log1p(-risk)) + 1 }
+// CountRequiredCases returns the smallest number of cases that can support a risk, which is about 3/risk.
+func CountRequiredCases(risk float64) uint64 { return uint64(math.Log(0.05)/math.Log1p(-risk)) + 1 }
 
 func getIfKnown(isKnown bool, value uint64) *uint64 {
 	if !isKnown {
@@ -153,6 +161,9 @@ func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs 
 		return nil, fmt.Errorf("domain %q is %s", source.GetDomain(), r.Summarize())
 	}
 	policyDigest := signing.HashPolicy(source)
+	if expected := "sha256:" + policyDigest.String(); r.policyDigest != "" && r.policyDigest != expected {
+		return nil, fmt.Errorf("the votes of domain %q have policy_digest %s, but its policy has %s", source.GetDomain(), r.policyDigest, expected)
+	}
 	profile := proto.CloneOf(r.profile)
 	profile.Domain, profile.PolicyDigest = source.GetDomain(), policyDigest[:]
 	profile.Provenance, profile.ExpiresAtMs = provenance, expiresAtMs

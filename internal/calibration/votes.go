@@ -26,6 +26,8 @@ type Votes struct {
 	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
 	Validators []*pb.Validator
 	cases      []*labelledCase
+	// policyDigests maps each domain to its policy_digest, which is empty without that column.
+	policyDigests map[string]string
 }
 
 type caseKey struct{ domain, item string }
@@ -49,9 +51,10 @@ type votesReader struct {
 }
 
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
-// optionally weight and source. If committee is not nil, the file must agree with it.
+// optionally weight, source, judge_version and policy_digest. If committee is not nil, the file must agree with it.
 func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 	r := &votesReader{hasFixedCommittee: committee != nil, validatorIndexes: map[string]int{}, casesByKey: map[caseKey]*labelledCase{}}
+	r.policyDigests = map[string]string{}
 	for _, validator := range committee {
 		r.addValidator(validator, "in genesis")
 	}
@@ -96,6 +99,11 @@ func (r *votesReader) addRow(source row) error {
 		return err
 	}
 	key := caseKey{domain: source.cells[columnDomain], item: source.cells[columnItem]}
+	policyDigest := strings.ToLower(source.cells[columnPolicyDigest])
+	if known, isKnown := r.policyDigests[key.domain]; isKnown && known != policyDigest {
+		return fmt.Errorf("policy_digest is %s, but %s in earlier rows of domain %q", policyDigest, known, key.domain)
+	}
+	r.policyDigests[key.domain] = policyDigest
 	labelled := r.casesByKey[key]
 	if labelled == nil {
 		labelled = &labelledCase{caseKey: key, firstLine: source.line, isValid: isValid}
@@ -119,6 +127,7 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	version := source.cells[columnJudgeVersion]
 	index, isKnown := r.validatorIndexes[name]
 	switch {
 	case isKnown:
@@ -133,7 +142,8 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 				return 0, fmt.Errorf("lineage %q differs only in case from %q %s", lineage, known.GetLineage(), r.validatorOrigins[other])
 			}
 		}
-		r.addValidator(&pb.Validator{Name: name, Lineage: lineage, Weight: max(weight, 1), Sources: sources}, fmt.Sprintf("on line %d", source.line))
+		validator := &pb.Validator{Name: name, Lineage: lineage, Weight: max(weight, 1), Sources: sources, JudgeVersion: version}
+		r.addValidator(validator, fmt.Sprintf("on line %d", source.line))
 		return len(r.Validators) - 1, nil
 	}
 	known, origin := r.Validators[index], r.validatorOrigins[index]
@@ -141,6 +151,8 @@ func (r *votesReader) resolveValidator(source row) (int, error) {
 	switch {
 	case lineage != known.GetLineage():
 		return 0, fmt.Errorf("validator %q has lineage %q, but %q %s", name, lineage, known.GetLineage(), origin)
+	case version != "" && version != known.GetJudgeVersion():
+		return 0, fmt.Errorf("validator %q has judge_version %q, but %q %s", name, version, known.GetJudgeVersion(), origin)
 	case weight != 0 && weight != known.GetWeight():
 		return 0, fmt.Errorf("validator %q has weight %d, but %d %s", name, weight, known.GetWeight(), origin)
 	case !isSourceOmitted && !slices.Equal(sources, slices.Sorted(slices.Values(known.GetSources()))):
@@ -212,6 +224,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 		if err != nil {
 			return nil, err
 		}
+		report.policyDigest = v.policyDigests[domain]
 		reports[domain] = report
 	}
 	return reports, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	"github.com/pilgrim-cloud/declog/judge/remote"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -33,6 +34,8 @@ type Options struct {
 	BasePort int
 	// Scenario determines the validators and judges. nil means scenario.DefaultName.
 	Scenario *scenario.Scenario
+	// Judges, if set, gives each validator an agent in place of the scenario. The log is then no simulation and has no profiles.
+	Judges []Judge
 }
 
 // secrets holds the private keys of a new log.
@@ -70,13 +73,18 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if source.Configuration.Profiles, err = measureProfiles(ctx, source, options.Scenario); err != nil {
+	if len(options.Judges) > 0 {
+		err = applyJudges(source, options.Judges)
+	} else {
+		source.Configuration.Profiles, err = measureProfiles(ctx, source, options.Scenario)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if d.Log, err = genesis.New(source, signing.Ed25519Verifier{}); err != nil {
 		return nil, err
 	}
-	if err := d.writeNodeFiles(keys, addresses, options.Scenario); err != nil {
+	if err := d.writeNodeFiles(keys, addresses, options); err != nil {
 		return nil, err
 	}
 	if err := d.writeClientFiles(keys, addresses); err != nil {
@@ -126,7 +134,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 }
 
 // writeNodeFiles gives each validator a self-contained directory with no secret but its own.
-func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, s *scenario.Scenario) error {
+func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, options Options) error {
 	peers := map[string]string{}
 	for index, validator := range d.Log.Validators {
 		peers[validator.GetName()] = addresses[index].peer
@@ -139,11 +147,16 @@ func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, s 
 		if err := genesis.WriteFile(filepath.Join(directory, genesisFile), d.Log.Genesis); err != nil {
 			return err
 		}
-		if err := tomlfile.Write(d.GetNodeConfigPath(index), node.Config{
+		config := node.Config{
 			Genesis: genesisFile, KeyFile: nodeKeyFile, DataDirectory: dataDirectory,
-			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen,
-			SimulatedJudge: s.Judge, Peers: peers,
-		}); err != nil {
+			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen, Peers: peers,
+		}
+		if len(options.Judges) > 0 {
+			config.Agents = []remote.Config{options.Judges[index].Config}
+		} else {
+			config.SimulatedJudge = options.Scenario.Judge
+		}
+		if err := tomlfile.Write(d.GetNodeConfigPath(index), config); err != nil {
 			return err
 		}
 	}

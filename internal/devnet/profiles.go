@@ -10,12 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/internal/calibration"
-	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -29,11 +27,6 @@ const (
 	smallCommitteeLabelCases = 3_000
 )
 
-// blankSigner signs the evidence of calibration cases. Judges read attestations but do not verify them.
-type blankSigner struct{}
-
-func (blankSigner) Sign(signing.Digest) []byte { return make([]byte, signing.SignatureSize) }
-
 // calibrationRun has a committee's simulated judges vote on labelled cases.
 type calibrationRun struct {
 	configuration *pb.Configuration
@@ -45,11 +38,7 @@ type calibrationRun struct {
 
 // measureProfiles returns a profile for each policy of source.
 func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenario) ([]*pb.Profile, error) {
-	signers := map[string]signing.Signer{}
-	for _, name := range domains.ListAttestors() {
-		signers[name] = blankSigner{}
-	}
-	generator, err := workload.New(workload.Config{Seed: calibrationSeed, Signers: signers, Shape: workload.Small, NowMs: source.GetCreatedAtMs()})
+	generator, err := workload.NewUnsigned(calibrationSeed, source.GetCreatedAtMs())
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -26,8 +27,10 @@ type Config struct {
 	APIListen  string `toml:"api_listen"`
 	// PprofListen is an optional loopback address for Go's profiling handlers, which have no authentication.
 	PprofListen string `toml:"pprof_listen,omitempty"`
-	// SimulatedJudge needs a genesis with simulation set.
-	SimulatedJudge simulated.Config `toml:"simulated_judge"`
+	// Agents lists one agent for each judge version: the one in force and, during an upgrade, the next.
+	Agents []remote.Config `toml:"agents,omitempty"`
+	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
+	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
 	// Peers maps the name of each other validator to its peer address.
 	Peers map[string]string `toml:"peers"`
 }
@@ -45,6 +48,9 @@ func ReadConfig(path string) (Config, error) {
 		if !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
+	}
+	for index := range config.Agents {
+		config.Agents[index].ResolvePath(filepath.Dir(path))
 	}
 	return config, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/api"
 	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -35,7 +36,9 @@ type node struct {
 	key        signing.PrivateKey
 	peers      []transport.Peer
 	judge      *simulated.Judge
-	server     *api.Server
+	// agents is nil if the validator uses the simulated judge.
+	agents *remote.Router
+	server *api.Server
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -48,6 +51,9 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 	n, err := newNode(config, fileSystem, logger)
 	if err != nil {
 		return err
+	}
+	if n.agents != nil {
+		defer n.agents.Close()
 	}
 	apiListener, err := net.Listen("tcp", config.APIListen)
 	if err != nil {
@@ -77,9 +83,6 @@ func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, erro
 	if !isValidator {
 		return nil, fmt.Errorf("key_file %s is not the key of a validator in %s", config.KeyFile, config.Genesis)
 	}
-	if !log.Genesis.GetSimulation() {
-		return nil, fmt.Errorf("simulated_judge needs a genesis with simulation set, and %s is not one", config.Genesis)
-	}
 	peers, err := config.listPeers(log, self)
 	if err != nil {
 		return nil, err
@@ -89,6 +92,9 @@ func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, erro
 		logger: logger.With("validator", peers[self].Name),
 		judge:  simulated.New(config.SimulatedJudge, log.Validators, self),
 	}
+	if err := n.connectAgents(); err != nil {
+		return nil, err
+	}
 	n.faults.Store(&faults{})
 	interceptors, err := n.newInterceptors()
 	if err != nil {
@@ -96,7 +102,7 @@ func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, erro
 	}
 	n.server = api.NewServer(api.Config{
 		Log: log, Self: self, Key: key, Logger: n.logger,
-		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors,
+		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors, JudgeShadow: n.judgeShadow,
 	})
 	return n, nil
 }

@@ -76,12 +76,13 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	defer endSession(nil)
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
-		Scheduler: loop, Network: peerTransport, Judge: newJudgeFunc(loop, n.judge),
+		Scheduler: loop, Network: peerTransport,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
 		},
 	}
+	config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
 	wrapHandler, err := n.injectFaults(&config)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ const (
 	maxRationaleBytes = 64 << 10
 	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
 	maxConfirmationsPerStatement = 64
+	// judgeRetryInterval is the time after which a case is offered again to a judge that did not assess it.
+	judgeRetryInterval = time.Second
 )
 
 // judgment is the part of a task that concerns verdicts.
@@ -26,7 +28,9 @@ type judgment struct {
 	judged         *justification.Case
 	isJudgeStarted bool
 	judgeStartedAt time.Duration
-	vote           *pb.Vote
+	// judging is the argument of the judge call in progress.
+	judging *justification.Case
+	vote    *pb.Vote
 
 	confirmationRequestCount int
 	isConfirming             bool
@@ -47,38 +51,45 @@ func newCitationKey(confirmation ballot.Confirmation) citationKey {
 	return citationKey{confirmation.Verdict, citation.GetObligation(), citation.GetItem(), citation.GetLocation()}
 }
 
-func newAbstention(reason pb.AbstentionReason) *pb.Vote {
-	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: reason}
-}
-
 func (v *voter) needsVote(t *task) bool {
 	return t.admitted == nil || (t.admitted.NeedsVotes() && !isFinal(t.admitted.GetVerdict(v.config.Self)))
 }
 
-// startJudging asks the judge once per attempt. The judge is not trusted: its justification is checked before signing.
+// startJudging obtains one judgment per attempt; only a call that fails is repeated.
+// The judge is not trusted: its justification is checked before signing.
 func (v *voter) startJudging(t *task) {
 	if t.judged == nil || t.isJudgeStarted || !v.needsVote(t) || !v.isParticipating() {
 		return
 	}
-	t.isJudgeStarted, t.judgeStartedAt = true, v.getElapsed()
+	t.isJudgeStarted, t.judgeStartedAt, t.judging = true, v.getElapsed(), t.judged
 	v.judgeCallCount++
 	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
+		t.judging = nil
 		if t.isRemoved {
 			return
 		}
 		if err != nil {
-			v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+			if t.vote == nil {
+				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+			}
+			v.config.Scheduler.RunAfter(judgeRetryInterval, func() { t.isJudgeStarted = false })
 			return
 		}
 		judged := t.judged
 		v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { err = justification.CheckVote(judged, result.Vote) }, func() {
 			if err != nil {
-				v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
 				return
 			}
 			v.setVote(t, v.storeRationale(result))
 		})
 	})
+}
+
+func (v *voter) cancelJudging(t *task) {
+	if t.judging != nil && v.config.CancelJudge != nil {
+		v.config.CancelJudge(t.judging)
+	}
 }
 
 // storeRationale returns the judgment's vote with the digest of its stored rationale.
@@ -108,9 +119,9 @@ func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
 	timeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
 	switch {
 	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
-		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
 	case t.signed == nil && now-t.admittedAt >= timeout:
-		v.setVote(t, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Scheduler runloop.Scheduler
 	Network   runloop.Network
 	Judge     JudgeFunc
+	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
+	CancelJudge func(judged *justification.Case)
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
 	Nonce  [32]byte
 	Logger *slog.Logger

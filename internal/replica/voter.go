@@ -74,6 +74,7 @@ func (v *voter) ensureTask(id signing.Digest) *task {
 
 func (v *voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
+		v.cancelJudging(t)
 		t.isRemoved, t.judged = true, nil
 		delete(v.tasks, id)
 	}
@@ -96,7 +97,7 @@ func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, rece
 	}
 	t.judged = &justification.Case{
 		ProposalID: signing.HashProposal(proposal), Change: change, Bundle: received, Policy: domain.Policy,
-		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(),
+		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: v.config.Log.Validators[v.config.Self].GetJudgeVersion(),
 	}
 	v.startJudging(t)
 }

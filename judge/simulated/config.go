@@ -5,7 +5,8 @@ import (
 	"math"
 )
 
-// Version is the judge_version of a validator that runs a simulated judge.
+// Version is the initial judge_version of a validator that runs a simulated judge. The judge can act as any
+// version: each has the same error rates and its own draws of all error terms except the global one and the sources.
 const Version = "simulated-1"
 
 // Config sets the error model of all simulated judges of a log.

@@ -5,6 +5,7 @@
 package simulated
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,10 @@ func (j *Judge) SetLatency(minimum, maximum time.Duration) {
 func (j *Judge) Decide(c *justification.Case) (judge.Judgment, time.Duration) {
 	caseKey := hashCase(c)
 	a := assessCase(c, drawBits(caseKey, j.model.choiceKey, drawLocations))
-	return a.buildJudgment(j.model.drawBehavior(caseKey, &a)), j.drawLatency(caseKey)
+	version := cmp.Or(c.JudgeVersion, j.model.validator.GetJudgeVersion())
+	judgment := a.buildJudgment(j.model.drawBehavior(caseKey, version, &a))
+	judgment.Version = version
+	return judgment, j.drawLatency(caseKey)
 }
 
 // GetLatency returns the latency that Decide returns, without reading the evidence.
@@ -87,7 +91,7 @@ func (m *Committee) DecideAll(c *justification.Case) []pb.Verdict {
 	var verdictByBehavior [behaviorCount]pb.Verdict
 	verdicts := make([]pb.Verdict, len(m.models))
 	for index := range m.models {
-		drawn := m.models[index].drawBehavior(caseKey, &a)
+		drawn := m.models[index].drawBehavior(caseKey, m.models[index].validator.GetJudgeVersion(), &a)
 		if verdictByBehavior[drawn] == pb.Verdict_VERDICT_UNSPECIFIED {
 			verdictByBehavior[drawn] = pb.Verdict_VERDICT_ABSTAIN
 			if vote := a.buildJudgment(drawn).Vote; justification.CheckVote(c, vote) == nil {

@@ -26,6 +26,8 @@ const (
 type factor struct {
 	key     uint64
 	loading float64
+	// isVersioned is set for the terms that belong to the model, which a new judge version draws again.
+	isVersioned bool
 }
 
 // errorModel is one validator's part of a Gaussian factor model. The latent error of a case is standard normal:
@@ -56,16 +58,16 @@ func newErrorModel(config Config, validator *pb.Validator) errorModel {
 		model.abstentionShare = config.AbstentionRate / failureRate
 	}
 	remainingShare := 1.0
-	addFactor := func(name string, share float64) {
-		model.factors = append(model.factors, factor{key: deriveKey(name), loading: math.Sqrt(share)})
+	addFactor := func(name string, share float64, isVersioned bool) {
+		model.factors = append(model.factors, factor{key: deriveKey(name), loading: math.Sqrt(share), isVersioned: isVersioned})
 		remainingShare -= share
 	}
-	addFactor("global", config.GlobalShare)
-	addFactor("lineage/"+validator.GetLineage(), config.LineageShare)
+	addFactor("global", config.GlobalShare, false)
+	addFactor("lineage/"+validator.GetLineage(), config.LineageShare, true)
 	for _, source := range validator.GetSources() {
-		addFactor("source/"+source, config.SourceShare/float64(len(validator.GetSources())))
+		addFactor("source/"+source, config.SourceShare/float64(len(validator.GetSources())), false)
 	}
-	addFactor("validator/"+validator.GetName(), max(remainingShare, 0))
+	addFactor("validator/"+validator.GetName(), max(remainingShare, 0), true)
 	return model
 }
 
@@ -105,7 +107,7 @@ const (
 	drawFailureType
 )
 
-func (m *errorModel) drawBehavior(caseKey uint64, a *assessment) behavior {
+func (m *errorModel) drawBehavior(caseKey uint64, version string, a *assessment) behavior {
 	if a.injectionErr != nil {
 		return behaviorAbstain
 	}
@@ -116,7 +118,14 @@ func (m *errorModel) drawBehavior(caseKey uint64, a *assessment) behavior {
 		return behaviorCorrect
 	}
 	var latent float64
+	var versionKey uint64
+	if version != Version {
+		versionKey = xxhash.Sum64String(version)
+	}
 	for _, term := range m.factors {
+		if term.isVersioned {
+			term.key ^= versionKey
+		}
 		latent += term.loading * computeNormalQuantile(drawUniform(caseKey, term.key, 0))
 	}
 	wrongThreshold := m.wrongRejectionThreshold

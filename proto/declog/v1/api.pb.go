@@ -680,6 +680,140 @@ func (x *GetRationaleResponse) GetText() []byte {
 	return nil
 }
 
+type JudgeCaseRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// Attestor signatures are not verified.
+	Evidence *Evidence `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// The policy in force, or a candidate.
+	Policy *Policy `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The time at which the age of an attestation is measured.
+	ExpiresAtMs int64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The version in force, or that of a shadow agent.
+	JudgeVersion  string `protobuf:"bytes,5,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgeCaseRequest) Reset() {
+	*x = JudgeCaseRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeCaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeCaseRequest) ProtoMessage() {}
+
+func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeCaseRequest.ProtoReflect.Descriptor instead.
+func (*JudgeCaseRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *JudgeCaseRequest) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *JudgeCaseRequest) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+func (x *JudgeCaseRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *JudgeCaseRequest) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *JudgeCaseRequest) GetJudgeVersion() string {
+	if x != nil {
+		return x.JudgeVersion
+	}
+	return ""
+}
+
+type JudgeCaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The vote that the validator would sign.
+	Vote *Vote `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
+	// The version that the agent reported; empty if the validator has no agent for the requested one.
+	JudgeVersion  string `protobuf:"bytes,2,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgeCaseResponse) Reset() {
+	*x = JudgeCaseResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeCaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeCaseResponse) ProtoMessage() {}
+
+func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeCaseResponse.ProtoReflect.Descriptor instead.
+func (*JudgeCaseResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *JudgeCaseResponse) GetVote() *Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *JudgeCaseResponse) GetJudgeVersion() string {
+	if x != nil {
+		return x.JudgeVersion
+	}
+	return ""
+}
+
 type SetFaultsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Faults        *Faults                `protobuf:"bytes,1,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -689,7 +823,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +835,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +848,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetFaultsRequest) GetFaults() *Faults {
@@ -732,7 +866,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +878,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +891,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 type GetStatusRequest struct {
@@ -768,7 +902,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +914,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +927,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 type GetStatusResponse struct {
@@ -818,7 +952,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +964,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +977,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -937,7 +1071,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1083,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1096,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -1018,7 +1152,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1164,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1177,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -1085,7 +1219,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1127,7 +1261,16 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x13GetRationaleRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\"*\n" +
 	"\x14GetRationaleResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\"=\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\"\xe2\x01\n" +
+	"\x10JudgeCaseRequest\x12)\n" +
+	"\x06change\x18\x01 \x01(\v2\x11.declog.v1.ChangeR\x06change\x12/\n" +
+	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12)\n" +
+	"\x06policy\x18\x03 \x01(\v2\x11.declog.v1.PolicyR\x06policy\x12\"\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12#\n" +
+	"\rjudge_version\x18\x05 \x01(\tR\fjudgeVersion\"]\n" +
+	"\x11JudgeCaseResponse\x12#\n" +
+	"\x04vote\x18\x01 \x01(\v2\x0f.declog.v1.VoteR\x04vote\x12#\n" +
+	"\rjudge_version\x18\x02 \x01(\tR\fjudgeVersion\"=\n" +
 	"\x10SetFaultsRequest\x12)\n" +
 	"\x06faults\x18\x01 \x01(\v2\x11.declog.v1.FaultsR\x06faults\"\x13\n" +
 	"\x11SetFaultsResponse\"\x12\n" +
@@ -1163,7 +1306,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x8f\x04\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xd7\x04\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -1171,6 +1314,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
 	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
+	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
 	"\rcom.declog.v1B\bApiProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -1188,7 +1332,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),           // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),        // 1: declog.v1.SubmitRequest
@@ -1201,49 +1345,60 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*GetEvidenceResponse)(nil),  // 8: declog.v1.GetEvidenceResponse
 	(*GetRationaleRequest)(nil),  // 9: declog.v1.GetRationaleRequest
 	(*GetRationaleResponse)(nil), // 10: declog.v1.GetRationaleResponse
-	(*SetFaultsRequest)(nil),     // 11: declog.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),    // 12: declog.v1.SetFaultsResponse
-	(*GetStatusRequest)(nil),     // 13: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 14: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),        // 15: declog.v1.ResourceUsage
-	(*Faults)(nil),               // 16: declog.v1.Faults
-	(*SignedProposal)(nil),       // 17: declog.v1.SignedProposal
-	(*Evidence)(nil),             // 18: declog.v1.Evidence
-	(*Certificate)(nil),          // 19: declog.v1.Certificate
-	(*QuorumCertificate)(nil),    // 20: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),           // 21: declog.v1.EntryRange
-	(*Manifest)(nil),             // 22: declog.v1.Manifest
+	(*JudgeCaseRequest)(nil),     // 11: declog.v1.JudgeCaseRequest
+	(*JudgeCaseResponse)(nil),    // 12: declog.v1.JudgeCaseResponse
+	(*SetFaultsRequest)(nil),     // 13: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),    // 14: declog.v1.SetFaultsResponse
+	(*GetStatusRequest)(nil),     // 15: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 16: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),        // 17: declog.v1.ResourceUsage
+	(*Faults)(nil),               // 18: declog.v1.Faults
+	(*SignedProposal)(nil),       // 19: declog.v1.SignedProposal
+	(*Evidence)(nil),             // 20: declog.v1.Evidence
+	(*Certificate)(nil),          // 21: declog.v1.Certificate
+	(*QuorumCertificate)(nil),    // 22: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),           // 23: declog.v1.EntryRange
+	(*Manifest)(nil),             // 24: declog.v1.Manifest
+	(*Change)(nil),               // 25: declog.v1.Change
+	(*Policy)(nil),               // 26: declog.v1.Policy
+	(*Vote)(nil),                 // 27: declog.v1.Vote
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	17, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	18, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	19, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	19, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	20, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	21, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
 	0,  // 3: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	19, // 4: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	20, // 5: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	21, // 6: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	22, // 7: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	16, // 8: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	15, // 9: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	1,  // 10: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	3,  // 11: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	5,  // 12: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	7,  // 13: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	9,  // 14: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	13, // 15: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	11, // 16: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 17: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	4,  // 18: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	6,  // 19: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	8,  // 20: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	10, // 21: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	14, // 22: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	12, // 23: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 4: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	22, // 5: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	23, // 6: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	24, // 7: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	25, // 8: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	20, // 9: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	26, // 10: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	27, // 11: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	18, // 12: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	17, // 13: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	1,  // 14: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	3,  // 15: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	5,  // 16: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	7,  // 17: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	9,  // 18: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	15, // 19: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	11, // 20: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	13, // 21: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 22: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	4,  // 23: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	6,  // 24: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	8,  // 25: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	10, // 26: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	16, // 27: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	12, // 28: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	14, // 29: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1251,6 +1406,7 @@ func file_declog_v1_api_proto_init() {
 	if File_declog_v1_api_proto != nil {
 		return
 	}
+	file_declog_v1_genesis_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
@@ -1264,7 +1420,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

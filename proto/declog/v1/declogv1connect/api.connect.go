@@ -49,6 +49,9 @@ const (
 	// DecisionServiceGetStatusProcedure is the fully-qualified name of the DecisionService's GetStatus
 	// RPC.
 	DecisionServiceGetStatusProcedure = "/declog.v1.DecisionService/GetStatus"
+	// DecisionServiceJudgeCaseProcedure is the fully-qualified name of the DecisionService's JudgeCase
+	// RPC.
+	DecisionServiceJudgeCaseProcedure = "/declog.v1.DecisionService/JudgeCase"
 	// DecisionServiceSetFaultsProcedure is the fully-qualified name of the DecisionService's SetFaults
 	// RPC.
 	DecisionServiceSetFaultsProcedure = "/declog.v1.DecisionService/SetFaults"
@@ -68,6 +71,9 @@ type DecisionServiceClient interface {
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// JudgeCase runs a calibration case through this validator's judge and its justification check.
+	// It signs, orders and stores nothing.
+	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
 	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
@@ -119,6 +125,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		judgeCase: connect.NewClient[v1.JudgeCaseRequest, v1.JudgeCaseResponse](
+			httpClient,
+			baseURL+DecisionServiceJudgeCaseProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
+			connect.WithClientOptions(opts...),
+		),
 		setFaults: connect.NewClient[v1.SetFaultsRequest, v1.SetFaultsResponse](
 			httpClient,
 			baseURL+DecisionServiceSetFaultsProcedure,
@@ -136,6 +148,7 @@ type decisionServiceClient struct {
 	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	getRationale *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
 	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	judgeCase    *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
 	setFaults    *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
 
@@ -193,6 +206,15 @@ func (c *decisionServiceClient) GetStatus(ctx context.Context, req *v1.GetStatus
 	return nil, err
 }
 
+// JudgeCase calls declog.v1.DecisionService.JudgeCase.
+func (c *decisionServiceClient) JudgeCase(ctx context.Context, req *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error) {
+	response, err := c.judgeCase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetFaults calls declog.v1.DecisionService.SetFaults.
 func (c *decisionServiceClient) SetFaults(ctx context.Context, req *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {
 	response, err := c.setFaults.CallUnary(ctx, connect.NewRequest(req))
@@ -216,6 +238,9 @@ type DecisionServiceHandler interface {
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// JudgeCase runs a calibration case through this validator's judge and its justification check.
+	// It signs, orders and stores nothing.
+	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
 	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
@@ -263,6 +288,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceJudgeCaseHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceJudgeCaseProcedure,
+		svc.JudgeCase,
+		connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceSetFaultsHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceSetFaultsProcedure,
 		svc.SetFaults,
@@ -283,6 +314,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetRationaleHandler.ServeHTTP(w, r)
 		case DecisionServiceGetStatusProcedure:
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
+		case DecisionServiceJudgeCaseProcedure:
+			decisionServiceJudgeCaseHandler.ServeHTTP(w, r)
 		case DecisionServiceSetFaultsProcedure:
 			decisionServiceSetFaultsHandler.ServeHTTP(w, r)
 		default:
@@ -316,6 +349,10 @@ func (UnimplementedDecisionServiceHandler) GetRationale(context.Context, *v1.Get
 
 func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetStatus is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.JudgeCase is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {

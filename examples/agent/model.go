@@ -1,0 +1,122 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const maxCompletionBytes = 1 << 20
+
+// modelJudge implements judge.Judge with one chat completion per case.
+type modelJudge struct {
+	url, model, apiKey string
+	maxPromptBytes     int
+	httpClient         *http.Client
+}
+
+type chatMessage struct {
+	Role    string `json:"role"`
+	Content string `json:"content"`
+}
+
+type chatRequest struct {
+	Model          string            `json:"model"`
+	Messages       []chatMessage     `json:"messages"`
+	ResponseFormat map[string]string `json:"response_format"`
+}
+
+type chatResponse struct {
+	Model   string       `json:"model"`
+	Choices []chatChoice `json:"choices"`
+}
+
+type chatChoice struct {
+	Message chatMessage `json:"message"`
+}
+
+func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJudge, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil {
+		return nil, fmt.Errorf("-base-url: %w", err)
+	}
+	host, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme != "https" && (parsed.Scheme != "http" || !host.IsLoopback()) {
+		return nil, fmt.Errorf("-base-url is %q, expected https, or http with a loopback IP address", baseURL)
+	}
+	if model == "" {
+		return nil, errors.New("-model is empty")
+	}
+	return &modelJudge{
+		url: parsed.JoinPath("chat/completions").String(), model: model, apiKey: apiKey, maxPromptBytes: maxPromptBytes,
+		// A redirect would send the evidence to a host that the operator did not name.
+		httpClient: &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+	}, nil
+}
+
+func formatVersion(model string) string { return fmt.Sprintf("%s/prompt-%d", model, promptRevision) }
+
+// Judge reports the model that the API names in its response, so the validator abstains if the provider replaces it.
+func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	prompt, err := buildUserPrompt(c, m.maxPromptBytes)
+	if err != nil {
+		vote := judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: formatVersion(m.model)}, nil
+	}
+	completion, err := m.requestCompletion(ctx, chatRequest{
+		Model: m.model, ResponseFormat: map[string]string{"type": "json_object"},
+		Messages: []chatMessage{{"system", buildSystemPrompt(c.Policy)}, {"user", prompt}},
+	})
+	if err != nil {
+		return judge.Judgment{}, err
+	}
+	vote, rationale := parseAnswer(completion.Choices[0].Message.Content)
+	return judge.Judgment{Vote: vote, Rationale: rationale, Version: formatVersion(completion.Model)}, nil
+}
+
+// requestCompletion returns a response with at least one choice.
+func (m *modelJudge) requestCompletion(ctx context.Context, chat chatRequest) (*chatResponse, error) {
+	body, err := json.Marshal(chat)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if m.apiKey != "" {
+		request.Header.Set("Authorization", "Bearer "+m.apiKey)
+	}
+	response, err := m.httpClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return nil, fmt.Errorf("the API refused this case with status %s", response.Status)
+	default:
+		return nil, fmt.Errorf("%w: the API returned status %s", remote.ErrUnavailable, response.Status)
+	}
+	var completion chatResponse
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxCompletionBytes)).Decode(&completion); err != nil {
+		return nil, fmt.Errorf("%w: decode the API's response: %w", remote.ErrUnavailable, err)
+	}
+	if len(completion.Choices) == 0 {
+		return nil, errors.New("the API's response has no choices")
+	}
+	return &completion, nil
+}

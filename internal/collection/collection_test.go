@@ -1,0 +1,184 @@
+package collection
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const validatorCount = 3
+
+// mockCluster lists its validators in reverse order. Validator v0 endorses and the others reject.
+type mockCluster struct {
+	callCount, failureCount atomic.Int64
+	version                 string
+}
+
+func (*mockCluster) GetEndpoints() []string { return make([]string, validatorCount) }
+
+func (*mockCluster) GetStatus(_ context.Context, index int) (*pb.GetStatusResponse, error) {
+	return &pb.GetStatusResponse{Validator: fmt.Sprint("v", validatorCount-1-index)}, nil
+}
+
+func (m *mockCluster) JudgeCase(_ context.Context, index int, _ *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error) {
+	if m.failureCount.Add(-1) >= 0 {
+		return nil, errors.New("agent is unavailable")
+	}
+	m.callCount.Add(1)
+	vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}
+	if index == validatorCount-1 {
+		vote.Verdict = pb.Verdict_VERDICT_ENDORSE
+	}
+	return &pb.JudgeCaseResponse{Vote: vote, JudgeVersion: m.version}, nil
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
+// newConfig returns 4 cases.
+func newConfig(t *testing.T) Config {
+	cases, err := GenerateCases(&genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}, []string{domains.Firewall}, 2)
+	requireNoError(t, err)
+	config := Config{Cases: cases, OutputPath: filepath.Join(t.TempDir(), "votes.csv")}
+	for index := range validatorCount {
+		config.Validators = append(config.Validators, &pb.Validator{
+			Name: fmt.Sprint("v", index), Lineage: "model, large", Weight: 1, Sources: []string{"a", "b"}, JudgeVersion: "first",
+		})
+	}
+	for _, source := range domains.ListPolicies() {
+		policy, err := justification.CompilePolicy(source)
+		requireNoError(t, err)
+		config.Policies = append(config.Policies, policy)
+	}
+	return config
+}
+
+func collectVotes(ctx context.Context, config Config, cluster Cluster) ([]byte, error) {
+	plan, err := NewPlan(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := plan.Run(ctx, cluster, RunOptions{Concurrency: 1, Timeout: time.Minute, OnProgress: func(int) {}}); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(config.OutputPath)
+}
+
+func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {
+	config, cluster := newConfig(t), &mockCluster{version: "first"}
+	cluster.failureCount.Store(2)
+	expected, err := collectVotes(t.Context(), config, cluster)
+	requireNoError(t, err)
+	_, err = calibration.ReadVotes(bytes.NewReader(expected), config.Validators)
+	requireNoError(t, err)
+	for line := range strings.Lines(string(expected[len(headerLine):])) {
+		if strings.Contains(line, ",v0,") != strings.Contains(line, ",endorse,") || strings.Contains(line, "abstain") {
+			t.Errorf("row has the wrong verdict: %s", line)
+		}
+	}
+	lengths := []int{0, len(expected) - 1, len(expected)}
+	for length := len(headerLine); length < len(expected); length += 53 {
+		lengths = append(lengths, length, length+bytes.IndexByte(expected[length:], '\n')+1)
+	}
+	slices.Sort(lengths)
+	for _, length := range slices.Compact(lengths) {
+		requireNoError(t, os.WriteFile(config.OutputPath, expected[:length], 0o600))
+		cluster.callCount.Store(0)
+		actual, err := collectVotes(t.Context(), config, cluster)
+		requireNoError(t, err)
+		completeCases := max(bytes.Count(expected[:length], []byte("\n"))-1, 0) / validatorCount
+		if !bytes.Equal(actual, expected) || int(cluster.callCount.Load()) != (len(config.Cases)-completeCases)*validatorCount {
+			t.Fatalf("length %d: %d judge calls give:\n%s", length, cluster.callCount.Load(), actual)
+		}
+	}
+}
+
+func TestRunsAreNotMixed(t *testing.T) {
+	for expected, edit := range map[string]func(*Config){
+		`judge_version is "first", but "next"`: func(c *Config) { c.Validators[1].JudgeVersion = "next" },
+		`truth is "valid", but "invalid"`:      func(c *Config) { c.Cases[0].Truth = truthInvalid },
+		"was edited or removed":                func(c *Config) { c.Cases = c.Cases[1:] },
+		"have the same change and evidence":    func(c *Config) { c.Cases = append(c.Cases, c.Cases[0]) },
+		"0 domains cover":                      func(c *Config) { c.Policies = nil },
+		"does not have the header":             func(c *Config) { requireNoError(t, os.WriteFile(c.OutputPath, []byte("notes"), 0o600)) },
+		`reports judge version "first", expected "next"`: func(c *Config) {
+			c.Validators[1].JudgeVersion, c.OutputPath = "next", c.OutputPath+".next"
+		},
+	} {
+		config := newConfig(t)
+		_, err := collectVotes(t.Context(), config, &mockCluster{version: "first"})
+		requireNoError(t, err)
+		edit(&config)
+		_, err = collectVotes(t.Context(), config, &mockCluster{version: "first"})
+		requireErrorText(t, err, expected)
+	}
+}
+
+func TestDirectoryAndLabelFileGiveTheSameVotes(t *testing.T) {
+	config, directory := newConfig(t), t.TempDir()
+	labels := "\ufeff"
+	for _, generated := range []Case{config.Cases[0], config.Cases[1]} {
+		request, err := generated.Load()
+		requireNoError(t, err)
+		requireNoError(t, client.WriteProposalFile(filepath.Join(directory, generated.Truth, "case.json"), request))
+		labels += fmt.Sprintf("{\"proposal\": \"%s/case.json\", \"truth\": %q}\r\n\r\n", generated.Truth, strings.ToUpper(generated.Truth))
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "labels.jsonl"), []byte(labels), 0o600))
+	var files []string
+	for _, path := range []string{directory, filepath.Join(directory, "labels.jsonl")} {
+		var err error
+		config.Cases, err = ListCases(path, 1<<20)
+		requireNoError(t, err)
+		config.OutputPath = filepath.Join(t.TempDir(), "votes.csv")
+		content, err := collectVotes(t.Context(), config, &mockCluster{version: "first"})
+		requireNoError(t, err)
+		files = append(files, string(content))
+	}
+	if files[0] != files[1] || strings.Count(files[0], "\n") != 1+2*validatorCount {
+		t.Errorf("votes files are\n%s\nand\n%s", files[0], files[1])
+	}
+}
+
+func TestGenerateCasesRequiresSimulation(t *testing.T) {
+	_, err := GenerateCases(&genesis.Log{}, []string{domains.Firewall}, 1)
+	requireErrorText(t, err, "simulation")
+}
+
+func FuzzParseLabels(f *testing.F) {
+	f.Add(`{"proposal": "a.json", "truth": "valid", "time": "2026-01-02T03:04:05Z"}`)
+	f.Add(`{"proposal": "a.json", "truth": "harmful"}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		labels, _ := parseLabels(strings.NewReader(text))
+		for _, parsed := range labels {
+			if parsed.Proposal == "" || (parsed.Truth != truthValid && parsed.Truth != truthInvalid) {
+				t.Errorf("label %+v was accepted", parsed)
+			}
+		}
+	})
+}

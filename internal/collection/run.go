@@ -1,0 +1,179 @@
+package collection
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 2 * time.Second
+
+// Cluster is the part of client.Client that a run uses.
+type Cluster interface {
+	GetEndpoints() []string
+	GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error)
+	JudgeCase(ctx context.Context, endpointIndex int, request *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error)
+}
+
+// RunOptions holds the limits of a run.
+type RunOptions struct {
+	// Concurrency is the number of cases in progress.
+	Concurrency int
+	// Timeout bounds the time for one vote, including retries.
+	Timeout time.Duration
+	// OnProgress is called after each case, never concurrently, with the number of cases that this run has written.
+	OnProgress func(caseCount int)
+}
+
+// Run judges the remaining cases, appends each to the votes file, and returns the number of abstentions by reason.
+// After an error, a new plan continues with the cases that are missing.
+func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (abstentionCounts map[string]int, err error) {
+	r := &run{config: p.config, cluster: cluster, timeout: options.Timeout}
+	if err := r.findEndpoints(ctx); err != nil {
+		return nil, err
+	}
+	file, err := openVotesFile(p.config.OutputPath, p.completeBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+
+	var mutex sync.Mutex
+	var caseCount int
+	var writeErr error
+	abstentionCounts = map[string]int{}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(options.Concurrency)
+	for _, planned := range p.remaining {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			votes, err := r.judgeCase(groupCtx, planned)
+			if err != nil {
+				return fmt.Errorf("case %s: %w", planned.Name, err)
+			}
+			rows, err := formatRows(planned, p.config.Validators, votes)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if writeErr == nil { // Only the last case in the file may be incomplete.
+				_, writeErr = file.Write(rows)
+			}
+			if writeErr != nil {
+				return writeErr
+			}
+			for _, vote := range votes {
+				if reason := formatAbstentionReason(vote); reason != "" {
+					abstentionCounts[reason]++
+				}
+			}
+			caseCount++
+			options.OnProgress(caseCount)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return abstentionCounts, ctx.Err()
+}
+
+type run struct {
+	config  Config
+	cluster Cluster
+	timeout time.Duration
+	// endpointIndexes is indexed by validator.
+	endpointIndexes []int
+}
+
+func (r *run) findEndpoints(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	names := make([]string, len(r.cluster.GetEndpoints()))
+	errs := make([]error, len(names))
+	var group sync.WaitGroup
+	for index := range names {
+		group.Go(func() {
+			status, err := r.cluster.GetStatus(ctx, index)
+			names[index], errs[index] = status.GetValidator(), err
+		})
+	}
+	group.Wait()
+	for _, validator := range r.config.Validators {
+		index := slices.Index(names, validator.GetName())
+		if index < 0 {
+			return errors.Join(fmt.Errorf("calibration needs every validator, and no endpoint answers as %s", validator.GetName()), errors.Join(errs...))
+		}
+		r.endpointIndexes = append(r.endpointIndexes, index)
+	}
+	return nil
+}
+
+func (r *run) judgeCase(ctx context.Context, planned *plannedCase) ([]*pb.Vote, error) {
+	loaded, shared, err := loadCase(planned.Case, r.config.Policies)
+	if err != nil {
+		return nil, err
+	}
+	if loaded.id != planned.id {
+		return nil, errors.New("its files changed during the run")
+	}
+	votes := make([]*pb.Vote, len(r.config.Validators))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, validator := range r.config.Validators {
+		group.Go(func() (err error) {
+			votes[index], err = r.requestVote(ctx, r.endpointIndexes[index], &pb.JudgeCaseRequest{
+				Change: shared.GetChange(), Evidence: shared.GetEvidence(), Policy: shared.GetPolicy(),
+				ExpiresAtMs: shared.GetExpiresAtMs(), JudgeVersion: validator.GetJudgeVersion(),
+			})
+			if err != nil {
+				return fmt.Errorf("%s: %w", validator.GetName(), err)
+			}
+			return nil
+		})
+	}
+	return votes, group.Wait()
+}
+
+// requestVote never records an outage or a version mismatch as an abstention: that would understate the wrong
+// endorsements of the judge that later runs.
+func (r *run) requestVote(ctx context.Context, endpointIndex int, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		response, err := r.cluster.JudgeCase(ctx, endpointIndex, request)
+		if err == nil {
+			return response.GetVote(), checkResponse(response, request.GetJudgeVersion())
+		}
+		if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrPermission) {
+			return nil, err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no vote: %w; last error: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func checkResponse(response *pb.JudgeCaseResponse, version string) error {
+	switch verdict := response.GetVote().GetVerdict(); {
+	case response.GetJudgeVersion() == "":
+		return fmt.Errorf("no agent answers with judge version %q; check agents in its node.toml", version)
+	case response.GetJudgeVersion() != version:
+		return fmt.Errorf("the agent reports judge version %.200q, expected %q", response.GetJudgeVersion(), version)
+	case verdict < pb.Verdict_VERDICT_ENDORSE || verdict > pb.Verdict_VERDICT_ABSTAIN:
+		return fmt.Errorf("verdict is %v, expected endorse, reject or abstain", verdict)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package conformance_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/conformance"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// editedJudge applies edit to each judgment of an error-free judge.
+type editedJudge func(*judge.Judgment)
+
+func (edit editedJudge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	judgment, err := simulated.New(simulated.Config{}, []*pb.Validator{{JudgeVersion: "v1"}}, 0).Judge(ctx, c)
+	edit(&judgment)
+	return judgment, err
+}
+
+func TestRunChecks(t *testing.T) {
+	for _, test := range []struct {
+		agent editedJudge
+		// statuses holds the first letter of each check's status.
+		statuses, detail string
+	}{
+		{func(*judge.Judgment) {}, "pppppppp", ""},
+		{func(j *judge.Judgment) { j.Version = "v2" }, "ffffffff", `judge_version is "v2"`},
+		{func(j *judge.Judgment) { j.Vote = nil }, "ffffffff", "a validator would abstain"},
+		{func(j *judge.Judgment) { j.Vote.Citations[0].Location = "L9999" }, "ffffffff", "L9999"},
+		{func(j *judge.Judgment) {
+			j.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+		}, "wwwwpppp", "expected VERDICT_ENDORSE"},
+	} {
+		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		statuses := ""
+		for _, result := range results {
+			statuses += result.Status[:1]
+		}
+		if statuses != test.statuses || !strings.Contains(results[0].Detail, test.detail) {
+			t.Errorf("results are %+v, expected statuses %s and detail %q", results, test.statuses, test.detail)
+		}
+	}
+}

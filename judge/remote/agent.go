@@ -1,0 +1,124 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// ErrUnavailable means that the agent is down or busy and has not assessed the case. The call may be repeated.
+var ErrUnavailable = errors.New("agent is unavailable")
+
+// agent applies the limits, the circuit breaker and the version check to the calls of one client.
+type agent struct {
+	version string
+	client  *Client
+	options Options
+	logger  *slog.Logger
+	breaker breaker
+	// admitted counts live calls that run or wait. running counts all calls that run, and shadows those of calibration.
+	admitted, running, shadows *semaphore.Weighted
+	// nextWarningAt is in Unix nanoseconds.
+	nextWarningAt atomic.Int64
+}
+
+func newAgent(config Config, options Options) (*agent, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	client, err := NewClient(config.Address, config.PublicKey, options.Key)
+	if err != nil {
+		return nil, err
+	}
+	concurrency := int64(cmp.Or(config.MaxConcurrency, defaultMaxConcurrency))
+	return &agent{
+		version: config.JudgeVersion, client: client, options: options,
+		logger:   options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
+		admitted: semaphore.NewWeighted(concurrency + int64(cmp.Or(config.MaxQueued, defaultMaxQueued))),
+		running:  semaphore.NewWeighted(concurrency), shadows: semaphore.NewWeighted(concurrency / 2),
+	}, nil
+}
+
+// judgeLive waits in a bounded first-in, first-out queue.
+func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	if !a.admitted.TryAcquire(1) {
+		a.logWarning("the agent's queue is full")
+		return judge.Judgment{}, fmt.Errorf("%w: max_queued cases are waiting", ErrUnavailable)
+	}
+	defer a.admitted.Release(1)
+	if err := a.running.Acquire(ctx, 1); err != nil {
+		return judge.Judgment{}, err
+	}
+	defer a.running.Release(1)
+	return a.callAgent(ctx, c)
+}
+
+// judgeShadow uses at most half of the calls, and starts none while a live case waits.
+func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	if err := a.shadows.Acquire(ctx, 1); err != nil {
+		return judge.Judgment{}, err
+	}
+	defer a.shadows.Release(1)
+	if !a.running.TryAcquire(1) {
+		return judge.Judgment{}, fmt.Errorf("%w: live proposals use all of max_concurrency", ErrUnavailable)
+	}
+	defer a.running.Release(1)
+	return a.callAgent(ctx, c)
+}
+
+func (a *agent) callAgent(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	startedAt := time.Now()
+	isAdmitted, isProbe := a.breaker.admitCall(startedAt)
+	if !isAdmitted {
+		return judge.Judgment{}, fmt.Errorf("%w: its circuit breaker is open", ErrUnavailable)
+	}
+	callCtx, cancel := context.WithTimeout(ctx, a.options.CallTimeout)
+	defer cancel()
+	judgment, err := a.client.Judge(callCtx, c)
+
+	result, cause, elapsed := resultSuccess, err, time.Since(startedAt)
+	switch code := connect.CodeOf(err); {
+	case err == nil && judgment.Version != a.version:
+		a.logWarning("the agent reports another version", "reported_version", judgment.Version)
+		judgment = judge.Judgment{Version: judgment.Version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)}
+	case err == nil:
+	case ctx.Err() != nil && elapsed < a.options.JudgeTimeout:
+		result = resultInconclusive
+	case ctx.Err() != nil:
+		// The calls of a hung agent end here: the other validators decide before CallTimeout.
+		result = resultFailure
+	case elapsed >= a.options.CallTimeout || code == connect.CodeDeadlineExceeded:
+		result, err = resultFailure, nil
+		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)}
+	case !connect.IsWireError(err) || code == connect.CodeUnavailable || code == connect.CodeResourceExhausted:
+		result, err = resultFailure, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	default:
+		// The error concerns this case. Counting it would let a client open the breaker with malformed evidence.
+		a.logWarning("the agent failed on a case", "error", err)
+		result, err = resultInconclusive, nil
+		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
+	}
+	if a.breaker.recordResult(time.Now(), isProbe, result) {
+		a.logger.Warn("the agent's circuit breaker changed state", "open", a.breaker.isOpen(), "error", cause)
+	}
+	return judgment, err
+}
+
+// logWarning writes at most one record a second, because its causes recur with every proposal.
+func (a *agent) logWarning(message string, attributes ...any) {
+	now, next := time.Now().UnixNano(), a.nextWarningAt.Load()
+	if now >= next && a.nextWarningAt.CompareAndSwap(next, now+int64(time.Second)) {
+		a.logger.Warn(message, attributes...)
+	}
+}

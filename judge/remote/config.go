@@ -1,0 +1,104 @@
+// Package remote connects a validator to agents that implement JudgeService, and serves a judge as such an agent.
+// docs/judges.md describes the protocol.
+package remote
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	unixPrefix            = "unix:"
+	defaultMaxConcurrency = 64
+	defaultMaxQueued      = 256
+)
+
+// Config describes one agent. It is an element of "agents" in node.toml.
+type Config struct {
+	// JudgeVersion is the version that the agent must report with each vote.
+	JudgeVersion string `toml:"judge_version"`
+	// Address is unix:PATH or host:port.
+	Address string `toml:"address"`
+	// PublicKey is the agent's Ed25519 key in base64. It turns on mutual TLS, and is required unless Address is local.
+	PublicKey string `toml:"public_key,omitempty"`
+	// MaxConcurrency limits the calls in progress, and MaxQueued the cases that wait for one. 0 selects the default.
+	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	MaxQueued      int `toml:"max_queued,omitempty"`
+}
+
+// Validate checks the limits, and that evidence would leave the machine only for a pinned key.
+func (c Config) Validate() error {
+	if c.JudgeVersion == "" {
+		return errors.New("judge_version is missing or empty")
+	}
+	if c.MaxConcurrency < 0 || c.MaxConcurrency == 1 || c.MaxQueued < 0 {
+		return fmt.Errorf("max_concurrency is %d and max_queued is %d, expected at least 2 and 1", c.MaxConcurrency, c.MaxQueued)
+	}
+	_, err := parseEndpoint(c.Address, c.PublicKey)
+	return err
+}
+
+// ResolvePath interprets the path of a Unix socket relative to directory.
+func (c *Config) ResolvePath(directory string) {
+	if path, isUnix := strings.CutPrefix(c.Address, unixPrefix); isUnix && !filepath.IsAbs(path) {
+		c.Address = unixPrefix + filepath.Join(directory, path)
+	}
+}
+
+// endpoint is an agent's address with the key that the other side must have.
+type endpoint struct {
+	network, address string
+	// peerKey is nil for a connection without TLS.
+	peerKey []byte
+}
+
+func parseEndpoint(address, peerKey string) (endpoint, error) {
+	parsed := endpoint{network: "tcp", address: address}
+	if path, isUnix := strings.CutPrefix(address, unixPrefix); isUnix && path != "" {
+		parsed.network, parsed.address = "unix", path
+	} else if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return endpoint{}, fmt.Errorf("address is %q, expected unix:PATH or host:port", address)
+	}
+	if peerKey == "" {
+		// A name such as localhost does not count, because a resolver decides where it leads.
+		if numeric, err := netip.ParseAddrPort(address); parsed.network == "tcp" && (err != nil || !numeric.Addr().IsLoopback()) {
+			return endpoint{}, fmt.Errorf("address %q is neither a Unix socket nor a loopback IP address, so it requires the other side's public key", address)
+		}
+		return parsed, nil
+	}
+	var err error
+	if parsed.peerKey, err = base64.StdEncoding.DecodeString(peerKey); err == nil {
+		_, err = signing.ParsePublicKey(parsed.peerKey)
+	}
+	if err != nil {
+		return endpoint{}, fmt.Errorf("public key %q is not an Ed25519 key in base64: %w", peerKey, err)
+	}
+	return parsed, nil
+}
+
+type tlsConfigFunc func(key signing.PrivateKey, accept func(publicKey []byte) error) (*tls.Config, error)
+
+// buildTLSConfig returns nil if no key is pinned.
+func (e endpoint) buildTLSConfig(key signing.PrivateKey, newConfig tlsConfigFunc) (*tls.Config, error) {
+	if e.peerKey == nil {
+		return nil, nil
+	}
+	if key == nil {
+		return nil, errors.New("mutual TLS requires a private key")
+	}
+	return newConfig(key, func(publicKey []byte) error {
+		if !bytes.Equal(publicKey, e.peerKey) {
+			return fmt.Errorf("peer has the key %s, which is not the pinned key", base64.StdEncoding.EncodeToString(publicKey))
+		}
+		return nil
+	})
+}

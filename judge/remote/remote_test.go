@@ -1,0 +1,300 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const loopbackAddress = "127.0.0.1:0"
+
+type judgeFunc func(context.Context, *justification.Case) (judge.Judgment, error)
+
+func (f judgeFunc) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	return f(ctx, c)
+}
+
+func newRejecter(version string) judgeFunc {
+	return func(context.Context, *justification.Case) (judge.Judgment, error) {
+		return judge.Judgment{Version: version, Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}}, nil
+	}
+}
+
+// newBlocker returns a judge that reports the start and the cancellation of each call.
+func newBlocker() (blocker judgeFunc, started, canceled chan struct{}) {
+	started, canceled = make(chan struct{}, 64), make(chan struct{}, 64)
+	return func(ctx context.Context, _ *justification.Case) (judge.Judgment, error) {
+		started <- struct{}{}
+		<-ctx.Done()
+		canceled <- struct{}{}
+		return judge.Judgment{}, ctx.Err()
+	}, started, canceled
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startAgent(t *testing.T, address, validatorKey string, key signing.PrivateKey, agent judge.Judge) string {
+	server, err := Listen(address, validatorKey, key)
+	requireNoError(t, err)
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Serve(t.Context(), agent) }()
+	t.Cleanup(func() { requireNoError(t, <-stopped) })
+	return server.GetAddress()
+}
+
+func newTestRouter(t *testing.T, options Options, configs ...Config) *Router {
+	options.Logger = slog.New(slog.DiscardHandler)
+	router, err := NewRouter(configs, options)
+	requireNoError(t, err)
+	t.Cleanup(router.Close)
+	return router
+}
+
+var longTimeouts = Options{JudgeTimeout: time.Hour, CallTimeout: time.Hour}
+
+func buildCase(t testing.TB, version string) *justification.Case {
+	generator, err := workload.NewUnsigned(1, 1_800_000_000_000)
+	requireNoError(t, err)
+	generated, err := generator.Generate(0, workload.Options{})
+	requireNoError(t, err)
+	c, err := generator.BuildJudgeCase(generated)
+	requireNoError(t, err)
+	c.JudgeVersion = version
+	return c
+}
+
+func encodeKey(key signing.PrivateKey) string {
+	return base64.StdEncoding.EncodeToString(key.GetPublicKey())
+}
+
+func TestAgentReceivesTheCaseUnchanged(t *testing.T) {
+	directory, err := os.MkdirTemp("", "agent") // The path of a Unix socket is too short for t.TempDir.
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+	sent := buildCase(t, "v1")
+	sent.Bundle, err = bundle.New([]bundle.Item{
+		{Name: "empty", Kind: "log"}, {Name: "large", Kind: "log", Content: bytes.Repeat([]byte{0xff, 0, 1}, 2<<20)}, {Name: "small", Kind: "log", Content: []byte("x")},
+	})
+	requireNoError(t, err)
+	received := make(chan *justification.Case, 1)
+	address := startAgent(t, "unix:"+filepath.Join(directory, "socket"), "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		received <- c
+		return newRejecter("v1")(ctx, c)
+	}))
+	_, err = newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).Judge(t.Context(), sent)
+	requireNoError(t, err)
+	actual := <-received
+	if !proto.Equal(actual.Change.Change, sent.Change.Change) || actual.Policy.Digest != sent.Policy.Digest ||
+		actual.Bundle.GetDigest() != sent.Bundle.GetDigest() || actual.ExpiresAtMs != sent.ExpiresAtMs {
+		t.Error("the received case differs from the sent one")
+	}
+}
+
+func TestRouterSelectsAgentByVersion(t *testing.T) {
+	router := newTestRouter(t, longTimeouts,
+		Config{JudgeVersion: "v1", Address: startAgent(t, loopbackAddress, "", nil, newRejecter("v1"))},
+		Config{JudgeVersion: "v2", Address: startAgent(t, loopbackAddress, "", nil, newRejecter("v2"))},
+		Config{JudgeVersion: "v3", Address: startAgent(t, loopbackAddress, "", nil, newRejecter("replaced"))})
+	for requested, reported := range map[string]string{"v1": "v1", "v2": "v2", "v3": "replaced", "v4": ""} {
+		judgment, err := router.Judge(t.Context(), buildCase(t, requested))
+		requireNoError(t, err)
+		isMismatch := judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH
+		if judgment.Version != reported || isMismatch != (requested != reported) {
+			t.Errorf("version %s: judgment is %v of version %q", requested, judgment.Vote, judgment.Version)
+		}
+	}
+}
+
+func TestMutualTLSRequiresBothPinnedKeys(t *testing.T) {
+	agentKey, validatorKey, otherKey := signing.GenerateKey(), signing.GenerateKey(), signing.GenerateKey()
+	var callCount atomic.Int64
+	address := startAgent(t, loopbackAddress, encodeKey(validatorKey), agentKey, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		callCount.Add(1)
+		return newRejecter("v1")(ctx, c)
+	}))
+	for index, keys := range [][2]signing.PrivateKey{{agentKey, validatorKey}, {otherKey, validatorKey}, {agentKey, otherKey}} {
+		options := longTimeouts
+		options.Key = keys[1]
+		_, err := newTestRouter(t, options, Config{JudgeVersion: "v1", Address: address, PublicKey: encodeKey(keys[0])}).Judge(t.Context(), buildCase(t, "v1"))
+		if errors.Is(err, ErrUnavailable) != (index > 0) || callCount.Load() != 1 {
+			t.Errorf("key pair %d: error is %v after %d calls", index, err, callCount.Load())
+		}
+	}
+}
+
+func TestValidateRefusesUnpinnedNetworkAddresses(t *testing.T) {
+	for expected, config := range map[string]Config{
+		"requires the other side's public key": {JudgeVersion: "v1", Address: "192.0.2.1:7500"},
+		"nor a loopback IP address":            {JudgeVersion: "v1", Address: "localhost:7500"},
+		"neither a Unix socket":                {JudgeVersion: "v1", Address: ":7500"},
+		"expected unix:PATH or host:port":      {JudgeVersion: "v1", Address: "unix:"},
+		"not an Ed25519 key":                   {JudgeVersion: "v1", Address: "192.0.2.1:7500", PublicKey: "AAAA"},
+		"judge_version is missing":             {Address: "unix:agent.sock"},
+		"max_concurrency is 1":                 {JudgeVersion: "v1", Address: "unix:agent.sock", MaxConcurrency: 1},
+	} {
+		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestLimitsAndCancellation(t *testing.T) {
+	blocker, started, canceled := newBlocker()
+	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: startAgent(t, loopbackAddress, "", nil, blocker), MaxConcurrency: 2, MaxQueued: 1})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c, errs := buildCase(t, "v1"), make(chan error, 4)
+	for range 4 {
+		go func() {
+			_, err := router.Judge(ctx, c)
+			errs <- err
+		}()
+	}
+	if err := <-errs; !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("the call beyond the queue has error %v", err)
+	}
+	<-started
+	<-started
+	if _, err := router.JudgeShadow(ctx, c); !errors.Is(err, ErrUnavailable) || len(started) > 0 {
+		t.Errorf("a shadow call has error %v, and %d calls exceed max_concurrency", err, len(started))
+	}
+	cancel()
+	<-canceled
+	<-canceled
+	for range 3 {
+		if err := <-errs; err == nil {
+			t.Error("a canceled call has no error")
+		}
+	}
+}
+
+func TestShadowCallsLeaveCapacityForLiveCalls(t *testing.T) {
+	blocker, started, _ := newBlocker()
+	live, shadow := buildCase(t, "v1"), buildCase(t, "v1")
+	shadow.ExpiresAtMs++
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		if c.ExpiresAtMs == shadow.ExpiresAtMs {
+			return blocker(ctx, c)
+		}
+		return newRejecter("v1")(ctx, c)
+	}))
+	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address, MaxConcurrency: 2})
+	for range 8 {
+		go func() { _, _ = router.JudgeShadow(t.Context(), shadow) }()
+	}
+	<-started
+	if judgment, err := router.Judge(t.Context(), live); judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_REJECT || len(started) > 0 {
+		t.Errorf("live vote is %v with error %v, beside %d shadow calls", judgment.Vote, err, 1+len(started))
+	}
+}
+
+func TestTimeoutsAbstainAndOpenTheBreaker(t *testing.T) {
+	blocker, _, _ := newBlocker()
+	router := newTestRouter(t, Options{CallTimeout: 20 * time.Millisecond}, Config{JudgeVersion: "v1", Address: startAgent(t, loopbackAddress, "", nil, blocker)})
+	for range breakerThreshold {
+		if judgment, err := router.Judge(t.Context(), buildCase(t, "v1")); judgment.Vote.GetAbstentionReason() != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+			t.Fatalf("vote is %v with error %v, expected a timeout", judgment.Vote, err)
+		}
+	}
+	if !router.agents["v1"].breaker.isOpen() {
+		t.Error("the breaker is closed")
+	}
+}
+
+func TestOnlyOutagesOpenTheBreaker(t *testing.T) {
+	var failure atomic.Pointer[error]
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		judgment, _ := newRejecter("v1")(ctx, c)
+		return judgment, *failure.Load()
+	}))
+	router, c := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}), buildCase(t, "v1")
+	for _, cause := range []error{errors.New("malformed item"), ErrUnavailable} {
+		failure.Store(&cause)
+		isOutage := errors.Is(cause, ErrUnavailable)
+		for range breakerThreshold {
+			if _, err := router.Judge(t.Context(), c); (err != nil) != isOutage {
+				t.Fatalf("cause %q: error is %v", cause, err)
+			}
+		}
+		if router.agents["v1"].breaker.isOpen() != isOutage {
+			t.Fatalf("cause %q: the breaker's state is not %v", cause, isOutage)
+		}
+	}
+	failure.Store(new(error))
+	for _, err := router.Judge(t.Context(), c); err != nil; _, err = router.Judge(t.Context(), c) {
+		if !strings.Contains(err.Error(), "circuit breaker is open") {
+			t.Fatal(err)
+		}
+		time.Sleep(probeInterval / 10)
+	}
+}
+
+func TestOpenBreakerAdmitsOneProbe(t *testing.T) {
+	var b breaker
+	now := time.Unix(0, 0)
+	for range breakerThreshold {
+		b.recordResult(now, false, resultFailure)
+	}
+	requireAdmission := func(expected bool) {
+		t.Helper()
+		if actual, _ := b.admitCall(now); actual != expected {
+			t.Fatalf("admission is %v, expected %v", actual, expected)
+		}
+	}
+	requireAdmission(false)
+	now = now.Add(probeInterval)
+	requireAdmission(true)
+	requireAdmission(false)
+	b.recordResult(now, true, resultInconclusive)
+	requireAdmission(true)
+	b.recordResult(now, true, resultSuccess)
+	requireAdmission(true)
+	requireAdmission(true)
+}
+
+func FuzzAssembleCase(f *testing.F) {
+	var header, data []byte
+	requireNoError(f, sendCase(func(request *pb.JudgeRequest) error {
+		if header == nil {
+			header = signing.Marshal(request)
+		}
+		data = append(data, request.GetChunk()...)
+		return nil
+	}, buildCase(f, "v1")))
+	f.Add(header, data)
+	f.Add(header, data[1:])
+	f.Add([]byte{}, data)
+	f.Fuzz(func(t *testing.T, header, data []byte) {
+		first := &pb.JudgeRequest{}
+		if signing.Unmarshal(header, first) != nil {
+			return
+		}
+		c, err := assembleCase(slices.Values([]*pb.JudgeRequest{first, {Part: &pb.JudgeRequest_Chunk{Chunk: data}}}))
+		if err == nil && !bytes.Equal(slices.Concat(c.Bundle.Contents...), data) {
+			t.Error("the contents differ from the chunks")
+		}
+	})
+}

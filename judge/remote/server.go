@@ -1,0 +1,127 @@
+package remote
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/rpc"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maxCaseBytes is the largest max_bundle_bytes that a log can have.
+const maxCaseBytes = 256 << 20
+
+// Server is the agent's side of JudgeService.
+type Server struct {
+	listener  net.Listener
+	tlsConfig *tls.Config
+}
+
+// Listen binds address. With validatorKey, it completes a handshake only with that validator, and authenticates
+// itself by key. Without, address must be a Unix socket or a loopback IP address.
+func Listen(address, validatorKey string, key signing.PrivateKey) (*Server, error) {
+	local, err := parseEndpoint(address, validatorKey)
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{}
+	if server.tlsConfig, err = local.buildTLSConfig(key, identity.NewServerConfig); err != nil {
+		return nil, err
+	}
+	if server.listener, err = net.Listen(local.network, local.address); err != nil {
+		return nil, err
+	}
+	return server, nil
+}
+
+// GetAddress returns the bound address in the form of Config.Address.
+func (s *Server) GetAddress() string {
+	if s.listener.Addr().Network() == "unix" {
+		return unixPrefix + s.listener.Addr().String()
+	}
+	return s.listener.Addr().String()
+}
+
+// Serve answers with agent until ctx ends, and then returns nil. The agent must set Judgment.Version,
+// and wrap ErrUnavailable in errors that do not depend on the case.
+func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
+	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
+	server := &http.Server{Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	var err error
+	if s.tlsConfig != nil {
+		err = server.ServeTLS(s.listener, "", "")
+	} else {
+		err = server.Serve(s.listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+type service struct{ agent judge.Judge }
+
+func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.JudgeRequest]) (*pb.JudgeResponse, error) {
+	judged, err := assembleCase(func(yield func(*pb.JudgeRequest) bool) {
+		for stream.Receive() && yield(stream.Msg()) {
+		}
+	})
+	if stream.Err() != nil {
+		return nil, stream.Err()
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	judgment, err := s.agent.Judge(ctx, judged)
+	if errors.Is(err, ErrUnavailable) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: judgment.Rationale}, nil
+}
+
+// assembleCase is the inverse of sendCase.
+func assembleCase(requests iter.Seq[*pb.JudgeRequest]) (*justification.Case, error) {
+	var header *pb.CaseHeader
+	var data []byte
+	for request := range requests {
+		if (header == nil) != (request.GetHeader() != nil) {
+			return nil, errors.New("stream must have one header, as its first message")
+		}
+		if header == nil {
+			header = request.GetHeader()
+		}
+		if data = append(data, request.GetChunk()...); len(data) > maxCaseBytes {
+			return nil, fmt.Errorf("evidence exceeds the limit of %d bytes", maxCaseBytes)
+		}
+	}
+	evidence := &pb.Evidence{Manifest: header.GetManifest()}
+	for _, item := range header.GetManifest().GetItems() {
+		if item.GetSize() > uint64(len(data)) {
+			return nil, fmt.Errorf("stream ends inside item %q", item.GetName())
+		}
+		evidence.Contents, data = append(evidence.Contents, data[:item.GetSize()]), data[item.GetSize():]
+	}
+	if len(data) > 0 {
+		return nil, fmt.Errorf("stream has %d bytes after the last item", len(data))
+	}
+	policy, err := justification.CompilePolicy(header.GetPolicy())
+	if err != nil {
+		return nil, err
+	}
+	return judge.OpenCase(header.GetChange(), evidence, policy, header.GetExpiresAtMs(), maxCaseBytes)
+}
