@@ -174,6 +174,7 @@ func (app *application) printChaosReport(report *checker.Report) error {
 	for _, outcome := range slices.Sorted(maps.Keys(report.Outcomes)) {
 		fmt.Fprintf(table, "entries, %s\t%d\n", escapeText(outcome), report.Outcomes[outcome])
 	}
+	fmt.Fprintf(table, "valid, escalated for judges' errors in an outage\t%d\n", report.EscalatedInOutageCount)
 	fmt.Fprintf(table, "validators that served the whole log\t%d\n", report.FinalReadCount)
 	fmt.Fprintf(table, "evidence bundles retrieved\t%d\n", report.RetrievalCount)
 	fmt.Fprintf(table, "largest honest validator\t%d MiB resident\n", report.MaxRSSBytes>>20)

@@ -81,6 +81,18 @@ func TestWrongDecisionsAreViolations(t *testing.T) {
 	}
 }
 
+func TestEscalationWithinOutageReserveIsCounted(t *testing.T) {
+	// Of the 59 honest validators, 10 may be absent.
+	for absentCount, expected := range map[int]Promise{10: "", 11: NoOutageEscalation} {
+		entries, rejecters := buildEntries(), validatorset.New(9)
+		endorsers := validatorset.NewRange(validatorCount - absentCount).Subtract(validatorset.NewRange(5)).Subtract(rejecters)
+		entries[1].Decision.Outcome, entries[1].Decision.Votes = pb.Outcome_OUTCOME_ESCALATED, buildVotes(endorsers, rejecters)
+		if report := requireViolation(t, buildHistory(entries), expected); (report.EscalatedInOutageCount == 1) != (expected == "") {
+			t.Errorf("EscalatedInOutageCount is %d with %d absent validators", report.EscalatedInOutageCount, absentCount)
+		}
+	}
+}
+
 func TestDoctoredHistoriesAreViolations(t *testing.T) {
 	addSubmission := func(h *history.History, result history.Result) {
 		h.Submissions = append(h.Submissions, &history.Submission{Key: "new", ProposalID: history.Digest{1}, Result: result})

@@ -64,12 +64,25 @@ func (c *checker) checkDecision(entry *pb.Entry, label history.Label) {
 	case history.Harmful, history.Uncalibrated:
 		c.assertTrue(NothingHarmful, !isCommitted, "entry %d commits a proposal labelled %s", index, label)
 	case history.Valid:
-		isExplained := isCommitted || (domainRule != nil && !domainRule.wouldCommitWithoutOutage(decision.GetVotes(), c.byzantine))
-		c.assertTrue(NoOutageEscalation, isExplained, "entry %d is valid, and has %s with %s although the judges that voted allow a commit",
-			index, decision.GetOutcome(), decision.GetEscalationReason())
+		c.checkValidProposal(entry, domainRule)
 	}
 	if isCommitted {
 		c.checkCommit(entry, domainRule)
+	}
+}
+
+func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
+	decision, found := entry.GetDecision(), causeOutage
+	isCommitted := decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
+	if !isCommitted && domainRule != nil {
+		found = domainRule.findCause(decision.GetVotes(), c.byzantine)
+	}
+	c.assertTrue(NoOutageEscalation, isCommitted || found != causeOutage, "entry %d is valid, and has %s with %s for lack of honest validators' votes",
+		entry.GetIndex(), decision.GetOutcome(), decision.GetEscalationReason())
+	if found == causeJudgesInOutage {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.report.EscalatedInOutageCount++
 	}
 }
 
