@@ -29,6 +29,9 @@ const (
 // errKeepWaiting ends a hedged request that found no reason to distrust the requests in flight.
 var errKeepWaiting = errors.New("request is still in progress")
 
+// errYield ends an operation that should wait for a slot in its window before it starts again.
+var errYield = errors.New("congestion window is exceeded")
+
 // errNoAgreement ends an operation in which every endpoint made a claim, but too few the same one.
 var errNoAgreement = errors.New("validators disagree")
 
@@ -47,6 +50,8 @@ type operation[T any] struct {
 	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
+	// window, if not nil, learns of overload errors. While it is exceeded, one ends the operation with errYield.
+	window *window
 }
 
 type request struct {
@@ -185,7 +190,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		return 0, proven.error
 	}
 	e.lastFailure = describeFailure(target, err)
-	floor := minBackoff
+	floor, shouldYield := minBackoff, false
 	switch claim := findClaim(err); {
 	case claim != nil:
 		e.verdicts[target] = claim
@@ -198,10 +203,17 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
 		floor = minOverloadBackoff
+		if e.window != nil {
+			e.window.signalCongestion(target, time.Now())
+			shouldYield = len(e.inFlight) == 0 && e.window.isExceeded()
+		}
 	default:
 		e.pool.markSuspect(target)
 	}
 	e.pool.retryCount.Add(1)
+	if shouldYield {
+		return 0, errYield
+	}
 	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
 	return e.backoff/2 + rand.N(e.backoff/2), nil
 }

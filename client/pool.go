@@ -47,6 +47,7 @@ type pool struct {
 	transport *http.Transport
 	// claimQuorum is the number of endpoints that must make the same unprovable claim.
 	claimQuorum int
+	window      *window
 
 	mutex        sync.Mutex
 	nextIndex    int
@@ -84,6 +85,7 @@ func newPool(log *genesis.Log, key signing.PrivateKey, addresses []string) (*poo
 		},
 		// At least two, so that a single stale validator does not hide an entry when f is 0.
 		claimQuorum:  min(max(log.ByzantineCount, 1)+1, len(addresses)),
+		window:       newWindow(len(addresses)/3 + 1),
 		hedgeCredits: maxHedgeCredits,
 	}
 	httpClient := &http.Client{

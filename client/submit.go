@@ -97,7 +97,8 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
-	startedAt  time.Time
+	// startedAt is the time at which the submission last got a slot in the window.
+	startedAt atomic.Pointer[time.Time]
 	// isClaimedStored is set once a validator has answered a detached request without a decision.
 	isClaimedStored atomic.Bool
 
@@ -122,13 +123,25 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 	}
 	return &submission{
 		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal),
-		bundle: request.Bundle, detach: detach, startedAt: time.Now(),
+		bundle: request.Bundle, detach: detach,
 	}, nil
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
-	s.client.pool.earnHedgeCredit()
-	return execute(ctx, s.client.pool, operation[*verify.Decision]{send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize())})
+	pool := s.client.pool
+	pool.earnHedgeCredit()
+	for {
+		if err := pool.window.acquire(ctx); err != nil {
+			return nil, fmt.Errorf("%w; the cluster is overloaded", err)
+		}
+		s.startedAt.Store(new(time.Now()))
+		op := operation[*verify.Decision]{send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), window: pool.window}
+		decision, err := execute(ctx, pool, op)
+		pool.window.release(err == nil || errors.Is(err, ErrPending))
+		if !errors.Is(err, errYield) {
+			return decision, err
+		}
+	}
 }
 
 // buildMessage signs for half of the allowed lifetime, which tolerates as much clock skew in one direction as in
@@ -173,9 +186,10 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	pool := s.client.pool
 	for _, ingress := range silent {
 		pool.markSuspect(ingress)
+		pool.window.signalCongestion(ingress, time.Now())
 	}
 	evidenceTimeout := time.Duration(s.client.log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-	if !pool.spendHedgeCredits() && time.Since(s.startedAt) < evidenceTimeout {
+	if !pool.spendHedgeCredits() && time.Since(*s.startedAt.Load()) < evidenceTimeout {
 		return nil, errKeepWaiting
 	}
 	pool.hedgeCount.Add(1)

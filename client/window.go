@@ -1,0 +1,103 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	minWindowSize = 32
+	// congestionInterval is the time within which congestion signals count together. The window shrinks once per interval.
+	congestionInterval = 500 * time.Millisecond
+	windowDecrease     = 0.7
+	// windowIncrease per decision doubles the window in about three round trips.
+	windowIncrease = 0.25
+)
+
+// window limits the submissions that are in progress while the cluster is congested. Without it, the retries and
+// hedges of a backlog grow with the backlog, and leave no capacity to work it off.
+//
+// It is unlimited until more endpoints signal congestion than may be faulty or down. The newest waiter goes
+// first: under lasting overload, serving the oldest would spend all capacity on calls that are about to time out.
+type window struct {
+	signalQuorum int
+
+	mutex       sync.Mutex
+	size        float64
+	activeCount int
+	// waiters holds a channel per waiting submission, oldest first.
+	waiters       list.List
+	intervalStart time.Time
+	signalers     map[*endpoint]bool
+}
+
+func newWindow(signalQuorum int) *window {
+	return &window{signalQuorum: signalQuorum, size: math.Inf(1), signalers: map[*endpoint]bool{}}
+}
+
+// acquire waits for a slot. Unless it returns an error, the caller must call release.
+func (w *window) acquire(ctx context.Context) error {
+	granted := make(chan struct{})
+	w.mutex.Lock()
+	waiter := w.waiters.PushBack(granted)
+	w.grantSlots()
+	w.mutex.Unlock()
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	select {
+	case <-granted:
+		w.activeCount--
+		w.grantSlots()
+	default:
+		w.waiters.Remove(waiter)
+	}
+	return ctx.Err()
+}
+
+func (w *window) release(isDecided bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.activeCount--
+	if isDecided {
+		w.size += windowIncrease
+	}
+	w.grantSlots()
+}
+
+func (w *window) grantSlots() {
+	for w.waiters.Len() > 0 && float64(w.activeCount+1) <= w.size {
+		w.activeCount++
+		close(w.waiters.Remove(w.waiters.Back()).(chan struct{}))
+	}
+}
+
+// signalCongestion records that source refused a submission for now, or did not get it stored in time.
+func (w *window) signalCongestion(source *endpoint, now time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now.Sub(w.intervalStart) >= congestionInterval {
+		w.intervalStart = now
+		clear(w.signalers)
+	}
+	if w.signalers[source] {
+		return
+	}
+	if w.signalers[source] = true; len(w.signalers) == w.signalQuorum {
+		w.size = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize)
+	}
+}
+
+// isExceeded reports whether a submission that has failed for now should give up its slot.
+func (w *window) isExceeded() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return float64(w.activeCount) > w.size
+}

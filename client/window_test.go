@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, first, second := newWindow(2), &endpoint{}, &endpoint{}
+		for range 100 {
+			if err := w.acquire(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.signalCongestion(first, time.Now())
+		w.signalCongestion(first, time.Now())
+		time.Sleep(congestionInterval)
+		w.signalCongestion(second, time.Now())
+		if w.isExceeded() {
+			t.Fatal("window shrank without a quorum of signals in one interval")
+		}
+		w.signalCongestion(first, time.Now())
+		if !w.isExceeded() {
+			t.Fatal("window did not shrink")
+		}
+
+		granted := make(chan int, 3)
+		cancels := make([]context.CancelFunc, cap(granted))
+		for index := range cancels {
+			var ctx context.Context
+			ctx, cancels[index] = context.WithCancel(t.Context())
+			go func() {
+				if w.acquire(ctx) == nil {
+					granted <- index
+				}
+			}()
+			synctest.Wait()
+		}
+		cancels[2]()
+		synctest.Wait()
+		for range 31 {
+			w.release(false)
+		}
+		synctest.Wait()
+		if len(granted) != 1 || <-granted != 1 {
+			t.Fatal("the free slot did not go to the newest remaining waiter alone")
+		}
+	})
+}
