@@ -22,9 +22,9 @@ type watcher struct {
 
 // watch is the zero value unless a ballot is being timed.
 type watch struct {
-	signed      *pb.SignedBallot
-	sequence    uint64
-	forwardedAt time.Duration
+	signed   *pb.SignedBallot
+	sequence uint64
+	deadline time.Duration
 	// startedAtMs is the wall clock time at which the ballot arrived.
 	startedAtMs int64
 }
@@ -73,13 +73,13 @@ func (w *watcher) handleOverdueBallot(peer int, signed *pb.SignedBallot) {
 		return
 	}
 	w.watches[author] = watch{signed: signed, sequence: sequence, startedAtMs: w.config.Scheduler.GetWallClockMs()}
-	w.forwardBallot(author)
+	w.forwardBallot(author, w.getOrderingTimeout())
 }
 
 // forwardBallot hands a watched ballot to the leader, and restarts its timer.
-func (w *watcher) forwardBallot(author int) {
+func (w *watcher) forwardBallot(author int, timeout time.Duration) {
 	watched := &w.watches[author]
-	watched.forwardedAt = w.getElapsed()
+	watched.deadline = w.getElapsed() + timeout
 	if w.chain.leader != w.config.Self {
 		w.config.Network.Send(w.chain.leader, runloop.LaneOrdering, wrapOverdueBallot(watched.signed))
 	} else if w.pool.acceptsOverdue(author, watched.sequence) {
@@ -87,11 +87,11 @@ func (w *watcher) forwardBallot(author int) {
 	}
 }
 
-// enterTerm keeps the watches, so that a second censoring leader has only one timeout instead of two.
+// enterTerm keeps the watches, so that a second censoring leader has no more time than a silent one.
 func (w *watcher) enterTerm() {
 	for author, watched := range w.watches {
 		if watched.signed != nil {
-			w.forwardBallot(author)
+			w.forwardBallot(author, w.getLeaderTimeout()*3/2)
 		}
 	}
 }
@@ -108,8 +108,8 @@ func (w *watcher) dropSatisfied() {
 func (w *watcher) checkTimeouts() {
 	now := w.getElapsed()
 	for author, watched := range w.watches {
-		if watched.signed != nil && now-watched.forwardedAt >= w.getOrderingTimeout() {
-			w.forwardBallot(author)
+		if watched.signed != nil && now >= watched.deadline {
+			w.forwardBallot(author, w.getOrderingTimeout())
 			if w.isParticipating() {
 				w.core.SuspectLeader(now)
 			}
