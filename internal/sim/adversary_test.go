@@ -105,3 +105,19 @@ func TestCensoringLeadersInARow(t *testing.T) {
 		}
 	})
 }
+
+// TestCatchUpDespiteLyingSources gives f of the peers of a validator with an empty disk false heights and corrupt data.
+func TestCatchUpDespiteLyingSources(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		s.startSteadyLoad(100 * time.Millisecond)
+		s.runFor(2 * time.Second)
+		// A validator asks its successors first.
+		for _, n := range s.nodes[11:13] {
+			n.setBehaviors(adversary.FalseHeights, adversary.JunkTransfer)
+		}
+		s.nodes[10].eraseDisk()
+		s.nodes[10].start()
+		s.nodes[10].runUntilRepaired()
+	})
+}
