@@ -6,10 +6,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -52,11 +50,9 @@ func Open(config Config) (*Client, error) {
 	return New(log, config.Client, key, config.Endpoints)
 }
 
-// New returns a client with the given name and key in genesis. Each endpoint is the host:port of a validator's API.
+// New returns a client with the given name and key, which genesis or governance must have registered.
+// Each endpoint is the host:port of a validator's API.
 func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
-	if err := checkIdentity(log, name, key); err != nil {
-		return nil, err
-	}
 	pool, err := newPool(log, key, endpoints)
 	if err != nil {
 		return nil, err
@@ -64,18 +60,7 @@ func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []stri
 	return &Client{name: name, key: key, log: log, verifier: verify.New(log), pool: pool}, nil
 }
 
-func checkIdentity(log *genesis.Log, name string, key signing.PrivateKey) error {
-	registered := log.FindClient(name)
-	if registered == nil {
-		return fmt.Errorf("%w: genesis has no client named %q", ErrPermission, name)
-	}
-	if !bytes.Equal(registered.Key.Bytes, key.GetPublicKey()) {
-		return fmt.Errorf("%w: unknown key %x: genesis registers key %x for client %q", ErrPermission, key.GetPublicKey(), registered.Key.Bytes, name)
-	}
-	return nil
-}
-
-// WithIdentity returns a client that signs proposals as another client of genesis. It shares the connections of c,
+// WithIdentity returns a client that signs proposals as another registered client. It shares the connections of c,
 // so the roles and the in-flight limits of c apply to its requests.
 func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
 	derived := *c

@@ -40,8 +40,12 @@ func (c *Client) WaitByID(ctx context.Context, proposalID signing.Digest) (*veri
 }
 
 // GetFullCertificate returns decision with a certificate that also holds the signed ballots and the evidence,
-// after checking each signature and justification. It needs the reader role.
+// after checking each signature and justification. It needs the reader role. The receipt of a governance entry is
+// already complete.
 func (c *Client) GetFullCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error) {
+	if decision.GetAction() != nil {
+		return c.GetByIndex(ctx, decision.Index)
+	}
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}, Full: true}
 	return c.fetchDecision(ctx, request, getHedgeDelay(getPackedSize(decision)+fullCertificateBytes))
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 
 	"connectrpc.com/connect"
 
@@ -16,7 +18,8 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrPermission means that the client is unknown or lacks a role.
 	ErrPermission = errors.New("permission denied")
-	// ErrKeyConflict means that the idempotency key was used for another proposal.
+	// ErrKeyConflict means that the idempotency key was used for another proposal, or that another
+	// governance action came first.
 	ErrKeyConflict = errors.New("idempotency key conflict")
 	// ErrNotFound means that the entry, proposal or item does not exist, or not yet.
 	ErrNotFound = errors.New("not found")
@@ -33,6 +36,9 @@ var finalErrors = map[connect.Code]error{
 	connect.CodeAlreadyExists:    ErrKeyConflict,
 	connect.CodeNotFound:         ErrNotFound,
 }
+
+// badCertificateAlert is the TLS alert with which a validator refuses a key.
+const badCertificateAlert = 42
 
 // maxClaimLength bounds the text that a validator can put into an error.
 const maxClaimLength = 1000
@@ -61,6 +67,10 @@ func findClaim(err error) *claimError {
 	}
 	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && finalErrors[failure.Code()] != nil && connect.IsWireError(err) {
 		return &claimError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
+	}
+	// crypto/tls reports an alert of the peer as this operation, and does not export the alert's type.
+	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(badCertificateAlert).Error() {
+		return &claimError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"runtime"
@@ -24,7 +25,7 @@ const (
 	entriesPerTask = 256
 )
 
-// ReadLog yields the verified decisions from firstIndex to the end of the log, without a gap. The end is the largest
+// ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
 // log size among more validators than may lie, or among all that are reachable; it may be stale. An error ends the
 // sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
@@ -101,7 +102,10 @@ func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []
 		if err != nil {
 			return logPage{}, err
 		}
-		decisions, err := r.client.verifyPage(position, response)
+		decisions, err := r.client.verifyPage(ctx, target, position, response)
+		if failure, isFetch := errors.AsType[*fetchError](err); isFetch {
+			return logPage{}, failure.error
+		}
 		if err != nil {
 			return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
 		}
@@ -124,7 +128,7 @@ func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []
 	return true
 }
 
-func (c *Client) verifyPage(position logPosition, response *pb.ReadLogResponse) ([]*verify.Decision, error) {
+func (c *Client) verifyPage(ctx context.Context, source *endpoint, position logPosition, response *pb.ReadLogResponse) ([]*verify.Decision, error) {
 	if err := c.verifier.VerifyCheckpoint(response.GetCheckpoint()); err != nil {
 		return nil, err
 	}
@@ -160,7 +164,7 @@ func (c *Client) verifyPage(position logPosition, response *pb.ReadLogResponse) 
 	for start := 0; start < len(entries); start += entriesPerTask {
 		group.Go(func() (err error) {
 			for offset := start; offset < min(start+entriesPerTask, len(entries)) && err == nil; offset++ {
-				decisions[offset], err = c.verifyEntry(entries[offset], position.nextIndex+uint64(offset))
+				decisions[offset], err = c.verifyEntry(ctx, source, entries[offset], position.nextIndex+uint64(offset))
 			}
 			return err
 		})
@@ -168,7 +172,7 @@ func (c *Client) verifyPage(position logPosition, response *pb.ReadLogResponse) 
 	return decisions, group.Wait()
 }
 
-func (c *Client) verifyEntry(encoded []byte, index uint64) (*verify.Decision, error) {
+func (c *Client) verifyEntry(ctx context.Context, source *endpoint, encoded []byte, index uint64) (*verify.Decision, error) {
 	entry := &pb.Entry{}
 	if err := signing.Unmarshal(encoded, entry); err != nil {
 		return nil, fmt.Errorf("entry %d: %w", index, err)
@@ -176,5 +180,5 @@ func (c *Client) verifyEntry(encoded []byte, index uint64) (*verify.Decision, er
 	if entry.GetIndex() != index {
 		return nil, fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), index)
 	}
-	return c.verifier.VerifyEntry(entry)
+	return c.verifyEntryFrom(ctx, source, entry)
 }

@@ -243,6 +243,10 @@ func (v *mockValidator) GetDecision(ctx context.Context, request *pb.GetDecision
 	return serveRequest(ctx, v, request, v.log.GetDecision)
 }
 
+func (*mockValidator) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+	return &pb.GetConfigurationResponse{}, nil
+}
+
 func (v *mockValidator) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
 	return serveRequest(ctx, v, request, v.log.ReadLog)
 }

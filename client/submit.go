@@ -82,10 +82,18 @@ func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, e
 	return submission.buildMessage(), nil
 }
 
-// CheckAttestations verifies the attestors' signatures in a bundle, as a validator does before it admits a proposal.
-func (c *Client) CheckAttestations(evidence *bundle.Bundle) error {
-	if err := evidence.VerifyAttestations(c.log.ID, c.log.Committee.Verifier, c.log.FindAttestorKey); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+// checkAttestations verifies the attestors' signatures in a bundle, as a validator does before it admits a proposal.
+// A bad attestation gives ErrInvalid. One that genesis does not support is checked against the attestors in force.
+func (c *Client) checkAttestations(ctx context.Context, evidence *bundle.Bundle) error {
+	if evidence.VerifyAttestations(c.log.ID, c.log.Committee.Verifier, c.log.FindAttestorKey) == nil {
+		return nil
+	}
+	state, err := c.GetGovernance(ctx)
+	if err != nil {
+		return err
+	}
+	if err := evidence.VerifyAttestations(c.log.ID, c.log.Committee.Verifier, state.Log.FindAttestorKey); err != nil {
+		return fmt.Errorf("%w: %w; an attestation is valid only in the log for which it was made", ErrInvalid, err)
 	}
 	return nil
 }
@@ -106,14 +114,8 @@ type submission struct {
 	signed *pb.SignedProposal
 }
 
-// prepareSubmission makes the checks that need no validator, except that of the attestors' signatures.
+// prepareSubmission makes the checks that do not depend on the configuration in force.
 func (c *Client) prepareSubmission(request Request, detach bool) (*submission, error) {
-	if err := checkIdentity(c.log, c.name, c.key); err != nil {
-		return nil, err
-	}
-	if !c.log.FindClient(c.name).HasRole(pb.Role_ROLE_PROPOSER) {
-		return nil, fmt.Errorf("%w: client %q does not have the proposer role", ErrPermission, c.name)
-	}
 	proposal, err := request.BuildProposal(c.name)
 	if err != nil {
 		return nil, err
@@ -204,7 +206,7 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 		return nil, err
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		// Attestations are verified only now, because a correct client would pay for it in every call.
-		if localErr := s.client.CheckAttestations(s.bundle); localErr != nil {
+		if localErr := s.client.checkAttestations(ctx, s.bundle); errors.Is(localErr, ErrInvalid) {
 			return nil, &provenError{localErr}
 		}
 		return nil, err

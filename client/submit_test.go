@@ -240,8 +240,6 @@ func TestLocalChecksSendNothing(t *testing.T) {
 		"non-canonical content": {c, malformed, ErrInvalid},
 		"empty action":          {c, Request{Change: &pb.Change{Resource: "a", Content: "{}"}, Bundle: malformed.Bundle}, ErrInvalid},
 		"empty request":         {c, Request{}, ErrInvalid},
-		"unknown client":        {c.WithIdentity("nobody", c.key), newRequest("a"), ErrPermission},
-		"unknown key":           {c.WithIdentity(genesistest.ClientName, signing.GenerateKey()), newRequest("a"), ErrPermission},
 	} {
 		if _, err := testCase.client.Submit(newContext(t, testTimeout), testCase.request); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, testCase.expected)

@@ -1,4 +1,4 @@
-// Package genesis validates a log's trust root and compiles it into the form that replicas and verifiers use.
+// Package genesis validates a log's trust root and its later configurations, and compiles them into the form that replicas and verifiers use.
 package genesis
 
 import (
@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,23 +15,37 @@ import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Epoch is the epoch of the configuration in genesis.
 const Epoch = 1
 
-// Log is a validated genesis. It is immutable and safe for concurrent use.
+// Log is one validated configuration of a log: that of genesis, or one that governance installed.
+// It is immutable and safe for concurrent use.
 type Log struct {
-	ID             signing.Digest
-	Genesis        *pb.Genesis
+	ID      signing.Digest
+	Genesis *pb.Genesis
+	// Sequence counts the configuration changes since genesis.
+	Sequence      uint64
+	Configuration *pb.Configuration
+	// Version and Reference are nil in genesis, in the result of Derive and in that of OpenExcerpt.
+	Version   *pb.ConfigurationVersion
+	Reference *pb.ConfigurationReference
+
 	Committee      *signing.Committee
 	Validators     []*pb.Validator
 	ByzantineCount int
 	Parameters     *pb.Parameters
 	// Leaders is a permutation of the validator indexes; Leaders[term%len(Leaders)] leads a term.
 	// Consecutive leaders have different lineages unless one lineage has more than half of the validators.
-	Leaders []int
+	Leaders     []int
+	Quarantined validatorset.Set
 
+	root            *Log
+	cache           *compileCache
+	getCommitment   func() *commitment
+	operatorKeys    map[string]*signing.PublicKey
 	clientsByName   map[string]*Client
 	clientsByKey    map[string]*Client
 	validatorsByKey map[string]int
@@ -51,6 +66,8 @@ type Client struct {
 	Name  string
 	Key   *signing.PublicKey
 	Roles []pb.Role
+	// Resources is empty if the client may propose changes to any resource.
+	Resources []string
 }
 
 // HasRole reports whether the client has the role. A nil client has none.
@@ -64,33 +81,47 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 	if _, err := proto.Marshal(source); err != nil {
 		return nil, fmt.Errorf("genesis is not encodable: %w", err)
 	}
-	configuration := source.GetConfiguration()
-	log := &Log{
-		ID:             signing.HashGenesis(source),
-		Genesis:        source,
-		Validators:     configuration.GetValidators(),
-		ByzantineCount: int(configuration.GetByzantineCount()),
-		Parameters:     configuration.GetParameters(),
-	}
-	log.Committee = &signing.Committee{Scope: signing.Scope{LogID: log.ID, Epoch: Epoch}, Verifier: verifier}
-	if err := validateParameters(log.Parameters); err != nil {
+	log := &Log{ID: signing.HashGenesis(source), Genesis: source, Configuration: source.GetConfiguration(), cache: newCompileCache()}
+	log.root = log
+	if err := log.compileConfiguration(verifier); err != nil {
 		return nil, err
 	}
-	if err := log.addMembers(configuration); err != nil {
-		return nil, err
+	for _, domain := range log.domains {
+		if err := log.CheckAttestors(domain.Policy.Source); err != nil {
+			return nil, err
+		}
+		if rule := domain.Rule; rule != nil && !rule.IsInForce(source.GetCreatedAtMs()) {
+			return nil, fmt.Errorf("profile of domain %q: expires_at_ms is %d, expected a time after created_at_ms %d",
+				domain.Name, rule.Profile.GetExpiresAtMs(), source.GetCreatedAtMs())
+		}
 	}
-	for _, policySource := range configuration.GetPolicies() {
-		if err := log.addPolicy(policySource); err != nil {
-			return nil, fmt.Errorf("policy of domain %q: %w", policySource.GetDomain(), err)
+	return log, nil
+}
+
+// compileConfiguration validates l.Configuration and derives the other fields from it.
+func (l *Log) compileConfiguration(verifier signing.Verifier) error {
+	configuration := l.Configuration
+	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
+	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: Epoch}, Verifier: verifier}
+	l.getCommitment = sync.OnceValue(l.buildCommitment)
+	if err := validateParameters(l.Parameters); err != nil {
+		return err
+	}
+	if err := l.addMembers(configuration); err != nil {
+		return err
+	}
+	for _, source := range configuration.GetPolicies() {
+		if err := l.addPolicy(source); err != nil {
+			return fmt.Errorf("policy of domain %q: %w", source.GetDomain(), err)
 		}
 	}
 	for _, profile := range configuration.GetProfiles() {
-		if err := log.addProfile(profile); err != nil {
-			return nil, fmt.Errorf("profile of domain %q: %w", profile.GetDomain(), err)
+		if err := l.addProfile(profile); err != nil {
+			return fmt.Errorf("profile of domain %q: %w", profile.GetDomain(), err)
 		}
 	}
-	log.Leaders = orderLeaders(log.Validators)
-	return log, nil
+	l.Leaders, l.Quarantined = orderLeaders(l.Validators), policy.FindQuarantined(l.Validators)
+	return nil
 }
 
 // ReadFile loads and validates a genesis file.
@@ -116,18 +147,24 @@ func (l *Log) addPolicy(source *pb.Policy) error {
 	if l.FindDomain(source.GetDomain()) != nil {
 		return errors.New("the domain has more than one policy")
 	}
-	compiled, err := justification.CompilePolicy(source)
+	compiled, err := l.cache.compilePolicy(source)
 	if err != nil {
 		return err
 	}
+	l.domains = append(l.domains, &Domain{Name: source.GetDomain(), Policy: compiled})
+	return nil
+}
+
+// CheckAttestors returns an error if a new policy names an attestor that is not registered.
+// A policy in force may do so after a revocation; that attestor then supports nothing.
+func (l *Log) CheckAttestors(source *pb.Policy) error {
 	for _, obligation := range source.GetObligations() {
 		for _, attestor := range obligation.GetAttestors() {
 			if l.attestorKeys[attestor] == nil {
-				return fmt.Errorf("obligation %q names attestor %q, which is not registered", obligation.GetName(), attestor)
+				return fmt.Errorf("policy of domain %q: obligation %q names attestor %q, which is not registered", source.GetDomain(), obligation.GetName(), attestor)
 			}
 		}
 	}
-	l.domains = append(l.domains, &Domain{Name: source.GetDomain(), Policy: compiled})
 	return nil
 }
 
@@ -137,25 +174,18 @@ func (l *Log) addProfile(profile *pb.Profile) error {
 	if domain == nil {
 		return errors.New("the domain has no policy")
 	}
-	if !bytes.Equal(profile.GetPolicyDigest(), domain.Policy.Digest[:]) {
+	if !bytes.Equal(profile.GetPolicyDigest(), domain.Policy.Digest[:]) || !policy.MatchesCommittee(profile, l.Validators) {
 		return nil
 	}
-	rule, err := policy.NewRule(profile, l.Validators, l.ByzantineCount)
-	switch {
-	case errors.Is(err, policy.ErrCommitteeMismatch):
-		return nil
-	case err != nil:
-		return err
-	case domain.Rule != nil:
+	if domain.Rule != nil {
 		return errors.New("the domain has more than one profile for the current policy and committee")
-	case !rule.IsInForce(l.Genesis.GetCreatedAtMs()):
-		return fmt.Errorf("expires_at_ms is %d, expected a time after created_at_ms %d", profile.GetExpiresAtMs(), l.Genesis.GetCreatedAtMs())
 	}
-	domain.Rule = rule
-	return nil
+	var err error
+	domain.Rule, err = l.cache.deriveRule(profile, l.Validators, l.ByzantineCount)
+	return err
 }
 
-// ListDomains returns the domains in the order of genesis. The caller must not modify the slice.
+// ListDomains returns the domains in the order of the configuration. The caller must not modify the slice.
 func (l *Log) ListDomains() []*Domain { return l.domains }
 
 // FindDomain returns the domain with the given name, or nil.

@@ -23,6 +23,22 @@ func (l *Log) FindClient(name string) *Client { return l.clientsByName[name] }
 // FindClientByKey returns the client with the given public key, or nil.
 func (l *Log) FindClientByKey(publicKey []byte) *Client { return l.clientsByKey[string(publicKey)] }
 
+// FindProposer returns the proposal's client, or an error if that client may not propose the change.
+func (l *Log) FindProposer(proposal *pb.Proposal) (*Client, error) {
+	client, resource := l.FindClient(proposal.GetClient()), proposal.GetChange().GetResource()
+	if !client.HasRole(pb.Role_ROLE_PROPOSER) {
+		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
+	}
+	matchesResource := func(pattern string) bool {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		return resource == pattern || (isPrefix && strings.HasPrefix(resource, prefix))
+	}
+	if len(client.Resources) > 0 && !slices.ContainsFunc(client.Resources, matchesResource) {
+		return nil, fmt.Errorf("resource %q is outside the scope %q of client %q", resource, client.Resources, client.Name)
+	}
+	return client, nil
+}
+
 // FindAttestorKey returns the key of the attestor with the given name, or nil.
 func (l *Log) FindAttestorKey(name string) *signing.PublicKey { return l.attestorKeys[name] }
 
@@ -36,6 +52,7 @@ func (l *Log) FindValidatorByKey(publicKey []byte) (int, bool) {
 type keyRegistry struct {
 	members     map[string]bool
 	ownersByKey map[string]string
+	cache       *compileCache
 }
 
 func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.PublicKey, error) {
@@ -49,7 +66,7 @@ func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.
 	if owner, isUsed := r.ownersByKey[string(publicKey)]; isUsed {
 		return nil, fmt.Errorf("%s has the same public key as %s", member, owner)
 	}
-	key, err := signing.ParsePublicKey(publicKey)
+	key, err := r.cache.parseKey(publicKey)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", member, err)
 	}
@@ -57,8 +74,12 @@ func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.
 	return key, nil
 }
 
+func (l *Log) newKeyRegistry() keyRegistry {
+	return keyRegistry{members: map[string]bool{}, ownersByKey: map[string]string{}, cache: l.cache}
+}
+
 func (l *Log) addMembers(configuration *pb.Configuration) error {
-	registry := keyRegistry{members: map[string]bool{}, ownersByKey: map[string]string{}}
+	registry := l.newKeyRegistry()
 	if err := l.addValidators(registry); err != nil {
 		return err
 	}
@@ -73,7 +94,12 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER and ROLE_OPERATOR",
 				source.GetName(), source.GetRoles())
 		}
-		client := &Client{Name: source.GetName(), Key: key, Roles: source.GetRoles()}
+		for _, pattern := range source.GetResources() {
+			if pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
+				return fmt.Errorf(`client %q has resource pattern %q, expected a name or a prefix followed by "*"`, source.GetName(), pattern)
+			}
+		}
+		client := &Client{Name: source.GetName(), Key: key, Roles: source.GetRoles(), Resources: source.GetResources()}
 		l.clientsByName[client.Name], l.clientsByKey[string(key.Bytes)] = client, client
 	}
 	l.attestorKeys = map[string]*signing.PublicKey{}
@@ -84,7 +110,9 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		}
 		l.attestorKeys[attestor.GetName()] = key
 	}
-	return nil
+	var err error
+	l.operatorKeys, err = registry.registerOperators(configuration.GetOperators())
+	return err
 }
 
 func (l *Log) addValidators(registry keyRegistry) error {

@@ -13,7 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// ErrCommitteeMismatch means that a profile was measured on other validators or judge versions.
+// ErrCommitteeMismatch means that a profile was measured on other validators or judge versions, or under another quarantine.
 var ErrCommitteeMismatch = errors.New("profile was measured on a different committee")
 
 // Rule is the commit rule of one domain. It is immutable.
@@ -31,7 +31,7 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 	if profile.GetVersion() != signing.FormatVersion {
 		return nil, fmt.Errorf("profile has version %d, expected %d", profile.GetVersion(), signing.FormatVersion)
 	}
-	if digest := HashCommittee(validators); !bytes.Equal(profile.GetCommitteeDigest(), digest[:]) {
+	if !MatchesCommittee(profile, validators) {
 		return nil, ErrCommitteeMismatch
 	}
 	weights, err := NewWeights(validators, byzantineCount, profile.GetMaxLineageSharePpb())
@@ -61,6 +61,12 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 		}
 	}
 	return &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: budgets.MaxThreshold}, nil
+}
+
+// MatchesCommittee reports whether the profile was measured on these validators, without the quarantined ones.
+func MatchesCommittee(profile *pb.Profile, validators []*pb.Validator) bool {
+	digest := HashCommittee(validators)
+	return bytes.Equal(profile.GetCommitteeDigest(), digest[:]) && bytes.Equal(profile.GetQuarantined(), FindQuarantined(validators).Encode())
 }
 
 // IsInForce reports whether the profile is unexpired at the given ledger time.

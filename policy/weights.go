@@ -46,6 +46,8 @@ type Weights struct {
 	// FaultDomainWeight is the weight of the heaviest lineage or of the heaviest group of users of one source.
 	FaultDomainWeight     uint64
 	TotalConfiguredWeight uint64
+	// Quarantined validators have weight 0 and belong to no lineage.
+	Quarantined validatorset.Set
 
 	effective, configured []uint64
 }
@@ -64,11 +66,17 @@ func NewWeights(validators []*pb.Validator, byzantineCount int, maxSharePPB uint
 	if byzantineCount < 0 || byzantineCount >= len(validators) {
 		return nil, fmt.Errorf("byzantine count is %d, expected 0 to %d", byzantineCount, len(validators)-1)
 	}
-	w := &Weights{Lineages: groupByLineage(validators)}
+	w := &Weights{Lineages: groupByLineage(validators), Quarantined: FindQuarantined(validators)}
+	if len(w.Lineages) == 0 {
+		return nil, fmt.Errorf("all %d validators are quarantined", len(validators))
+	}
 	for _, validator := range validators {
 		weight := uint64(validator.GetWeight())
 		if weight == 0 || weight > MaxWeight {
 			return nil, fmt.Errorf("validator %q has weight %d, expected 1 to %d", validator.GetName(), weight, MaxWeight)
+		}
+		if validator.GetQuarantined() {
+			weight = 0
 		}
 		w.configured = append(w.configured, weight)
 		w.TotalConfiguredWeight += weight
@@ -151,6 +159,9 @@ func (w *Weights) sumHeaviest(set validatorset.Set, count int) uint64 {
 func groupByLineage(validators []*pb.Validator) []Lineage {
 	var lineages []Lineage
 	for member, validator := range validators {
+		if validator.GetQuarantined() {
+			continue
+		}
 		index, isFound := slices.BinarySearchFunc(lineages, validator.GetLineage(), func(lineage Lineage, name string) int {
 			return cmp.Compare(lineage.Name, name)
 		})
@@ -173,8 +184,19 @@ func groupBySource(validators []*pb.Validator) map[string]validatorset.Set {
 	return users
 }
 
+// FindQuarantined returns the validators whose votes do not count.
+func FindQuarantined(validators []*pb.Validator) validatorset.Set {
+	var quarantined validatorset.Set
+	for member, validator := range validators {
+		if validator.GetQuarantined() {
+			quarantined.Add(member)
+		}
+	}
+	return quarantined
+}
+
 // HashCommittee returns the digest of the validator attributes on which a calibration depends.
-// It omits the keys, so that a key rotation keeps a profile valid.
+// It omits the keys, so that a key rotation keeps a profile valid, and the quarantine, which changes no vote.
 func HashCommittee(validators []*pb.Validator) signing.Digest {
 	var parts [][]byte
 	for _, validator := range validators {

@@ -84,7 +84,11 @@ func listEntryAssertions(decision *Decision) []assertion {
 }
 
 // listStatementTexts returns what a statement on one of the proposal's attempts asserts about the decided record.
-func listStatementTexts(statement *ballot.Statement, attempt *pb.Attempt, record *pb.Decision) []string {
+func listStatementTexts(statement *ballot.Statement, attempt *pb.Attempt, entry *pb.Entry) []string {
+	if attempt.GetConfigurationSequence() != entry.GetConfiguration().GetSequence() {
+		return nil
+	}
+	record := entry.GetDecision()
 	var texts []string
 	if proto.Equal(attempt.GetEncoding(), record.GetEncoding()) {
 		if statement.Stored {
@@ -115,7 +119,7 @@ type backingBallot struct {
 
 // backing relates the assertions of one entry to ballots. It verifies no signature.
 type backing struct {
-	record   *pb.Decision
+	entry    *pb.Entry
 	attempts map[signing.Digest]*pb.Attempt
 	// ballotCounts has each assertion of the entry, with the number of ballots that back it.
 	ballotCounts map[assertion]int
@@ -124,7 +128,7 @@ type backing struct {
 
 // matchBallots returns an error unless the certificate's ballots back every assertion of its entry.
 func matchBallots(certificate *pb.Certificate, decision *Decision) (*backing, error) {
-	b := &backing{record: decision.Entry.GetDecision(), attempts: map[signing.Digest]*pb.Attempt{}, ballotCounts: map[assertion]int{}}
+	b := &backing{entry: decision.Entry, attempts: map[signing.Digest]*pb.Attempt{}, ballotCounts: map[assertion]int{}}
 	for _, attempt := range certificate.GetAttempts() {
 		b.attempts[signing.HashAttempt(attempt)] = attempt
 	}
@@ -167,7 +171,7 @@ func (b *backing) addBallot(proof *pb.BallotProof) error {
 		if attempt == nil {
 			continue // The statement concerns another proposal.
 		}
-		for _, text := range listStatementTexts(&statements[index], attempt, b.record) {
+		for _, text := range listStatementTexts(&statements[index], attempt, b.entry) {
 			made := assertion{int(body.GetValidator()), text}
 			_, isRequired := b.ballotCounts[made]
 			if _, isRepeated := added.attemptIDs[made]; isRequired && !isRepeated {

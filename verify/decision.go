@@ -16,9 +16,11 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// Decision is a verified entry. Only the outcome OUTCOME_COMMITTED authorizes its change.
+// Decision is a verified entry: the decision on a proposal, or a governance action.
+// Only the outcome OUTCOME_COMMITTED means that the validators authorized a change.
 type Decision struct {
-	Index      uint64
+	Index uint64
+	// ProposalID is the action ID in a governance entry.
 	ProposalID signing.Digest
 	Outcome    pb.Outcome
 	Entry      *pb.Entry
@@ -28,6 +30,9 @@ type Decision struct {
 	IsFull bool
 	// IsSimulation is set if genesis admits simulated judges and injected errors.
 	IsSimulation bool
+	// Configuration is the one that the entry names or installs. If it comes from a certificate's excerpt,
+	// it has only the client and the domains that concern the entry.
+	Configuration *genesis.Log
 
 	// Rule is nil if no profile was in force. The fields below it are then zero.
 	Rule *policy.Rule
@@ -42,9 +47,22 @@ type Decision struct {
 	votes  voteTable
 }
 
-// GetProposal returns the proposal that was decided.
+// GetProposal returns the proposal that was decided or resolved, or nil for another governance entry.
 func (d *Decision) GetProposal() *pb.Proposal {
+	if action := d.GetAction(); action != nil {
+		return action.GetResolution().GetProposal()
+	}
 	return d.Entry.GetDecision().GetSignedProposal().GetProposal()
+}
+
+// IsDecidedByVotes reports whether the outcome follows from the vote table.
+func (d *Decision) IsDecidedByVotes() bool {
+	switch d.Entry.GetDecision().GetEscalationReason() {
+	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED, pb.EscalationReason_ESCALATION_REASON_REVOKED:
+		return false
+	default:
+		return d.Rule != nil
+	}
 }
 
 // CheckProposal returns an error unless the decision is about exactly this proposal.
@@ -66,6 +84,9 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 // CheckChange returns an error unless the decision is about this change, whose content must be canonical.
 func (d *Decision) CheckChange(change *pb.Change) error {
 	decided := d.GetProposal().GetChange()
+	if decided == nil {
+		return fmt.Errorf("entry %d is a governance action that concerns no change", d.Index)
+	}
 	if decided.GetAction() != change.GetAction() || decided.GetResource() != change.GetResource() {
 		return fmt.Errorf("decision is about another change: %q on %q, expected %q on %q",
 			decided.GetAction(), decided.GetResource(), change.GetAction(), change.GetResource())
@@ -78,6 +99,9 @@ func (d *Decision) CheckChange(change *pb.Change) error {
 
 // Describe returns the reason for the outcome in one line. It may quote the client's text.
 func (d *Decision) Describe() string {
+	if d.GetAction() != nil {
+		return d.describeAction()
+	}
 	record := d.Entry.GetDecision()
 	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
 	switch d.Outcome {
@@ -92,6 +116,10 @@ func (d *Decision) Describe() string {
 		return "uncalibrated: " + d.describeMissingRule()
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
 		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
+	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
+		return fmt.Sprintf("suspended: domain %q commits nothing until operators resume it", record.GetDomain())
+	case pb.EscalationReason_ESCALATION_REASON_REVOKED:
+		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending"
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:
 		return fmt.Sprintf("lineage dissent: %s%s; %s", endorsements, d.describeLineages(), d.describeObjection())
 	case pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET:
@@ -107,7 +135,7 @@ func (d *Decision) describeMissingRule() string {
 	case d.domain == nil:
 		return fmt.Sprintf("no single domain covers this %q change", d.change.GetAction())
 	case d.domain.Rule == nil:
-		return fmt.Sprintf("domain %q has no profile for the current policy and validators", d.domain.Name)
+		return fmt.Sprintf("domain %q has no profile in force for the current policy and validators", d.domain.Name)
 	default:
 		return fmt.Sprintf("the profile of domain %q has expired", d.domain.Name)
 	}

@@ -11,12 +11,27 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// VerifyEntry checks that the entry's outcome follows from its change and votes under the commit rule.
-// It verifies no signature: the caller must have proved that the entry is in the log, as VerifyEntryRange does.
+// VerifyEntry checks that a decision's outcome follows from its change and votes under the commit rule, or that
+// operators signed a governance entry. The caller must have proved that the entry is in the log, as VerifyEntryRange
+// does. The error is a *MissingConfigurationError if the entry names a configuration that the verifier does not have.
 func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
-	decision, err := v.decodeEntry(entry)
-	if err == nil {
-		err = v.verifyOutcome(decision)
+	log, err := v.findConfiguration(entry.GetConfiguration())
+	if err != nil {
+		return nil, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+	}
+	return v.verifyEntryUnder(log, entry)
+}
+
+func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision *Decision, err error) {
+	switch {
+	case entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != log.Committee.Epoch:
+		err = fmt.Errorf("version is %d and epoch is %d, expected %d and %d", entry.GetVersion(), entry.GetEpoch(), signing.FormatVersion, log.Committee.Epoch)
+	case entry.GetGovernance() != nil:
+		decision, err = v.verifyGovernance(log, entry)
+	default:
+		if decision, err = decodeDecision(log, entry); err == nil {
+			err = v.verifyOutcome(decision)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
@@ -24,12 +39,8 @@ func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
 	return decision, nil
 }
 
-// decodeEntry validates the entry's form, and derives its domain, rule and valid votes.
-func (v *Verifier) decodeEntry(entry *pb.Entry) (*Decision, error) {
-	if entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != v.log.Committee.Epoch {
-		return nil, fmt.Errorf("version is %d and epoch is %d, expected %d and %d",
-			entry.GetVersion(), entry.GetEpoch(), signing.FormatVersion, v.log.Committee.Epoch)
-	}
+// decodeDecision validates the entry's form, and derives its domain, rule and valid votes.
+func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	record := entry.GetDecision()
 	proposal := record.GetSignedProposal().GetProposal()
 	change, err := genesis.ValidateProposal(proposal)
@@ -37,28 +48,31 @@ func (v *Verifier) decodeEntry(entry *pb.Entry) (*Decision, error) {
 		return nil, err
 	}
 	decision := &Decision{
-		Index:        entry.GetIndex(),
-		ProposalID:   signing.HashProposal(proposal),
-		Outcome:      record.GetOutcome(),
-		Entry:        entry,
-		IsSimulation: v.log.Genesis.GetSimulation(),
-		change:       change,
-		client:       v.log.FindClient(proposal.GetClient()),
-		domain:       v.log.MatchDomain(change),
+		Index:         entry.GetIndex(),
+		ProposalID:    signing.HashProposal(proposal),
+		Outcome:       record.GetOutcome(),
+		Entry:         entry,
+		IsSimulation:  log.Genesis.GetSimulation(),
+		Configuration: log,
+		change:        change,
+		domain:        log.MatchDomain(change),
 	}
-	if !decision.client.HasRole(pb.Role_ROLE_PROPOSER) {
-		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
+	if decision.client, err = log.FindProposer(proposal); err != nil {
+		return nil, err
 	}
 	if err := bindDomain(decision); err != nil {
 		return nil, err
 	}
-	if decision.votes, err = decodeVoteTable(record, len(v.log.Validators)); err != nil {
+	if decision.votes, err = decodeVoteTable(record, len(log.Validators)); err != nil {
 		return nil, err
+	}
+	if voters := decision.votes.findVoters().Intersect(log.Quarantined); !voters.IsEmpty() {
+		return nil, fmt.Errorf("vote table has votes or confirmations of %d quarantined validators", voters.Count())
 	}
 	if decision.Rule != nil {
 		votes := &decision.votes
 		decision.Endorsers, decision.Rejecters = policy.FindValidVoters(votes.endorsedBy, votes.rejectedBy, votes.citations,
-			len(decision.domain.Policy.Source.GetObligations()), v.log.ByzantineCount)
+			len(decision.domain.Policy.Source.GetObligations()), log.ByzantineCount)
 		decision.EndorsingWeight, decision.RejectingWeight = decision.Rule.SumWeight(decision.Endorsers), decision.Rule.SumWeight(decision.Rejecters)
 		decision.Threshold, decision.TotalWeight = decision.Rule.Threshold, decision.Rule.TotalWeight
 	}
@@ -98,8 +112,8 @@ func (v *Verifier) verifyOutcome(decision *Decision) error {
 	switch {
 	case decision.Rule == nil:
 		expected.Reason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
-	case record.GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT:
-		// The limit depends on earlier entries, so only the checkpoint vouches for it. It authorizes nothing.
+	case !decision.IsDecidedByVotes():
+		// The reason depends on other entries, so only the checkpoint vouches for it. It authorizes nothing.
 		expected.Reason = record.GetEscalationReason()
 	default:
 		expected = decision.Rule.Evaluate(policy.Tally{Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true})

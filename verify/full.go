@@ -16,7 +16,7 @@ import (
 // PruneCertificate reduces the ballots and attempts of a full certificate to the minimal, ordered lists that
 // VerifyCertificate accepts. The caller supplies validly signed ballots and attempts of the entry's proposal.
 func (v *Verifier) PruneCertificate(certificate *pb.Certificate) error {
-	decision, err := v.VerifyEntry(certificate.GetEntry())
+	decision, err := v.verifyCertifiedEntry(certificate)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	if err != nil {
 		return err
 	}
-	if err := evidence.Inspect(v.log, opened); err != nil {
+	if err := evidence.Inspect(decision.Configuration, opened); err != nil {
 		return err
 	}
 	backing, err := matchBallots(certificate, decision)

@@ -19,17 +19,30 @@ import (
 // checkpointCacheSize covers several seconds of blocks. All receipts of one block share a checkpoint.
 const checkpointCacheSize = 256
 
+const (
+	configurationCacheSize = 16
+	// excerptCacheSize covers the pairs of a client and an action that are busy at one time.
+	excerptCacheSize = 512
+)
+
 // Verifier verifies the certificates of one log. It is safe for concurrent use.
 type Verifier struct {
 	log *genesis.Log
 	// checkpoints maps the digest of a whole quorum certificate, signatures included, to its verification.
 	checkpoints *lru.Cache[signing.Digest, func() error]
+	// configurations holds complete configurations by digest, and excerpts the results of OpenExcerpt.
+	configurations *lru.Cache[string, *genesis.Log]
+	excerpts       *lru.Cache[signing.Digest, *genesis.Log]
 }
 
-// New returns a verifier that trusts log.
+// New returns a verifier that trusts the genesis of log.
 func New(log *genesis.Log) *Verifier {
-	checkpoints, _ := lru.New[signing.Digest, func() error](checkpointCacheSize) // Fails only for a size below 1.
-	return &Verifier{log: log, checkpoints: checkpoints}
+	v := &Verifier{log: log.GetRoot()}
+	// lru.New fails only for a size below 1.
+	v.checkpoints, _ = lru.New[signing.Digest, func() error](checkpointCacheSize)
+	v.configurations, _ = lru.New[string, *genesis.Log](configurationCacheSize)
+	v.excerpts, _ = lru.New[signing.Digest, *genesis.Log](excerptCacheSize)
+	return v
 }
 
 // VerifyCertificate verifies a receipt, or a full certificate if it has evidence, ballots or attempts.
@@ -48,24 +61,39 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	if err := verifyInclusion(certificate); err != nil {
 		return nil, err
 	}
-	decision, err := v.VerifyEntry(certificate.GetEntry())
+	decision, err := v.verifyCertifiedEntry(certificate)
 	if err != nil {
 		return nil, err
 	}
 	if err := verifyProfile(certificate.GetProfile(), decision); err != nil {
 		return nil, err
 	}
+	decision.Certificate = certificate
+	decision.IsFull = certificate.GetEvidence() != nil || len(certificate.GetBallots()) > 0 || len(certificate.GetAttempts()) > 0
+	if decision.GetAction() != nil {
+		if decision.IsFull {
+			return nil, errors.New("certificate of a governance entry has evidence, ballots or attempts")
+		}
+		return decision, nil
+	}
 	if err := v.verifyClientSignature(decision, decision.Entry.GetDecision().GetSignedProposal()); err != nil {
 		return nil, err
 	}
-	decision.Certificate = certificate
-	decision.IsFull = certificate.GetEvidence() != nil || len(certificate.GetBallots()) > 0 || len(certificate.GetAttempts()) > 0
 	if decision.IsFull {
 		if err := v.verifyFull(certificate, decision); err != nil {
 			return nil, fmt.Errorf("full certificate: %w", err)
 		}
 	}
 	return decision, nil
+}
+
+// verifyCertifiedEntry is VerifyEntry under the configuration that the certificate proves.
+func (v *Verifier) verifyCertifiedEntry(certificate *pb.Certificate) (*Decision, error) {
+	log, err := v.openExcerpt(certificate)
+	if err != nil {
+		return nil, err
+	}
+	return v.verifyEntryUnder(log, certificate.GetEntry())
 }
 
 // VerifyCheckpoint checks that an ordering quorum signed the checkpoint in the certificate's header.

@@ -67,3 +67,12 @@ func decodeVoteTable(record *pb.Decision, validatorCount int) (voteTable, error)
 	}
 	return table, firstError
 }
+
+// findVoters returns the validators that endorse, reject or confirm.
+func (t *voteTable) findVoters() validatorset.Set {
+	voters := t.endorsedBy.Union(t.rejectedBy)
+	for index := range t.citations {
+		voters = voters.Union(t.citations[index].ConfirmedBy)
+	}
+	return voters
+}

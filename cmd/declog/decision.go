@@ -86,8 +86,14 @@ func convertOutcome(outcome pb.Outcome) error {
 		return nil
 	case pb.Outcome_OUTCOME_REFUSED:
 		return &exitError{code: exitRefused}
-	default:
+	case pb.Outcome_OUTCOME_ESCALATED:
 		return &exitError{code: exitEscalated}
+	case pb.Outcome_OUTCOME_RESOLVED_APPROVED:
+		return &exitError{code: exitApproved}
+	case pb.Outcome_OUTCOME_RESOLVED_DENIED:
+		return &exitError{code: exitDenied}
+	default:
+		return &exitError{code: exitGovernance}
 	}
 }
 
@@ -131,7 +137,7 @@ func buildDecisionReport(log *genesis.Log, decision *verify.Decision) decisionRe
 	report := decisionReport{
 		decisionSummary: summarizeDecision(decision),
 		Votes:           listLineageVotes(decision),
-		Objections:      listObjections(log, decision),
+		Objections:      listObjections(decision),
 		Abstentions:     []abstention{},
 		LogID:           log.ID.String(),
 		LogSize:         decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(),
@@ -168,9 +174,9 @@ func listLineageVotes(decision *verify.Decision) []lineageVotes {
 }
 
 // listObjections returns the citations of the valid rejections, the most frequent first.
-func listObjections(log *genesis.Log, decision *verify.Decision) []objection {
+func listObjections(decision *verify.Decision) []objection {
 	objections, record := []objection{}, decision.Entry.GetDecision()
-	domain := log.FindDomainByPolicy(record.GetPolicyDigest())
+	domain := decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest())
 	if domain == nil {
 		return objections
 	}
@@ -223,7 +229,7 @@ func (app *application) printDecision(log *genesis.Log, decision *verify.Decisio
 	} {
 		fmt.Fprintf(table, "  %s:\t%s\n", field[0], escapeText(field[1]))
 	}
-	if len(report.Votes) > 0 && report.EscalationReason != formatEnum(pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT) {
+	if len(report.Votes) > 0 && decision.IsDecidedByVotes() {
 		fmt.Fprintln(table, "\n  LINEAGE\tWEIGHT\tENDORSE\tREJECT (BUDGET)\tABSTAIN OR LATE (BUDGET)")
 		for _, votes := range report.Votes {
 			fmt.Fprintf(table, "  %s\t%d\t%d\t%d (%d)\t%d (%d)\n", escapeText(votes.Lineage), votes.Weight, votes.Endorsing,

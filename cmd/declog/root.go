@@ -17,6 +17,9 @@ const (
 	exitRefused    = 3
 	exitEscalated  = 4
 	exitNoDecision = 5
+	exitApproved   = 6
+	exitDenied     = 7
+	exitGovernance = 8
 )
 
 // exitError ends the process with code. If err is nil, nothing is printed.

@@ -62,9 +62,6 @@ func (s *submitCommand) run(ctx context.Context, app *application, cluster *clie
 	if s.idempotencyKey != "" {
 		request.IdempotencyKey = s.idempotencyKey
 	}
-	if err := cluster.CheckAttestations(request.Bundle); err != nil {
-		return fmt.Errorf("%w; an attestation is valid only in the log for which it was made", err)
-	}
 	message, err := cluster.SignRequest(request, s.detach)
 	if err != nil {
 		return err

@@ -35,6 +35,8 @@ type Fixture struct {
 	ClientKey     signing.PrivateKey
 	Client        signing.Signer
 	Attestors     map[string]signing.Signer
+	// Operators holds "operator-0" to "operator-2", of which two sign a governance action.
+	Operators map[string]signing.Signer
 }
 
 // DeriveKey returns the key of the member with the given name.
@@ -52,7 +54,7 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 		}
 		return key
 	}
-	f := &Fixture{ClientKey: DeriveKey(ClientName), Attestors: map[string]signing.Signer{}}
+	f := &Fixture{ClientKey: DeriveKey(ClientName), Attestors: map[string]signing.Signer{}, Operators: map[string]signing.Signer{}}
 	f.Client = newSigner(f.ClientKey)
 	configuration := &pb.Configuration{
 		ByzantineCount: uint32(genesis.GetDefaultByzantineCount(validatorCount)),
@@ -63,6 +65,12 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 		}},
 		Policies:   domains.ListPolicies(),
 		Parameters: genesis.NewDefaultParameters(),
+		Operators:  &pb.OperatorSet{Threshold: 2},
+	}
+	for index := range 3 {
+		name := fmt.Sprintf("operator-%d", index)
+		f.Operators[name] = newSigner(DeriveKey(name))
+		configuration.Operators.Members = append(configuration.Operators.Members, &pb.Operator{Name: name, PublicKey: DeriveKey(name).GetPublicKey()})
 	}
 	for index := range validatorCount {
 		name := fmt.Sprintf("validator-%d", index)
@@ -129,10 +137,34 @@ func addProfiles(configuration *pb.Configuration) error {
 	return nil
 }
 
+// ListProfileOperations returns the operations that calibrate every domain of configuration as New does.
+// It panics if no threshold is feasible.
+func ListProfileOperations(configuration *pb.Configuration) []*pb.Operation {
+	calibrated := &pb.Configuration{Validators: configuration.GetValidators(), ByzantineCount: configuration.GetByzantineCount(), Policies: configuration.GetPolicies()}
+	if err := addProfiles(calibrated); err != nil {
+		panic(fmt.Sprintf("genesistest: %v", err))
+	}
+	var operations []*pb.Operation
+	for _, profile := range calibrated.GetProfiles() {
+		operations = append(operations, &pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}})
+	}
+	return operations
+}
+
 // SignProposal signs proposal with the fixture's client key.
 func (f *Fixture) SignProposal(proposal *pb.Proposal, expiresAtMs int64) *pb.SignedProposal {
 	message := signing.BuildProposalMessage(f.Log.ID, signing.HashProposal(proposal), expiresAtMs)
 	return &pb.SignedProposal{Proposal: proposal, ExpiresAtMs: expiresAtMs, Signature: f.Client.Sign(message)}
+}
+
+// SignAction signs action with the keys of the named operators.
+func (f *Fixture) SignAction(action *pb.Action, operators ...string) *pb.SignedAction {
+	signed := &pb.SignedAction{Action: action}
+	for _, name := range operators {
+		signature := f.Operators[name].Sign(signing.BuildActionMessage(f.Log.ID, action))
+		signed.Signatures = append(signed.Signatures, &pb.OperatorSignature{Operator: name, Signature: signature})
+	}
+	return signed
 }
 
 // CertifyHeader returns a certificate of header that the first ordering quorum of validators signed.

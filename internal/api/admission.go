@@ -9,24 +9,28 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/identity"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 // maxQueryBytes bounds the body of every request except Submit and JudgeCase.
-const maxQueryBytes = 64 << 10
+// It leaves room for a governance action in JSON.
+const maxQueryBytes = 4 * governance.MaxActionBytes
 
 // allowedRoles lists for each procedure the roles of which a client needs one.
 var allowedRoles = map[string][]pb.Role{
-	declogv1connect.DecisionServiceSubmitProcedure:       {pb.Role_ROLE_PROPOSER},
-	declogv1connect.DecisionServiceGetDecisionProcedure:  {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
-	declogv1connect.DecisionServiceReadLogProcedure:      {pb.Role_ROLE_READER},
-	declogv1connect.DecisionServiceGetEvidenceProcedure:  {pb.Role_ROLE_READER},
-	declogv1connect.DecisionServiceGetRationaleProcedure: {pb.Role_ROLE_READER},
-	declogv1connect.DecisionServiceGetStatusProcedure:    {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
-	declogv1connect.DecisionServiceJudgeCaseProcedure:    {pb.Role_ROLE_OPERATOR},
-	declogv1connect.DecisionServiceSetFaultsProcedure:    {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSubmitProcedure:           {pb.Role_ROLE_PROPOSER},
+	declogv1connect.DecisionServiceGetDecisionProcedure:      {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceReadLogProcedure:          {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetEvidenceProcedure:      {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetRationaleProcedure:     {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetStatusProcedure:        {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceGetConfigurationProcedure: {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSubmitActionProcedure:     {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSetFaultsProcedure:        {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceJudgeCaseProcedure:        {pb.Role_ROLE_OPERATOR},
 }
 
 // getMaxRequestBytes leaves room for a largest bundle in base64, its manifest and the proposal.
@@ -38,6 +42,8 @@ func getMaxRequestBytes(log *genesis.Log) int64 {
 type caller struct {
 	client *genesis.Client
 	lease  *lease
+	// checkAccess repeats the check of the key and the role, which governance may have revoked.
+	checkAccess func() error
 }
 
 type callerKey struct{}
@@ -63,14 +69,33 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	}
 }
 
-func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Request) error {
-	client := a.config.Log.FindClientByKey(identity.GetPeerKey(request.TLS)) // The handshake refused other keys.
-	roles, isKnown := allowedRoles[request.URL.Path]
-	if !isKnown {
-		return newError(connect.CodeUnimplemented, "unknown procedure %q", request.URL.Path)
+// authorizeRequest applies the configuration in force, because a connection outlives its handshake.
+func (a *admission) authorizeRequest(publicKey []byte, procedure string) (*genesis.Client, error) {
+	client, isCurrent := findCaller(a.config, publicKey)
+	roles, isKnown := allowedRoles[procedure]
+	switch {
+	case !isKnown:
+		return nil, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
+	case slices.ContainsFunc(roles, client.HasRole):
+		return client, nil
+	case !isCurrent:
+		return nil, errRecovering
+	case client == nil:
+		return nil, newError(connect.CodePermissionDenied, "key %x is not the key of a registered client", publicKey)
+	default:
+		return nil, newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
 	}
-	if !slices.ContainsFunc(roles, client.HasRole) {
-		return newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
+}
+
+func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Request) error {
+	publicKey, procedure := identity.GetPeerKey(request.TLS), request.URL.Path
+	client, err := a.authorizeRequest(publicKey, procedure)
+	if err != nil {
+		return err
+	}
+	checkAccess := func() error {
+		_, err := a.authorizeRequest(publicKey, procedure)
+		return err
 	}
 
 	isSubmit := request.URL.Path == declogv1connect.DecisionServiceSubmitProcedure
@@ -99,7 +124,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	defer lease.close()
 	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
 	defer cancel()
-	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, lease: lease}))
+	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, lease: lease, checkAccess: checkAccess}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
 	}

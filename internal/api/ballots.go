@@ -18,12 +18,17 @@ import (
 )
 
 // completeCertificate turns a receipt into a full certificate.
-func completeCertificate(ctx context.Context, backend *Backend, certificate *pb.Certificate) error {
+func (s *service) completeCertificate(ctx context.Context, backend *Backend, certificate *pb.Certificate) error {
 	evidence, err := retrieveEvidence(ctx, backend, certificate.GetEntry())
 	if err != nil {
 		return err
 	}
+	log, err := s.loadConfiguration(backend, certificate.GetEntry().GetConfiguration())
+	if err != nil {
+		return err
+	}
 	certificate.Evidence = evidence
+	log.AttachExcerpt(certificate)
 	lease := getCaller(ctx).lease
 	defer lease.releaseBytes() // The finished response is charged as a whole.
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {

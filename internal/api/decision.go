@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,12 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 	index, waitMs := request.GetIndex(), request.GetWaitMs()
 	switch selector := request.GetSelector().(type) {
 	case nil:
-		return nil, newError(connect.CodeInvalidArgument, "request has neither index nor proposal_id")
+		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id or resolution_of")
+	case *pb.GetDecisionRequest_ResolutionOf:
+		var err error
+		if index, err = s.findResolution(selector.ResolutionOf); err != nil {
+			return nil, err
+		}
 	case *pb.GetDecisionRequest_ProposalId:
 		proposalID, err := signing.DecodeDigest(selector.ProposalId)
 		if err != nil {
@@ -43,15 +49,17 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := buildReceipt(backend, view, index)
+	certificate, err := s.buildReceipt(backend, view, index)
 	if err != nil {
 		return nil, err
 	}
-	if !isReader && certificate.GetEntry().GetDecision().GetSignedProposal().GetProposal().GetClient() != client.Name {
+	entry := certificate.GetEntry()
+	proposal := cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
+	if !isReader && proposal.GetClient() != client.Name {
 		return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decision", client.Name)
 	}
-	if request.GetFull() {
-		if err := completeCertificate(ctx, backend, certificate); err != nil {
+	if request.GetFull() && entry.GetDecision() != nil {
+		if err := s.completeCertificate(ctx, backend, certificate); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +123,7 @@ func getPendingState(replica *replica.Replica, proposalID signing.Digest) pb.Pro
 }
 
 // buildReceipt returns the certificate of an entry that view covers.
-func buildReceipt(backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
+func (s *service) buildReceipt(backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
 	entry, err := backend.readEntry(index)
 	if err != nil {
 		return nil, err
@@ -124,12 +132,17 @@ func buildReceipt(backend *Backend, view *replica.View, index uint64) (*pb.Certi
 	if err != nil {
 		return nil, fmt.Errorf("prove entry %d: %w", index, err)
 	}
-	return &pb.Certificate{
+	log, err := s.loadConfiguration(backend, entry.GetConfiguration())
+	if err != nil {
+		return nil, err
+	}
+	certificate := &pb.Certificate{
 		Version:        signing.FormatVersion,
 		LogId:          backend.Log.ID[:],
 		Entry:          entry,
 		InclusionProof: proof,
 		Checkpoint:     view.Certificate,
-		Profile:        backend.Log.FindProfile(entry.GetDecision().GetProfileDigest()),
-	}, nil
+	}
+	log.AttachExcerpt(certificate)
+	return certificate, nil
 }

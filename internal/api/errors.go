@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 var errorCodes = []struct {
@@ -16,6 +17,8 @@ var errorCodes = []struct {
 	code  connect.Code
 }{
 	{replica.ErrInvalid, connect.CodeInvalidArgument},
+	{replica.ErrInvalidAction, connect.CodeInvalidArgument},
+	{replica.ErrSuperseded, connect.CodeAlreadyExists},
 	{replica.ErrTooLarge, connect.CodeInvalidArgument},
 	{replica.ErrPermission, connect.CodePermissionDenied},
 	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
@@ -46,6 +49,11 @@ func convertError(err error) error {
 func wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
+		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
+		procedure := request.Spec().Procedure
+		if err == nil && (procedure == declogv1connect.DecisionServiceReadLogProcedure || procedure == declogv1connect.DecisionServiceGetDecisionProcedure) {
+			err = getCaller(ctx).checkAccess()
+		}
 		if err != nil {
 			return nil, convertError(err)
 		}

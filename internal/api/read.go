@@ -84,6 +84,9 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 
 // retrieveEvidence restores an entry's bundle. The caller pays for its packed size during the retrieval.
 func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*pb.Evidence, error) {
+	if entry.GetDecision() == nil {
+		return nil, newError(connect.CodeInvalidArgument, "entry %d is a governance action and has no evidence", entry.GetIndex())
+	}
 	lease := getCaller(ctx).lease
 	if err := lease.addBytes(int64(entry.GetDecision().GetEncoding().GetPackedSize())); err != nil {
 		return nil, err

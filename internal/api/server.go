@@ -1,6 +1,7 @@
 // Package api serves a validator's client API as gRPC and HTTP/JSON over mutual TLS 1.3.
 //
-// A request passes three stages: the TLS handshake, which only the client keys of genesis complete; admission,
+// A request passes three stages: the TLS handshake, which only registered keys complete once the validator
+// has caught up; admission,
 // which checks role, size and load before the body is read; and its handler. Handlers serve only entries that a
 // quorum-signed checkpoint covers, and report missing history as unavailable, never as absent.
 package api
@@ -99,8 +100,8 @@ func NewServer(config Config) *Server {
 // Serve adds TLS to listener and handles requests. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	tlsConfig, err := identity.NewServerConfig(s.config.Key, func(publicKey []byte) error {
-		if s.config.Log.FindClientByKey(publicKey) == nil {
-			return fmt.Errorf("key %x is not a client key in genesis", publicKey)
+		if client, isCurrent := findCaller(s.config, publicKey); client == nil && isCurrent {
+			return fmt.Errorf("key %x is not the key of a registered client", publicKey)
 		}
 		return nil
 	})

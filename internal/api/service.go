@@ -7,9 +7,11 @@ import (
 	"runtime"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -23,12 +25,15 @@ type service struct {
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot     *semaphore.Weighted
 	calibrationPolicies map[string]*justification.Policy
+	// configurations holds earlier configurations by sequence.
+	configurations *lru.Cache[uint64, *genesis.Log]
 }
 
 func newService(config Config) *service {
 	return &service{
 		config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), calibrationPolicies: map[string]*justification.Policy{},
+		configurations: newConfigurationCache(),
 	}
 }
 
@@ -78,7 +83,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if view == nil {
 			return nil, errRecovering
 		}
-		if response.Certificate, err = buildReceipt(backend, view, result.index); err != nil {
+		if response.Certificate, err = s.buildReceipt(backend, view, result.index); err != nil {
 			return nil, err
 		}
 	}

@@ -43,6 +43,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	profile := &pb.Profile{
 		Version:            signing.FormatVersion,
 		CommitteeDigest:    a.committeeDigest[:],
+		Quarantined:        a.weights.Quarantined.Encode(),
 		VotesDigest:        votesDigest[:],
 		DeltaPpb:           options.DeltaPPB,
 		EpsilonPpb:         options.EpsilonPPB,

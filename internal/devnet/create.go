@@ -20,7 +20,11 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const maxLoadClients = 10_000
+const (
+	maxLoadClients    = 10_000
+	operatorCount     = 3
+	operatorThreshold = 2
+)
 
 // Options configures Create.
 type Options struct {
@@ -43,6 +47,7 @@ type secrets struct {
 	validators []signing.PrivateKey
 	clients    map[string]signing.PrivateKey
 	attestors  map[string]signing.PrivateKey
+	operators  map[string]signing.PrivateKey
 }
 
 // Create calibrates the scenario's judges and writes a new deployment. It overwrites no other deployment.
@@ -109,7 +114,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		Policies:       domains.ListPolicies(),
 		Parameters:     genesis.NewDefaultParameters(),
 	}
-	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}}
+	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}, operators: map[string]signing.PrivateKey{}}
 	for _, validator := range validators {
 		key := signing.GenerateKey()
 		validator.PublicKey = key.GetPublicKey()
@@ -126,6 +131,12 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	for _, name := range domains.ListAttestors() {
 		keys.attestors[name] = signing.GenerateKey()
 		configuration.Attestors = append(configuration.Attestors, &pb.Attestor{Name: name, PublicKey: keys.attestors[name].GetPublicKey()})
+	}
+	configuration.Operators = &pb.OperatorSet{Threshold: operatorThreshold}
+	for index := range operatorCount {
+		name := fmt.Sprintf("operator-%d", index)
+		keys.operators[name] = signing.GenerateKey()
+		configuration.Operators.Members = append(configuration.Operators.Members, &pb.Operator{Name: name, PublicKey: keys.operators[name].GetPublicKey()})
 	}
 	return &pb.Genesis{
 		Version: signing.FormatVersion, Name: "declog-simulation", CreatedAtMs: time.Now().UnixMilli(),
@@ -164,7 +175,9 @@ func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, op
 }
 
 func (d *Deployment) writeClientFiles(keys *secrets, addresses []nodeAddresses) error {
-	for subdirectory, namedKeys := range map[string]map[string]signing.PrivateKey{clientsDirectory: keys.clients, attestorsDirectory: keys.attestors} {
+	for subdirectory, namedKeys := range map[string]map[string]signing.PrivateKey{
+		clientsDirectory: keys.clients, attestorsDirectory: keys.attestors, operatorsDirectory: keys.operators,
+	} {
 		for name, key := range namedKeys {
 			if err := writeKey(getKeyPath(d.ClientDirectory, subdirectory, name), key); err != nil {
 				return err

@@ -32,6 +32,7 @@ const (
 	dataDirectory      = "data"
 	clientsDirectory   = "clients"
 	attestorsDirectory = "attestors"
+	operatorsDirectory = "operators"
 	examplesDirectory  = "examples"
 	loadClientPrefix   = "load-"
 )
@@ -40,7 +41,7 @@ const (
 type Deployment struct {
 	// Directory is absolute. It holds nodes/.
 	Directory string
-	// ClientDirectory holds genesis.json, client.toml, the client and attestor keys, and the examples.
+	// ClientDirectory holds genesis.json, client.toml, the client, attestor and operator keys, and the examples.
 	ClientDirectory string
 	Log             *genesis.Log
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/workload"
@@ -44,12 +45,13 @@ func newBenchmarkSetup(b *testing.B, shape workload.Shape, cacheCapacity int) *b
 	generator := mustCreate(workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape}))
 	host := &idleHost{}
 	setup := &benchmarkSetup{host: host, Service: NewService(Config{
-		Log: fixture.Log, Self: 1, Scheduler: host, Store: host, Handler: host, Logger: slog.New(slog.DiscardHandler),
+		FindConfiguration: func(uint64) *genesis.Log { return fixture.Log },
+		Log:               fixture.Log, Self: 1, Scheduler: host, Store: host, Handler: host, Logger: slog.New(slog.DiscardHandler),
 	})}
 	setup.codec.cache = newItemCache(cacheCapacity)
 	for index := range uint64(2 * benchmarkBundleCount) { // The first half warms the caches.
 		generated := mustCreate(generator.Generate(index, workload.Options{}))
-		s := newSubmission(generated.Bundle, mustCreate(setup.Encode(generated.Bundle)))
+		s := newSubmission(generated.Bundle, mustCreate(setup.Encode(fixture.Log, generated.Bundle)))
 		s.attempt.SignedProposal.Proposal.Change = generated.Change
 		s.id = signing.HashAttempt(s.attempt)
 		setup.submissions = append(setup.submissions, s)
@@ -82,7 +84,7 @@ func BenchmarkEncode(b *testing.B) {
 			if index == 0 {
 				setup.forgetUniqueItems()
 			}
-			mustCreate(setup.Encode(setup.submissions[index].bundle))
+			mustCreate(setup.Encode(setup.config.Log, setup.submissions[index].bundle))
 		}
 	})
 }

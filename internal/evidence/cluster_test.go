@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -86,7 +87,8 @@ func (c *cluster) startNode(index int, shards map[signing.Digest]*pb.Shard) *nod
 		cluster: c, index: index, shards: shards, busyUntil: map[runloop.Pool]time.Duration{},
 		notifications: map[signing.Digest][]string{}, bundles: map[signing.Digest]*bundle.Bundle{},
 	}
-	n.Service = NewService(Config{Log: c.fixture.Log, Self: index, Scheduler: n, Network: n, Store: n, Handler: n, Logger: slog.New(slog.DiscardHandler)})
+	n.Service = NewService(Config{FindConfiguration: func(uint64) *genesis.Log { return c.fixture.Log },
+		Log: c.fixture.Log, Self: index, Scheduler: n, Network: n, Store: n, Handler: n, Logger: slog.New(slog.DiscardHandler)})
 	return n
 }
 
@@ -175,7 +177,7 @@ func newSubmission(b *bundle.Bundle, encoded *Encoded) submission {
 }
 
 func (n *node) prepareSubmission(b *bundle.Bundle) submission {
-	encoded, err := n.Encode(b)
+	encoded, err := n.Encode(n.config.Log, b)
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -17,13 +18,13 @@ type Encoded struct {
 	shards   []*pb.Shard
 }
 
-// Encode inspects, compresses and erasure-codes a bundle. Every error is a defect of the bundle.
+// Encode inspects a bundle under log, and compresses and erasure-codes it. Every error is a defect of the bundle.
 // It is safe for concurrent use.
-func (s *Service) Encode(b *bundle.Bundle) (*Encoded, error) {
+func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	if err := bundle.ValidateManifest(b.Manifest, s.codec.maxBundleBytes); err != nil {
 		return nil, err
 	}
-	if err := inspectWithVerifier(s.config.Log, s.verifier, b); err != nil {
+	if err := inspectWithVerifier(log, s.verifier, b); err != nil {
 		return nil, err
 	}
 	verified, pushed := s.codec.packBundle(b)

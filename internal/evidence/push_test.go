@@ -68,7 +68,7 @@ func TestEncodeIsSafeForConcurrentUse(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range submissions {
 		b := c.newBundle(sharedItem)
-		group.Go(func() { submissions[index] = newSubmission(b, mustCreate(c.nodes[0].Encode(b))) })
+		group.Go(func() { submissions[index] = newSubmission(b, mustCreate(c.nodes[0].Encode(c.fixture.Log, b))) })
 	}
 	group.Wait()
 	for _, s := range submissions {
@@ -89,7 +89,7 @@ func TestLargestBundlesAreNotDropped(t *testing.T) {
 	for _, s := range submissions {
 		c.nodes[1].expectComplete(s)
 	}
-	_, err := c.nodes[0].Encode(c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: append(content, 0)}))
+	_, err := c.nodes[0].Encode(c.fixture.Log, c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: append(content, 0)}))
 	if !errors.Is(err, bundle.ErrTooLarge) {
 		t.Fatalf("error is %v, expected ErrTooLarge", err)
 	}
@@ -222,7 +222,7 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	fixture := genesistest.New(4, signingtest.Verifier{})
 	c := newClusterOf(t, fixture)
 	injected := c.newBundle(bundle.Item{Name: "errors", Kind: bundle.KindErrorInjection})
-	if _, err := c.nodes[0].Encode(injected); err != nil {
+	if _, err := c.nodes[0].Encode(c.fixture.Log, injected); err != nil {
 		t.Fatal(err)
 	}
 	fixture.Log.Genesis.Simulation = false
@@ -230,7 +230,7 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	c.nodes[0].prepareSubmission(forged) // The valid signature is now cached.
 	forged.Manifest.Items[0].Attestation.Signature[0] ^= 1
 	for expectedText, b := range map[string]*bundle.Bundle{"only a simulation log": injected, "invalid signature": forged} {
-		_, encodeErr := c.nodes[0].Encode(b)
+		_, encodeErr := c.nodes[0].Encode(c.fixture.Log, b)
 		for _, err := range []error{encodeErr, Inspect(fixture.Log, b)} {
 			if err == nil || !strings.Contains(err.Error(), expectedText) {
 				t.Errorf("error is %v, expected it to contain %q", err, expectedText)

@@ -57,6 +57,8 @@ type Config struct {
 	Store     ShardStore
 	Handler   Handler
 	Logger    *slog.Logger
+	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
+	FindConfiguration func(sequence uint64) *genesis.Log
 }
 
 // Service is one validator's part in evidence dissemination. Except for Encode, its methods are called on the loop.

@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -41,7 +42,9 @@ type verification struct {
 	input   input
 	// The needs are read from the record when the job leaves the queue.
 	needsShard, needsBundle, needsCheck bool
-	result                              result
+	// log is the attempt's configuration. While it is nil, the check is left to a later Require.
+	log    *genesis.Log
+	result result
 }
 
 // estimateMemory bounds the bytes that input occupies during and after its verification.
@@ -61,7 +64,8 @@ func (s *Service) verifyInput(r *record, reserved reservation, input input, done
 			if r.isSettled() {
 				v.input.packed, v.input.held = nil, nil
 			}
-			v.needsBundle, v.needsCheck = r.verified == nil, r.needsCheck && !r.isChecked
+			v.log = s.config.FindConfiguration(r.attempt.GetConfigurationSequence())
+			v.needsBundle, v.needsCheck = r.verified == nil, r.needsCheck && !r.isChecked && v.log != nil
 		},
 		work: v.computeResult,
 		done: func() {
@@ -96,7 +100,7 @@ func (v *verification) computeResult() {
 		outcome.shard, outcome.isRootConfirmed = shard, true
 	}
 	if v.needsCheck {
-		outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), inspectWithVerifier(s.config.Log, s.verifier, outcome.verified.bundle))
+		outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), inspectWithVerifier(v.log, s.verifier, outcome.verified.bundle))
 		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
 	}
 }

@@ -25,6 +25,8 @@ var (
 	ErrTooManyPending = errors.New("ingress has too many pending attempts")
 	// ErrUnresponsive is retryable. Only CheckAdmission returns it.
 	ErrUnresponsive = errors.New("too few validators are responsive to decide a proposal")
+	// ErrStaleConfiguration is retryable: the ingress must prepare the attempt under the configuration in force.
+	ErrStaleConfiguration = errors.New("attempt names a configuration that is not in force")
 	// ErrInvalidAttempt is final.
 	ErrInvalidAttempt = errors.New("attempt is invalid")
 
@@ -46,7 +48,7 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidAttempt, err)
 		}
-		if !l.hasResponsiveSupport(l.findDomain(l.log.MatchDomain(change))) {
+		if !l.hasResponsiveSupport(l.current.findDomain(l.log.MatchDomain(change))) {
 			return fmt.Errorf("%w: %d of %d", ErrUnresponsive, l.responsive.Count(), len(l.validators))
 		}
 	}
@@ -81,8 +83,9 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	}
 	l.positions.addBlock(l.header.GetHeight(), batch.Attempts, l.steadyMs)
 	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
+	candidates := batch.listCandidates(l.log)
 	for offset := range batch.Attempts {
-		ordered, candidate := &batch.Attempts[offset], &batch.candidates[offset]
+		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		err := l.admitAttempt(ordered, candidate, ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)})
 		switch {
 		case !candidate.isAuthentic:
@@ -110,7 +113,11 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		return nil
 	}
 	p := l.proposals[candidate.keyID]
-	if p != nil && l.isStale(p) {
+	// Votes under two configurations must not mix. A proposal whose evidence is available keeps the one that it pinned.
+	if p != nil && p.configuration != l.current && p.available != nil {
+		return fmt.Errorf("%w: proposal %s is available under configuration %d", ErrTooManyPending, p.id, p.configuration.Sequence)
+	}
+	if p != nil && (l.isStale(p) || p.configuration != l.current) {
 		l.removeProposal(p, p.votes.hasDissent())
 		p = nil
 	}
@@ -156,10 +163,12 @@ func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ing
 }
 
 func (l *Ledger) createProposal(candidate *candidate, signed *pb.SignedProposal, position ballot.Position) *proposal {
-	p := &proposal{identity: candidate.identity, signed: signed, domain: l.findDomain(candidate.domain), firstPosition: position}
+	p := &proposal{identity: candidate.identity, signed: signed, configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position}
 	switch {
 	case !l.isCalibrated(p.domain):
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
+	case l.GetGovernance().FindSuspension(p.domain.Name) != nil:
+		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_SUSPENDED
 	case l.drawsByChange[p.changeID]+l.cooldown.getCount(p.changeID) >= l.log.Parameters.GetMaxAttemptsPerChange():
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}

@@ -20,6 +20,8 @@ type Batch struct {
 	verifyOnce sync.Once
 	// candidates holds the results of the stateless checks, indexed like Attempts.
 	candidates []candidate
+	// sequence is that of the configuration under which they ran.
+	sequence uint64
 }
 
 // BatchBallot is one ballot of a block.
@@ -71,7 +73,6 @@ func DecodeBatch(payload []byte) *Batch {
 // Only the first call does the work. It may run on any goroutine, ahead of or concurrently with Execute.
 func (b *Batch) VerifySignatures(log *genesis.Log) {
 	b.verifyOnce.Do(func() {
-		b.candidates = make([]candidate, len(b.Attempts))
 		claims := claimList{}
 		for index := range b.Ballots {
 			record := &b.Ballots[index]
@@ -79,23 +80,37 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 				claims.add(claim, &record.IsValid)
 			}
 		}
-		isSignedByClient := make([]bool, len(b.Attempts))
-		for offset, attempt := range b.Attempts {
-			var claim signing.Claim
-			if b.candidates[offset], claim = inspectAttempt(log, attempt.Attempt); b.candidates[offset].err == nil {
-				claims.add(claim, &isSignedByClient[offset])
-			}
-		}
-		claims.verifyAll(log.Committee.Verifier)
-
-		offset := 0
-		for _, record := range b.Ballots {
-			for range record.Ballot.GetAttempts() {
-				b.candidates[offset].applySignatures(record.IsValid, isSignedByClient[offset])
-				offset++
-			}
-		}
+		b.candidates, b.sequence = b.inspectAttempts(log, claims), log.Sequence
 	})
+}
+
+// listCandidates repeats the checks of the attempts if the configuration has changed since VerifySignatures.
+func (b *Batch) listCandidates(log *genesis.Log) []candidate {
+	if b.sequence == log.Sequence {
+		return b.candidates
+	}
+	return b.inspectAttempts(log, claimList{})
+}
+
+// inspectAttempts verifies the clients' signatures together with claims, which complete BatchBallot.IsValid.
+func (b *Batch) inspectAttempts(log *genesis.Log, claims claimList) []candidate {
+	candidates, isSignedByClient := make([]candidate, len(b.Attempts)), make([]bool, len(b.Attempts))
+	for offset, attempt := range b.Attempts {
+		var claim signing.Claim
+		if candidates[offset], claim = inspectAttempt(log, attempt.Attempt); candidates[offset].err == nil {
+			claims.add(claim, &isSignedByClient[offset])
+		}
+	}
+	claims.verifyAll(log.Committee.Verifier)
+
+	offset := 0
+	for _, record := range b.Ballots {
+		for range record.Ballot.GetAttempts() {
+			candidates[offset].applySignatures(record.IsValid, isSignedByClient[offset])
+			offset++
+		}
+	}
+	return candidates
 }
 
 // claimList collects signatures to verify, each with the variable that receives its result.
@@ -130,8 +145,14 @@ func (c *candidate) applySignatures(isBallotValid, isSignedByClient bool) {
 // inspectAttempt returns the candidate and, unless that has an error, the client's signature to verify.
 func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) (candidate, signing.Claim) {
 	signed := attempt.GetSignedProposal()
-	client := log.FindClient(signed.GetProposal().GetClient())
-	domain, err := validateAttempt(log, attempt, client)
+	if sequence := attempt.GetConfigurationSequence(); sequence != log.Sequence {
+		return candidate{err: fmt.Errorf("%w: configuration_sequence is %d, expected %d", ErrStaleConfiguration, sequence, log.Sequence)}, signing.Claim{}
+	}
+	domain, err := validateAttempt(log, attempt)
+	var client *genesis.Client
+	if err == nil {
+		client, err = log.FindProposer(signed.GetProposal())
+	}
 	if err != nil {
 		return candidate{err: fmt.Errorf("%w: %w", ErrInvalidAttempt, err)}, signing.Claim{}
 	}
@@ -141,14 +162,11 @@ func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) (candidate, signing.C
 }
 
 // validateAttempt returns the domain of the attempt's change, or nil if no single domain matches.
-func validateAttempt(log *genesis.Log, attempt *pb.Attempt, client *genesis.Client) (*genesis.Domain, error) {
+func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, error) {
 	proposal := attempt.GetSignedProposal().GetProposal()
 	change, err := genesis.ValidateProposal(proposal)
 	if err != nil {
 		return nil, err
-	}
-	if !client.HasRole(pb.Role_ROLE_PROPOSER) {
-		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
 	}
 	if _, err := signing.DecodeDigest(attempt.GetEncoding().GetShardRoot()); err != nil {
 		return nil, fmt.Errorf("shard_root: %w", err)

@@ -51,13 +51,6 @@ func newDomain(source *genesis.Domain) *domain {
 	return d
 }
 
-func (l *Ledger) findDomain(source *genesis.Domain) *domain {
-	if index := slices.Index(l.log.ListDomains(), source); index >= 0 {
-		return l.domains[index]
-	}
-	return nil
-}
-
 // isCalibrated reports whether the domain, which may be nil, has a profile in force.
 func (l *Ledger) isCalibrated(d *domain) bool {
 	return d != nil && d.Rule != nil && d.Rule.IsInForce(l.timeMs)
@@ -95,6 +88,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
+	l.resolutions.prune(l.timeMs)
 
 	if l.hasResponsiveQuorum() {
 		l.evidenceMs += stepMs
@@ -138,7 +132,7 @@ func (l *Ledger) updateResponsive() {
 			l.awaited.Add(index)
 		}
 	}
-	l.isDegraded = !l.hasResponsiveQuorum() || slices.ContainsFunc(l.domains, func(d *domain) bool { return !l.hasResponsiveSupport(d) })
+	l.isDegraded = !l.hasResponsiveQuorum() || slices.ContainsFunc(l.current.domains, func(d *domain) bool { return !l.hasResponsiveSupport(d) })
 }
 
 // fireTimers drops what has timed out, and marks the proposals that a timer makes due for evaluation.

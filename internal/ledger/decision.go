@@ -54,6 +54,8 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED})
 	case !p.needsVotes():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
+	case p.abortReason != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED:
+		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason})
 	default:
 		l.evaluateVotes(p)
 	}
@@ -104,17 +106,20 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered v
 
 // decideProposal appends the proposal's entry to the log.
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
-	entry := &pb.Entry{
-		Version: signing.FormatVersion, Index: l.frontier.End(), Epoch: l.log.Committee.Epoch,
-		Height: l.header.GetHeight(), LedgerTimeMs: l.timeMs, Decision: l.buildDecision(p, result),
-	}
+	l.appendEntry(&pb.Entry{Decision: l.buildDecision(p, result), Configuration: p.configuration.Reference}, p.id, p.keyID)
+	l.decidedKeys.addDigest(p.keyID, l.timeMs)
+	l.removeProposal(p, result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+}
+
+// appendEntry completes an entry that has its content and its configuration, and appends it to the log.
+func (l *Ledger) appendEntry(entry *pb.Entry, id, keyID signing.Digest) {
+	entry.Version, entry.Index, entry.Epoch = signing.FormatVersion, l.frontier.End(), l.log.Committee.Epoch
+	entry.Height, entry.LedgerTimeMs = l.header.GetHeight(), l.timeMs
 	encoded := signing.Marshal(entry)
 	if err := l.frontier.Append(rfc6962.DefaultHasher.HashLeaf(encoded), nil); err != nil {
 		panic(fmt.Sprintf("append entry %d to the Merkle frontier: %v", entry.GetIndex(), err))
 	}
-	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, ProposalID: p.id, KeyID: p.keyID})
-	l.decidedKeys.addDigest(p.keyID, l.timeMs)
-	l.removeProposal(p, result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, ProposalID: id, KeyID: keyID})
 }
 
 func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Decision {

@@ -14,6 +14,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -24,12 +25,20 @@ var rangeFactory = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildre
 
 // Ledger is the replicated state after the last executed block.
 type Ledger struct {
-	log        *genesis.Log
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint
 	frontier   *compact.Range
 
+	// log is the configuration in force, and current its state. configurations ends with current.
+	log            *genesis.Log
+	current        *configuration
+	configurations []*configuration
+	suspensions    []*pb.SuspensionRecord
+	// resolutions holds the key of each recent resolution.
+	resolutions digestWindow
+
 	clocks
+	// domains holds the domains of all configurations.
 	domains []*domain
 
 	decidedKeys digestWindow
@@ -67,11 +76,12 @@ type Result struct {
 	Ignored                     []Ignored
 	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
 	NeedConfirmation []signing.Digest
+	RejectedActions  []RejectedAction
 	// Snapshot is set every snapshot_interval_blocks.
 	Snapshot *Snapshot
 }
 
-// Entry is a new leaf of the log.
+// Entry is a new leaf of the log. Its digests are those of signing.IdentifyEntry.
 type Entry struct {
 	Entry             *pb.Entry
 	Encoded           []byte
@@ -91,7 +101,7 @@ type Ignored struct {
 // New returns the ledger at genesis.
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{
-		log:               log,
+		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
 		frontier:          rangeFactory.NewEmptyRange(0),
 		clocks:            clocks{validators: make([]validatorClock, len(log.Validators))},
@@ -105,10 +115,7 @@ func New(log *genesis.Log) *Ledger {
 		attempts:          map[signing.Digest]*Attempt{},
 		attemptsByIngress: make([]uint32, len(log.Validators)),
 	}
-	for _, source := range log.ListDomains() {
-		l.domains = append(l.domains, newDomain(source))
-	}
-	l.updateResponsive()
+	l.addConfiguration(log)
 	return l
 }
 
@@ -123,6 +130,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.header, l.result = header, result
 
 	l.advanceTime(batch)
+	l.applyActions(batch)
 	for _, record := range batch.Ballots {
 		if record.IsValid {
 			l.applyStatements(record.Ballot)
@@ -132,6 +140,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.fireTimers()
 	l.evaluateChanged()
 	l.positions.prune(l.steadyMs)
+	l.pruneConfigurations()
 
 	isPending := func(id signing.Digest) bool { return l.attempts[id] != nil }
 	result.Closed = slices.DeleteFunc(result.Closed, isPending)

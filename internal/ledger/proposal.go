@@ -30,8 +30,13 @@ type Attempt struct {
 // IsAvailable reports whether an ordering quorum has stored its shards and more than f validators have checked them.
 func (a *Attempt) IsAvailable() bool { return a.isAvailable }
 
-// NeedsVotes reports false if the proposal was uncalibrated or over the attempt limit at its admission.
+// NeedsVotes reports false if the proposal was uncalibrated, suspended or over the attempt limit at its admission.
 func (a *Attempt) NeedsVotes() bool { return a.proposal.needsVotes() }
+
+// NeedsVoteOf is NeedsVotes, and also reports false if the validator has been quarantined since the admission.
+func (a *Attempt) NeedsVoteOf(validator int) bool {
+	return a.NeedsVotes() && !a.proposal.votes.excluded.Contains(validator)
+}
 
 // GetVerdict returns the validator's ordered verdict on the attempt's proposal, or VERDICT_UNSPECIFIED.
 func (a *Attempt) GetVerdict(validator int) pb.Verdict { return a.proposal.votes.getVerdict(validator) }
@@ -56,11 +61,15 @@ type proposal struct {
 	isChanged bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.
 	bypassReason pb.EscalationReason
-	votes        voteTable
+	// abortReason is set if governance made the proposal escalate, whatever its votes, after its admission.
+	abortReason pb.EscalationReason
+	votes       voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
 	available     *Attempt
 	availableAtMs int64
+	// configuration was in force at the admission.
+	configuration *configuration
 	// domain is nil if the change matches no single domain.
 	domain *domain
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
@@ -92,7 +101,9 @@ func compareAttempts(a, b *Attempt) int { return a.Position.Compare(b.Position) 
 // addProposal registers a proposal that has no attempt yet.
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID] = p
+	p.configuration.proposalCount++
 	if p.needsVotes() {
+		p.votes.excluded = p.configuration.Quarantined
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount, p.votes.minEndorserCount = l.log.ByzantineCount, p.domain.minEndorserCount
 		l.drawsByChange[p.changeID]++
@@ -107,6 +118,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	p.attempts, p.available = nil, nil
 	p.voteTimer.remove()
 	p.confirmTimer.remove()
+	p.configuration.proposalCount--
 	delete(l.proposals, p.keyID)
 	delete(l.pending, p.id)
 	delete(l.dormant, p)

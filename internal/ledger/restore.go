@@ -68,6 +68,9 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	if l.frontier, err = rangeFactory.NewRange(0, state.GetLogSize(), state.GetFrontier()); err != nil {
 		return fmt.Errorf("frontier: %w", err)
 	}
+	if err := l.restoreConfigurations(state); err != nil {
+		return err
+	}
 	if err := l.restoreClocks(state); err != nil {
 		return err
 	}
@@ -86,15 +89,32 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	return nil
 }
 
+func (l *Ledger) restoreConfigurations(state *pb.SnapshotState) error {
+	if len(state.GetConfigurations()) == 0 {
+		return errors.New("state has no configuration")
+	}
+	l.configurations, l.domains, l.suspensions = nil, nil, state.GetSuspensions()
+	for _, message := range state.GetConfigurations() {
+		log, err := l.log.OpenVersion(message.GetVersion())
+		if err != nil {
+			return err
+		}
+		if actual, expected := len(message.GetVoteClocksMs()), len(log.ListDomains()); actual != expected {
+			return fmt.Errorf("configuration %d has %d vote clocks, expected %d", log.Sequence, actual, expected)
+		}
+		l.addConfiguration(log)
+		for index, voteMs := range message.GetVoteClocksMs() {
+			l.current.domains[index].voteMs = voteMs
+		}
+	}
+	return nil
+}
+
 func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
-	if len(state.GetValidators()) != len(l.validators) || len(state.GetVoteClocksMs()) != len(l.domains) {
-		return fmt.Errorf("state has %d validators and %d domains, expected %d and %d",
-			len(state.GetValidators()), len(state.GetVoteClocksMs()), len(l.validators), len(l.domains))
+	if len(state.GetValidators()) != len(l.validators) {
+		return fmt.Errorf("state has %d validators, expected %d", len(state.GetValidators()), len(l.validators))
 	}
 	l.timeMs, l.steadyMs, l.evidenceMs = state.GetLedgerTimeMs(), state.GetSteadyClockMs(), state.GetEvidenceClockMs()
-	for index, voteMs := range state.GetVoteClocksMs() {
-		l.domains[index].voteMs = voteMs
-	}
 	for index, validator := range state.GetValidators() {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
@@ -106,7 +126,8 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 }
 
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
-	if expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()); len(buckets) != expected {
+	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) + len(state.GetResolutionBuckets())
+	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
 	for _, table := range []struct {
@@ -116,6 +137,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetKeyBuckets(), l.decidedKeys.restoreBucket},
 		{state.GetCooldownBuckets(), l.cooldown.restoreBucket},
 		{state.GetPositionBuckets(), l.positions.restoreBucket},
+		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs = message.GetOpenedAtMs(), message.GetUsedAtMs()
@@ -130,9 +152,13 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 
 // restoreProposal registers a proposal as dormant, and returns its attempts for restoreAttempts.
 func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, error) {
-	signed := message.GetSignedProposal()
+	signed, pinned := message.GetSignedProposal(), l.findConfiguration(message.GetConfigurationSequence())
+	if pinned == nil {
+		return nil, fmt.Errorf("state lacks configuration %d", message.GetConfigurationSequence())
+	}
 	p := &proposal{
-		identity: identifyProposal(signed.GetProposal()), signed: signed, domain: l.findDomain(l.log.FindDomainByPolicy(message.GetPolicyDigest())),
+		identity: identifyProposal(signed.GetProposal()), signed: signed, configuration: pinned,
+		domain: pinned.findDomain(pinned.FindDomainByPolicy(message.GetPolicyDigest())), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
 	}
@@ -142,11 +168,12 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	l.addProposal(p)
 	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
+	p.votes.excluded = bitmaps.decodeSet(message.GetExcluded())
 	var attempts []*Attempt
 	for index, source := range message.GetAttempts() {
 		header := &pb.Attempt{
 			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
-			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(),
+			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
 		}
 		attempts = append(attempts, &Attempt{
 			ID: signing.HashAttempt(header), ProposalID: p.id, Header: header, proposal: p,

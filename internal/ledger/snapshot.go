@@ -69,6 +69,9 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	for _, b := range l.positions.buckets {
 		addBucket(&state.PositionBuckets, &b.bucket)
 	}
+	for _, b := range l.resolutions.buckets {
+		addBucket(&state.ResolutionBuckets, b)
+	}
 
 	index := &pb.SnapshotIndex{Version: signing.FormatVersion, LogId: l.log.ID[:]}
 	parts := make([][]byte, 1)
@@ -94,10 +97,14 @@ func (l *Ledger) wrapSnapshotParts(parts [][]byte) *Snapshot {
 func (l *Ledger) buildState() *pb.SnapshotState {
 	state := &pb.SnapshotState{
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
-		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs,
+		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions,
 	}
-	for _, d := range l.domains {
-		state.VoteClocksMs = append(state.VoteClocksMs, d.voteMs)
+	for _, c := range l.configurations {
+		message := &pb.SnapshotConfiguration{Version: c.Version}
+		for _, d := range c.domains {
+			message.VoteClocksMs = append(message.VoteClocksMs, d.voteMs)
+		}
+		state.Configurations = append(state.Configurations, message)
 	}
 	for _, validator := range l.validators {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
@@ -116,6 +123,7 @@ func (p *proposal) buildMessage() *pb.SnapshotProposal {
 		SignedProposal: p.signed, PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, FirstOffset: p.firstPosition.Offset,
 		BypassReason: p.bypassReason, Votes: p.votes.buildMessage(), AvailableAttempt: uint32(slices.Index(p.attempts, p.available) + 1),
 		AvailableAtMs: p.availableAtMs, ConfirmAtMs: p.confirmAtMs,
+		ConfigurationSequence: p.configuration.Sequence, AbortReason: p.abortReason, Excluded: p.votes.excluded.Encode(),
 	}
 	for _, attempt := range p.attempts {
 		signed := attempt.Header.GetSignedProposal()

@@ -22,6 +22,8 @@ type voteTable struct {
 	byzantineCount  int
 	// minEndorserCount is a lower bound of the endorsers that reach the threshold.
 	minEndorserCount int
+	// excluded holds the validators that were quarantined at any time since the admission.
+	excluded validatorset.Set
 
 	endorsedBy, rejectedBy validatorset.Set
 	// tags, citations and supports have one element per distinct citation, in order of first use.
@@ -52,6 +54,9 @@ type abstention struct {
 // applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation. Endorsements cannot while they are too few for the threshold.
 func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {
+	if t.excluded.Contains(validator) {
+		return false
+	}
 	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
 		if record.Verdict == pb.Verdict_VERDICT_ABSTAIN {
 			isChanged = t.applyAbstention(validator, record)
@@ -69,6 +74,20 @@ func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ba
 		}
 	}
 	return isChanged
+}
+
+// excludeValidators removes the votes and confirmations of validators, and ignores their later ones.
+func (t *voteTable) excludeValidators(validators validatorset.Set) {
+	for validator := range validators.Subtract(t.excluded).All() {
+		t.excluded.Add(validator)
+		t.endorsedBy.Remove(validator)
+		t.rejectedBy.Remove(validator)
+		t.removeAbstention(validator)
+		for index := range t.supports {
+			t.supports[index].CitedBy.Remove(validator)
+			t.supports[index].ConfirmedBy.Remove(validator)
+		}
+	}
 }
 
 func getTarget(citation *ballot.Citation) citationTarget {
@@ -188,7 +207,7 @@ func (t *voteTable) getVerdict(validator int) pb.Verdict {
 
 // getAnswered returns the validators from which no further verdict is expected.
 func (t *voteTable) getAnswered() validatorset.Set {
-	answered := t.endorsedBy.Union(t.rejectedBy)
+	answered := t.endorsedBy.Union(t.rejectedBy).Union(t.excluded)
 	for _, row := range t.abstentions {
 		if !isAwaitingJudge(row.reason) {
 			answered = answered.Union(row.validators)

@@ -103,8 +103,9 @@ func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 
 // verifyAhead checks the signatures of proposed blocks while the replica waits for the disk and the next round.
 func (c *chain) verifyAhead() {
+	log := c.ledger.GetGovernance().Log
 	for _, batch := range c.unverified {
-		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(c.config.Log) }, func() {})
+		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
 	}
 	c.unverified = nil
 }
@@ -144,6 +145,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
+	c.governor.handleExecuted(result)
 	c.voter.handleExecuted(result)
 	c.ingress.handleExecuted(result)
 	if result.Snapshot != nil {

@@ -52,7 +52,7 @@ func newCitationKey(confirmation ballot.Confirmation) citationKey {
 }
 
 func (v *voter) needsVote(t *task) bool {
-	return t.admitted == nil || (t.admitted.NeedsVotes() && !isFinal(t.admitted.GetVerdict(v.config.Self)))
+	return t.admitted == nil || (t.admitted.NeedsVoteOf(v.config.Self) && !isFinal(t.admitted.GetVerdict(v.config.Self)))
 }
 
 // startJudging obtains one judgment per attempt; only a call that fails is repeated.

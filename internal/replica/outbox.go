@@ -67,7 +67,7 @@ func (o *outbox) requestBallot() {
 }
 
 func (o *outbox) hasQueuedContent() bool {
-	return o.voter.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
+	return o.voter.hasUnsent() || o.governor.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
 }
 
 func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() }
@@ -93,22 +93,25 @@ func (o *outbox) sendBallot() {
 // signBallot returns nil if there is no content and allowsEmpty is false.
 func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	sequence := max(o.sequence, o.ledger.GetSequence(o.config.Self)) + 1
-	maxAttemptBytes := ballotContentBytes / 2
+	action := o.governor.takeUnsent(sequence)
+	contentBytes := ballotContentBytes - len(action)
+	maxAttemptBytes := contentBytes / 2
 	if !o.chain.quotas.allowsAttempts(o.config.Self) {
 		maxAttemptBytes = 0
 	}
 	attempts, attemptBytes := o.ingress.takeUnsent(sequence, maxAttemptBytes)
-	statements := o.voter.takeStatements(sequence, ballotContentBytes-attemptBytes)
-	if len(attempts) == 0 && len(statements) == 0 && !allowsEmpty {
+	statements := o.voter.takeStatements(sequence, contentBytes-attemptBytes)
+	if len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && !allowsEmpty {
 		return nil
 	}
 	o.sequence, o.sentAt = sequence, o.getElapsed()
 	o.inFlight = append(o.inFlight, sentBallot{sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight()})
 	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
-		Validator:   uint32(o.config.Self),
-		Sequence:    sequence,
-		TimestampMs: o.watcher.getTimestampMs(),
-		Attempts:    attempts,
+		Validator:    uint32(o.config.Self),
+		Sequence:     sequence,
+		TimestampMs:  o.watcher.getTimestampMs(),
+		Attempts:     attempts,
+		SignedAction: action,
 	}, statements)
 }
 

@@ -61,6 +61,7 @@ type Replica struct {
 	watcher     *watcher
 	voter       *voter
 	ingress     *ingress
+	governor    *governor
 	snapshots   *snapshots
 	transfer    *transfer
 	history     *historyRepair
@@ -81,6 +82,7 @@ func Start(config Config) (*Replica, error) {
 	r.watcher = newWatcher(r)
 	r.voter = newVoter(r)
 	r.ingress = newIngress(r)
+	r.governor = &governor{Replica: r}
 	r.snapshots = &snapshots{Replica: r}
 	r.transfer = newTransfer(r)
 	r.history = &historyRepair{Replica: r}
@@ -88,10 +90,12 @@ func Start(config Config) (*Replica, error) {
 	r.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
 		Store: config.Store, Handler: r.voter, Logger: config.Logger,
+		FindConfiguration: func(sequence uint64) *genesis.Log { return r.ledger.FindConfiguration(sequence) },
 	})
 	if err := r.snapshots.restore(config.Recovered.SnapshotParts); err != nil {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
 	}
+	r.governor.publishState()
 	r.voter.adoptLedger()
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders,
@@ -194,6 +198,7 @@ func (r *Replica) runMaintenance() {
 	r.pool.dropOlderThan(r.getElapsed() - r.getOrderingTimeout())
 	r.voter.reconcile()
 	r.ingress.reconcile()
+	r.governor.reconcile()
 	r.outbox.checkTimeouts()
 	r.watcher.checkTimeouts()
 	r.syncer.flushDerivedData()

@@ -111,8 +111,11 @@ func (s *shardRepair) repairBatch(batch indexRange) {
 		if !s.isScrubbing {
 			s.addRange(batch.first+uint64(len(entries)), batch.end)
 		}
-		if len(entries) == 0 {
-			s.active = indexRange{}
+		hasRead := len(entries) > 0
+		if entries = slices.DeleteFunc(entries, func(entry *pb.Entry) bool { return entry.GetDecision() == nil }); len(entries) == 0 {
+			if s.active = (indexRange{}); hasRead {
+				s.startRepair()
+			}
 			return
 		}
 		outstandingCount := len(entries)

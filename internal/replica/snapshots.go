@@ -176,6 +176,7 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 		s.chain.certificate = nil
 		s.ledger, s.recent = restored, []*ledger.Snapshot{snapshot}
 		s.ingress.failAll(errCatchingUp)
+		s.governor.publishState()
 		s.voter.adoptLedger()
 		s.core.InstallSnapshot(s.getElapsed(), s.getBase())
 		s.tickCore()

@@ -73,7 +73,7 @@ func (v *voter) requeueLost() {
 		if attempt := t.admitted; attempt != nil {
 			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)
 			recorded.Checked = t.sent.Checked && attempt.CheckedBy.Contains(self)
-			if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVotes() {
+			if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
 				recorded.Vote = t.sent.Vote
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -18,9 +19,13 @@ import (
 var (
 	// ErrInvalid means that no validator accepts the request as it is.
 	ErrInvalid = errors.New("invalid proposal")
+	// ErrInvalidAction is ErrInvalid for a governance action.
+	ErrInvalidAction = errors.New("invalid action")
+	// ErrSuperseded means that another governance action came first.
+	ErrSuperseded = governance.ErrSuperseded
 	// ErrTooLarge means that the bundle exceeds max_bundle_bytes.
 	ErrTooLarge = bundle.ErrTooLarge
-	// ErrPermission means that the signer is not a registered proposer.
+	// ErrPermission means that the signer may not propose the change, or that too few operators signed an action.
 	ErrPermission = errors.New("permission denied")
 	// ErrKeyConflict means that the client has used the idempotency key for another proposal.
 	ErrKeyConflict = errors.New("idempotency key was used for a different proposal")
@@ -31,6 +36,8 @@ var (
 	// ErrUnavailable means that this validator cannot obtain the decision now. Retry, preferably at another.
 	ErrUnavailable = errors.New("validator is unavailable")
 )
+
+var errRestoringEntries = fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
 
 // Submission is a validated and encoded proposal.
 type Submission struct {
@@ -46,7 +53,7 @@ type Submission struct {
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
 func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
-	log, signed := r.config.Log, request.GetSignedProposal()
+	log, signed := r.GetGovernance().Log, request.GetSignedProposal()
 	proposal := signed.GetProposal()
 	change, err := genesis.ValidateProposal(proposal)
 	if err != nil {
@@ -65,14 +72,14 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 
 	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
 	if err == nil {
-		submission.encoded, err = r.evidence.Encode(opened)
+		submission.encoded, err = r.evidence.Encode(log, opened)
 	}
 	if errors.Is(err, ErrTooLarge) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding}
+	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	if domain := log.MatchDomain(change); domain != nil {
 		submission.attempt.PolicyDigest = domain.Policy.Digest[:]
 	}
@@ -81,14 +88,13 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 }
 
 func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {
-	name := signed.GetProposal().GetClient()
-	client := log.FindClient(name)
-	if client == nil || !client.HasRole(pb.Role_ROLE_PROPOSER) {
-		return fmt.Errorf("%w: client %q is not a registered proposer", ErrPermission, name)
+	client, err := log.FindProposer(signed.GetProposal())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrPermission, err)
 	}
 	message := signing.BuildProposalMessage(log.ID, proposalID, signed.GetExpiresAtMs())
 	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0] {
-		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, name)
+		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, client.Name)
 	}
 	return nil
 }
@@ -109,15 +115,27 @@ func (r *Replica) checkIdempotencyKey(signed *pb.SignedProposal) (*uint64, error
 
 // findDecision returns the index of the entry with the proposal's idempotency key, or nil if the log has none.
 func (r *Replica) findDecision(proposal *pb.Proposal) (*uint64, error) {
+	entry, err := r.findEntry(signing.HashIdempotencyKey(proposal))
+	if entry == nil {
+		return nil, err
+	}
+	if !proto.Equal(entry.GetDecision().GetSignedProposal().GetProposal(), proposal) {
+		return nil, newKeyConflict(entry.GetIndex())
+	}
+	return &entry.Index, nil
+}
+
+// findEntry returns the entry of a proposal or an action by its key, or nil if the log has none.
+func (r *Replica) findEntry(keyID signing.Digest) (*pb.Entry, error) {
 	if r.GetView() == nil {
 		return nil, errCatchingUp
 	}
 	store := r.config.Store
 	_, hadGap := store.GetEntryGap()
-	index, err := store.FindKey(signing.HashIdempotencyKey(proposal))
+	index, err := store.FindKey(keyID)
 	if errors.Is(err, storage.ErrNotFound) {
 		if _, hasGap := store.GetEntryGap(); hadGap || hasGap {
-			return nil, fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
+			return nil, errRestoringEntries
 		}
 		return nil, nil
 	}
@@ -128,10 +146,7 @@ func (r *Replica) findDecision(proposal *pb.Proposal) (*uint64, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if !proto.Equal(entries[0].GetDecision().GetSignedProposal().GetProposal(), proposal) {
-		return nil, newKeyConflict(index)
-	}
-	return &index, nil
+	return entries[0], nil
 }
 
 func newKeyConflict(index uint64) error {

@@ -49,6 +49,8 @@ type task struct {
 	shardSyncNumber uint64
 	// signed is set once the bundle has arrived.
 	signed *pb.SignedProposal
+	// earlyBundle arrived before the ledger had the attempt's configuration.
+	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
 	isEvidenceChecked, isLookingUpKey, isChecked bool
 	judgment
@@ -75,7 +77,7 @@ func (v *voter) ensureTask(id signing.Digest) *task {
 func (v *voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
 		v.cancelJudging(t)
-		t.isRemoved, t.judged = true, nil
+		t.isRemoved, t.judged, t.earlyBundle = true, nil, nil
 		delete(v.tasks, id)
 	}
 }
@@ -89,15 +91,26 @@ func (v *voter) HandleShard(attemptID signing.Digest) {
 func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
 	t := v.ensureTask(attemptID)
 	t.signed = attempt.GetSignedProposal()
+	v.prepareCase(t, attempt, received)
+}
+
+// prepareCase starts judging under the configuration that the attempt names.
+func (v *voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle) {
+	log := v.ledger.FindConfiguration(attempt.GetConfigurationSequence())
+	if log == nil {
+		t.earlyBundle = received
+		return
+	}
+	t.earlyBundle = nil
 	proposal := attempt.GetSignedProposal().GetProposal()
-	domain := v.config.Log.FindDomainByPolicy(attempt.GetPolicyDigest())
+	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	change, err := justification.ParseChange(proposal.GetChange())
-	if domain == nil || domain.Rule == nil || err != nil {
-		return // The ledger escalates or ignores the attempt without votes.
+	if domain == nil || domain.Rule == nil || err != nil || log.Quarantined.Contains(v.config.Self) {
+		return // The ledger would ignore a vote.
 	}
 	t.judged = &justification.Case{
 		ProposalID: signing.HashProposal(proposal), Change: change, Bundle: received, Policy: domain.Policy,
-		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: v.config.Log.Validators[v.config.Self].GetJudgeVersion(),
+		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
 	}
 	v.startJudging(t)
 }
@@ -156,7 +169,7 @@ func (v *voter) handleExecuted(result *ledger.Result) {
 		v.evidence.Release(id)
 	}
 	for _, entry := range result.Entries {
-		if !storedRoots[string(entry.Entry.GetDecision().GetEncoding().GetShardRoot())] {
+		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[string(decision.GetEncoding().GetShardRoot())] {
 			v.shardRepair.addRange(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
 	}
@@ -176,6 +189,9 @@ func (v *voter) adoptAttempt(attempt *ledger.Attempt) {
 		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
 	}
 	t.admitted = attempt
+	if t.earlyBundle != nil {
+		v.prepareCase(t, attempt.Header, t.earlyBundle)
+	}
 	if t.sentSequence == 0 {
 		v.markUnsent(t)
 	}

@@ -69,8 +69,8 @@ func decodeEntry(encoded []byte) (Entry, error) {
 	if err := signing.Unmarshal(encoded, decoded); err != nil {
 		return Entry{}, fmt.Errorf("decode entry: %w", err)
 	}
-	proposal := decoded.GetDecision().GetSignedProposal().GetProposal()
-	return Entry{encoded, signing.HashProposal(proposal), signing.HashIdempotencyKey(proposal)}, nil
+	id, keyID := signing.IdentifyEntry(decoded)
+	return Entry{encoded, id, keyID}, nil
 }
 
 // RepairBlocks stores finalized blocks that the caller has verified, in any order, and removes them

@@ -190,12 +190,190 @@ func (x *SubmitResponse) GetCertificate() *Certificate {
 	return nil
 }
 
+type SubmitActionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignedAction  *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitActionRequest) Reset() {
+	*x = SubmitActionRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitActionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitActionRequest) ProtoMessage() {}
+
+func (x *SubmitActionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitActionRequest.ProtoReflect.Descriptor instead.
+func (*SubmitActionRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SubmitActionRequest) GetSignedAction() *SignedAction {
+	if x != nil {
+		return x.SignedAction
+	}
+	return nil
+}
+
+type SubmitActionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificate   *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitActionResponse) Reset() {
+	*x = SubmitActionResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitActionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitActionResponse) ProtoMessage() {}
+
+func (x *SubmitActionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitActionResponse.ProtoReflect.Descriptor instead.
+func (*SubmitActionResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SubmitActionResponse) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+type GetConfigurationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConfigurationRequest) Reset() {
+	*x = GetConfigurationRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConfigurationRequest) ProtoMessage() {}
+
+func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+type GetConfigurationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent for genesis.
+	Version       *ConfigurationVersion `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Suspensions   []*SuspensionRecord   `protobuf:"bytes,2,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConfigurationResponse) Reset() {
+	*x = GetConfigurationResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConfigurationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConfigurationResponse) ProtoMessage() {}
+
+func (x *GetConfigurationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConfigurationResponse.ProtoReflect.Descriptor instead.
+func (*GetConfigurationResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetConfigurationResponse) GetVersion() *ConfigurationVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *GetConfigurationResponse) GetSuspensions() []*SuspensionRecord {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
 type GetDecisionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Selector:
 	//
 	//	*GetDecisionRequest_Index
 	//	*GetDecisionRequest_ProposalId
+	//	*GetDecisionRequest_ResolutionOf
 	Selector isGetDecisionRequest_Selector `protobuf_oneof:"selector"`
 	// Add the signed ballots and the evidence to the receipt.
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
@@ -207,7 +385,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[2]
+	mi := &file_declog_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +397,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[2]
+	mi := &file_declog_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +410,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetDecisionRequest) GetSelector() isGetDecisionRequest_Selector {
@@ -260,6 +438,15 @@ func (x *GetDecisionRequest) GetProposalId() []byte {
 	return nil
 }
 
+func (x *GetDecisionRequest) GetResolutionOf() uint64 {
+	if x != nil {
+		if x, ok := x.Selector.(*GetDecisionRequest_ResolutionOf); ok {
+			return x.ResolutionOf
+		}
+	}
+	return 0
+}
+
 func (x *GetDecisionRequest) GetFull() bool {
 	if x != nil {
 		return x.Full
@@ -283,12 +470,20 @@ type GetDecisionRequest_Index struct {
 }
 
 type GetDecisionRequest_ProposalId struct {
+	// A proposal ID or an action ID.
 	ProposalId []byte `protobuf:"bytes,2,opt,name=proposal_id,json=proposalId,proto3,oneof"`
+}
+
+type GetDecisionRequest_ResolutionOf struct {
+	// The index of an escalation, whose resolution is requested.
+	ResolutionOf uint64 `protobuf:"varint,5,opt,name=resolution_of,json=resolutionOf,proto3,oneof"`
 }
 
 func (*GetDecisionRequest_Index) isGetDecisionRequest_Selector() {}
 
 func (*GetDecisionRequest_ProposalId) isGetDecisionRequest_Selector() {}
+
+func (*GetDecisionRequest_ResolutionOf) isGetDecisionRequest_Selector() {}
 
 type GetDecisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -301,7 +496,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[3]
+	mi := &file_declog_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +508,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[3]
+	mi := &file_declog_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +521,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDecisionResponse) GetState() ProposalState {
@@ -358,7 +553,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +565,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +578,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadLogRequest) GetFirstIndex() uint64 {
@@ -427,7 +622,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +634,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +647,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadLogResponse) GetCheckpoint() *QuorumCertificate {
@@ -489,7 +684,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[6]
+	mi := &file_declog_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +696,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[6]
+	mi := &file_declog_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +709,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetEvidenceRequest) GetIndex() uint64 {
@@ -549,7 +744,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[7]
+	mi := &file_declog_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +756,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[7]
+	mi := &file_declog_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +769,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetEvidenceResponse) GetManifest() *Manifest {
@@ -601,7 +796,7 @@ type GetRationaleRequest struct {
 
 func (x *GetRationaleRequest) Reset() {
 	*x = GetRationaleRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[8]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +808,7 @@ func (x *GetRationaleRequest) String() string {
 func (*GetRationaleRequest) ProtoMessage() {}
 
 func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[8]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +821,7 @@ func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleRequest.ProtoReflect.Descriptor instead.
 func (*GetRationaleRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRationaleRequest) GetDigest() []byte {
@@ -645,7 +840,7 @@ type GetRationaleResponse struct {
 
 func (x *GetRationaleResponse) Reset() {
 	*x = GetRationaleResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[9]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +852,7 @@ func (x *GetRationaleResponse) String() string {
 func (*GetRationaleResponse) ProtoMessage() {}
 
 func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[9]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +865,7 @@ func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleResponse.ProtoReflect.Descriptor instead.
 func (*GetRationaleResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRationaleResponse) GetText() []byte {
@@ -697,7 +892,7 @@ type JudgeCaseRequest struct {
 
 func (x *JudgeCaseRequest) Reset() {
 	*x = JudgeCaseRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +904,7 @@ func (x *JudgeCaseRequest) String() string {
 func (*JudgeCaseRequest) ProtoMessage() {}
 
 func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +917,7 @@ func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseRequest.ProtoReflect.Descriptor instead.
 func (*JudgeCaseRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JudgeCaseRequest) GetChange() *Change {
@@ -772,7 +967,7 @@ type JudgeCaseResponse struct {
 
 func (x *JudgeCaseResponse) Reset() {
 	*x = JudgeCaseResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +979,7 @@ func (x *JudgeCaseResponse) String() string {
 func (*JudgeCaseResponse) ProtoMessage() {}
 
 func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +992,7 @@ func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseResponse.ProtoReflect.Descriptor instead.
 func (*JudgeCaseResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JudgeCaseResponse) GetVote() *Vote {
@@ -823,7 +1018,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1030,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1043,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetFaultsRequest) GetFaults() *Faults {
@@ -866,7 +1061,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1073,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1086,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 type GetStatusRequest struct {
@@ -902,7 +1097,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1109,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1122,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 type GetStatusResponse struct {
@@ -952,7 +1147,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1159,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1172,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -1071,7 +1266,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1278,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1291,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -1152,7 +1347,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1359,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1372,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -1219,7 +1414,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1227,11 +1422,20 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x88\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"S\n" +
+	"\x13SubmitActionRequest\x12<\n" +
+	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\"P\n" +
+	"\x14SubmitActionResponse\x128\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x19\n" +
+	"\x17GetConfigurationRequest\"\x94\x01\n" +
+	"\x18GetConfigurationResponse\x129\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xaf\x01\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
-	"proposalId\x12\x12\n" +
+	"proposalId\x12%\n" +
+	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\n" +
 	"\n" +
@@ -1306,13 +1510,15 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xd7\x04\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x85\x06\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
 	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12L\n" +
 	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
-	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12F\n" +
+	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12O\n" +
+	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12[\n" +
+	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
 	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
@@ -1332,73 +1538,88 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_declog_v1_api_proto_goTypes = []any{
-	(ProposalState)(0),           // 0: declog.v1.ProposalState
-	(*SubmitRequest)(nil),        // 1: declog.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 2: declog.v1.SubmitResponse
-	(*GetDecisionRequest)(nil),   // 3: declog.v1.GetDecisionRequest
-	(*GetDecisionResponse)(nil),  // 4: declog.v1.GetDecisionResponse
-	(*ReadLogRequest)(nil),       // 5: declog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 6: declog.v1.ReadLogResponse
-	(*GetEvidenceRequest)(nil),   // 7: declog.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),  // 8: declog.v1.GetEvidenceResponse
-	(*GetRationaleRequest)(nil),  // 9: declog.v1.GetRationaleRequest
-	(*GetRationaleResponse)(nil), // 10: declog.v1.GetRationaleResponse
-	(*JudgeCaseRequest)(nil),     // 11: declog.v1.JudgeCaseRequest
-	(*JudgeCaseResponse)(nil),    // 12: declog.v1.JudgeCaseResponse
-	(*SetFaultsRequest)(nil),     // 13: declog.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),    // 14: declog.v1.SetFaultsResponse
-	(*GetStatusRequest)(nil),     // 15: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 16: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),        // 17: declog.v1.ResourceUsage
-	(*Faults)(nil),               // 18: declog.v1.Faults
-	(*SignedProposal)(nil),       // 19: declog.v1.SignedProposal
-	(*Evidence)(nil),             // 20: declog.v1.Evidence
-	(*Certificate)(nil),          // 21: declog.v1.Certificate
-	(*QuorumCertificate)(nil),    // 22: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),           // 23: declog.v1.EntryRange
-	(*Manifest)(nil),             // 24: declog.v1.Manifest
-	(*Change)(nil),               // 25: declog.v1.Change
-	(*Policy)(nil),               // 26: declog.v1.Policy
-	(*Vote)(nil),                 // 27: declog.v1.Vote
+	(ProposalState)(0),               // 0: declog.v1.ProposalState
+	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 2: declog.v1.SubmitResponse
+	(*SubmitActionRequest)(nil),      // 3: declog.v1.SubmitActionRequest
+	(*SubmitActionResponse)(nil),     // 4: declog.v1.SubmitActionResponse
+	(*GetConfigurationRequest)(nil),  // 5: declog.v1.GetConfigurationRequest
+	(*GetConfigurationResponse)(nil), // 6: declog.v1.GetConfigurationResponse
+	(*GetDecisionRequest)(nil),       // 7: declog.v1.GetDecisionRequest
+	(*GetDecisionResponse)(nil),      // 8: declog.v1.GetDecisionResponse
+	(*ReadLogRequest)(nil),           // 9: declog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),          // 10: declog.v1.ReadLogResponse
+	(*GetEvidenceRequest)(nil),       // 11: declog.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 12: declog.v1.GetEvidenceResponse
+	(*GetRationaleRequest)(nil),      // 13: declog.v1.GetRationaleRequest
+	(*GetRationaleResponse)(nil),     // 14: declog.v1.GetRationaleResponse
+	(*JudgeCaseRequest)(nil),         // 15: declog.v1.JudgeCaseRequest
+	(*JudgeCaseResponse)(nil),        // 16: declog.v1.JudgeCaseResponse
+	(*SetFaultsRequest)(nil),         // 17: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 18: declog.v1.SetFaultsResponse
+	(*GetStatusRequest)(nil),         // 19: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 20: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),            // 21: declog.v1.ResourceUsage
+	(*Faults)(nil),                   // 22: declog.v1.Faults
+	(*SignedProposal)(nil),           // 23: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 24: declog.v1.Evidence
+	(*Certificate)(nil),              // 25: declog.v1.Certificate
+	(*SignedAction)(nil),             // 26: declog.v1.SignedAction
+	(*ConfigurationVersion)(nil),     // 27: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 28: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 29: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 30: declog.v1.EntryRange
+	(*Manifest)(nil),                 // 31: declog.v1.Manifest
+	(*Change)(nil),                   // 32: declog.v1.Change
+	(*Policy)(nil),                   // 33: declog.v1.Policy
+	(*Vote)(nil),                     // 34: declog.v1.Vote
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	19, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	20, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	21, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	0,  // 3: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	21, // 4: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	22, // 5: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	23, // 6: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	24, // 7: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	25, // 8: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	20, // 9: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	26, // 10: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	27, // 11: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	18, // 12: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	17, // 13: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	1,  // 14: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	3,  // 15: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	5,  // 16: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	7,  // 17: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	9,  // 18: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	15, // 19: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	11, // 20: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	13, // 21: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 22: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	4,  // 23: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	6,  // 24: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	8,  // 25: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	10, // 26: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	16, // 27: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	12, // 28: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	14, // 29: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	24, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	25, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	26, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	25, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	27, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	28, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	0,  // 7: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	25, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	29, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	30, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	31, // 11: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	32, // 12: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	24, // 13: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	33, // 14: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	34, // 15: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	22, // 16: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	21, // 17: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	1,  // 18: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	7,  // 19: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	9,  // 20: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	11, // 21: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	13, // 22: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 23: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 24: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	19, // 25: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	15, // 26: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	17, // 27: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 28: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	8,  // 29: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	10, // 30: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	12, // 31: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	14, // 32: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 33: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 34: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	20, // 35: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	16, // 36: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	18, // 37: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1407,12 +1628,14 @@ func file_declog_v1_api_proto_init() {
 		return
 	}
 	file_declog_v1_genesis_proto_init()
+	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
-	file_declog_v1_api_proto_msgTypes[2].OneofWrappers = []any{
+	file_declog_v1_api_proto_msgTypes[6].OneofWrappers = []any{
 		(*GetDecisionRequest_Index)(nil),
 		(*GetDecisionRequest_ProposalId)(nil),
+		(*GetDecisionRequest_ResolutionOf)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1420,7 +1643,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -163,8 +163,10 @@ type Configuration struct {
 	Policies       []*Policy   `protobuf:"bytes,5,rep,name=policies,proto3" json:"policies,omitempty"`
 	Profiles       []*Profile  `protobuf:"bytes,6,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Parameters     *Parameters `protobuf:"bytes,7,opt,name=parameters,proto3" json:"parameters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Without operators, the configuration never changes.
+	Operators     *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -246,6 +248,119 @@ func (x *Configuration) GetParameters() *Parameters {
 	return nil
 }
 
+func (x *Configuration) GetOperators() *OperatorSet {
+	if x != nil {
+		return x.Operators
+	}
+	return nil
+}
+
+// OperatorSet holds the n keys of which m sign a governance action.
+type OperatorSet struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Operator            `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// m.
+	Threshold     uint32 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorSet) Reset() {
+	*x = OperatorSet{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorSet) ProtoMessage() {}
+
+func (x *OperatorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorSet.ProtoReflect.Descriptor instead.
+func (*OperatorSet) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OperatorSet) GetMembers() []*Operator {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *OperatorSet) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+type Operator struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operator) Reset() {
+	*x = Operator{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operator) ProtoMessage() {}
+
+func (x *Operator) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operator.ProtoReflect.Descriptor instead.
+func (*Operator) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Operator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Operator) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 type Validator struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -254,15 +369,17 @@ type Validator struct {
 	// Configured weight, before the lineage share budget scales it.
 	Weight uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Retrieval sources and providers. The users of each form a fault domain.
-	Sources       []string `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
-	JudgeVersion  string   `protobuf:"bytes,6,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
+	Sources      []string `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
+	JudgeVersion string   `protobuf:"bytes,6,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
+	// A quarantined validator orders blocks and stores shards, but its votes and confirmations are ignored.
+	Quarantined   bool `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Validator) Reset() {
 	*x = Validator{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +391,7 @@ func (x *Validator) String() string {
 func (*Validator) ProtoMessage() {}
 
 func (x *Validator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[2]
+	mi := &file_declog_v1_genesis_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +404,7 @@ func (x *Validator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validator.ProtoReflect.Descriptor instead.
 func (*Validator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Validator) GetName() string {
@@ -332,18 +449,27 @@ func (x *Validator) GetJudgeVersion() string {
 	return ""
 }
 
+func (x *Validator) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
 type Client struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Roles         []Role                 `protobuf:"varint,3,rep,packed,name=roles,proto3,enum=declog.v1.Role" json:"roles,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Roles     []Role                 `protobuf:"varint,3,rep,packed,name=roles,proto3,enum=declog.v1.Role" json:"roles,omitempty"`
+	// If not empty, the resources that the client may propose to change: each a name, or a prefix followed by "*".
+	Resources     []string `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +481,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[3]
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +494,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Client) GetName() string {
@@ -392,6 +518,13 @@ func (x *Client) GetRoles() []Role {
 	return nil
 }
 
+func (x *Client) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 type Attestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -402,7 +535,7 @@ type Attestor struct {
 
 func (x *Attestor) Reset() {
 	*x = Attestor{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +547,7 @@ func (x *Attestor) String() string {
 func (*Attestor) ProtoMessage() {}
 
 func (x *Attestor) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[4]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +560,7 @@ func (x *Attestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestor.ProtoReflect.Descriptor instead.
 func (*Attestor) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attestor) GetName() string {
@@ -472,7 +605,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +617,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +630,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Parameters) GetMaxBundleBytes() uint64 {
@@ -601,7 +734,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +746,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +759,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Policy) GetDomain() string {
@@ -691,7 +824,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +836,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +849,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Obligation) GetName() string {
@@ -779,7 +912,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +924,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +937,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Histogram) GetWeights() []uint64 {
@@ -845,14 +978,16 @@ type Profile struct {
 	UnusableVotes *Histogram        `protobuf:"bytes,13,opt,name=unusable_votes,json=unusableVotes,proto3" json:"unusable_votes,omitempty"`
 	Lineages      []*LineageProfile `protobuf:"bytes,14,rep,name=lineages,proto3" json:"lineages,omitempty"`
 	// q, in effective weight.
-	Threshold     uint64 `protobuf:"varint,15,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Threshold uint64 `protobuf:"varint,15,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// Bitmap of the validators whose votes the histograms leave out.
+	Quarantined   []byte `protobuf:"bytes,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +999,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1012,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Profile) GetVersion() uint32 {
@@ -985,6 +1120,13 @@ func (x *Profile) GetThreshold() uint64 {
 	return 0
 }
 
+func (x *Profile) GetQuarantined() []byte {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
+}
+
 type LineageProfile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lineage           string                 `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -1000,7 +1142,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1154,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1167,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1082,7 +1224,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xe4\x02\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\x9a\x03\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -1094,7 +1236,15 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\bprofiles\x18\x06 \x03(\v2\x12.declog.v1.ProfileR\bprofiles\x125\n" +
 	"\n" +
 	"parameters\x18\a \x01(\v2\x15.declog.v1.ParametersR\n" +
-	"parameters\"\xaf\x01\n" +
+	"parameters\x124\n" +
+	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\"Z\n" +
+	"\vOperatorSet\x12-\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"=\n" +
+	"\bOperator\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xd1\x01\n" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1102,12 +1252,14 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\alineage\x18\x03 \x01(\tR\alineage\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x18\n" +
 	"\asources\x18\x05 \x03(\tR\asources\x12#\n" +
-	"\rjudge_version\x18\x06 \x01(\tR\fjudgeVersion\"b\n" +
+	"\rjudge_version\x18\x06 \x01(\tR\fjudgeVersion\x12 \n" +
+	"\vquarantined\x18\a \x01(\bR\vquarantined\"\x80\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12%\n" +
-	"\x05roles\x18\x03 \x03(\x0e2\x0f.declog.v1.RoleR\x05roles\"=\n" +
+	"\x05roles\x18\x03 \x03(\x0e2\x0f.declog.v1.RoleR\x05roles\x12\x1c\n" +
+	"\tresources\x18\x04 \x03(\tR\tresources\"=\n" +
 	"\bAttestor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1147,7 +1299,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tpredicate\x18\a \x01(\tR\tpredicate\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe1\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x83\x05\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -1167,7 +1319,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x12wrong_endorsements\x18\f \x01(\v2\x14.declog.v1.HistogramR\x11wrongEndorsements\x12;\n" +
 	"\x0eunusable_votes\x18\r \x01(\v2\x14.declog.v1.HistogramR\runusableVotes\x125\n" +
 	"\blineages\x18\x0e \x03(\v2\x19.declog.v1.LineageProfileR\blineages\x12\x1c\n" +
-	"\tthreshold\x18\x0f \x01(\x04R\tthreshold\"\xc0\x02\n" +
+	"\tthreshold\x18\x0f \x01(\x04R\tthreshold\x12 \n" +
+	"\vquarantined\x18\x10 \x01(\fR\vquarantined\"\xc0\x02\n" +
 	"\x0eLineageProfile\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12C\n" +
 	"\x12wrong_endorsements\x18\x02 \x01(\v2\x14.declog.v1.HistogramR\x11wrongEndorsements\x12?\n" +
@@ -1196,42 +1349,46 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),              // 0: declog.v1.Role
 	(*Genesis)(nil),        // 1: declog.v1.Genesis
 	(*Configuration)(nil),  // 2: declog.v1.Configuration
-	(*Validator)(nil),      // 3: declog.v1.Validator
-	(*Client)(nil),         // 4: declog.v1.Client
-	(*Attestor)(nil),       // 5: declog.v1.Attestor
-	(*Parameters)(nil),     // 6: declog.v1.Parameters
-	(*Policy)(nil),         // 7: declog.v1.Policy
-	(*Obligation)(nil),     // 8: declog.v1.Obligation
-	(*Histogram)(nil),      // 9: declog.v1.Histogram
-	(*Profile)(nil),        // 10: declog.v1.Profile
-	(*LineageProfile)(nil), // 11: declog.v1.LineageProfile
+	(*OperatorSet)(nil),    // 3: declog.v1.OperatorSet
+	(*Operator)(nil),       // 4: declog.v1.Operator
+	(*Validator)(nil),      // 5: declog.v1.Validator
+	(*Client)(nil),         // 6: declog.v1.Client
+	(*Attestor)(nil),       // 7: declog.v1.Attestor
+	(*Parameters)(nil),     // 8: declog.v1.Parameters
+	(*Policy)(nil),         // 9: declog.v1.Policy
+	(*Obligation)(nil),     // 10: declog.v1.Obligation
+	(*Histogram)(nil),      // 11: declog.v1.Histogram
+	(*Profile)(nil),        // 12: declog.v1.Profile
+	(*LineageProfile)(nil), // 13: declog.v1.LineageProfile
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
-	3,  // 1: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
-	4,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
-	5,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
-	7,  // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
-	10, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
-	6,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
-	0,  // 7: declog.v1.Client.roles:type_name -> declog.v1.Role
-	8,  // 8: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	9,  // 9: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	9,  // 10: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	11, // 11: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	9,  // 12: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	9,  // 13: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	9,  // 14: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 1: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
+	6,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
+	7,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
+	9,  // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
+	12, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
+	8,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
+	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
+	4,  // 8: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	0,  // 9: declog.v1.Client.roles:type_name -> declog.v1.Role
+	10, // 10: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	11, // 11: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	11, // 12: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	13, // 13: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	11, // 14: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	11, // 15: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	11, // 16: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1245,7 +1402,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

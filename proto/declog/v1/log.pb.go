@@ -28,6 +28,11 @@ const (
 	Outcome_OUTCOME_COMMITTED   Outcome = 1
 	Outcome_OUTCOME_REFUSED     Outcome = 2
 	Outcome_OUTCOME_ESCALATED   Outcome = 3
+	// The outcomes of governance entries. No Decision has one of them.
+	Outcome_OUTCOME_CONFIGURED        Outcome = 4
+	Outcome_OUTCOME_SUSPENDED         Outcome = 5
+	Outcome_OUTCOME_RESOLVED_APPROVED Outcome = 6
+	Outcome_OUTCOME_RESOLVED_DENIED   Outcome = 7
 )
 
 // Enum value maps for Outcome.
@@ -37,12 +42,20 @@ var (
 		1: "OUTCOME_COMMITTED",
 		2: "OUTCOME_REFUSED",
 		3: "OUTCOME_ESCALATED",
+		4: "OUTCOME_CONFIGURED",
+		5: "OUTCOME_SUSPENDED",
+		6: "OUTCOME_RESOLVED_APPROVED",
+		7: "OUTCOME_RESOLVED_DENIED",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_UNSPECIFIED": 0,
-		"OUTCOME_COMMITTED":   1,
-		"OUTCOME_REFUSED":     2,
-		"OUTCOME_ESCALATED":   3,
+		"OUTCOME_UNSPECIFIED":       0,
+		"OUTCOME_COMMITTED":         1,
+		"OUTCOME_REFUSED":           2,
+		"OUTCOME_ESCALATED":         3,
+		"OUTCOME_CONFIGURED":        4,
+		"OUTCOME_SUSPENDED":         5,
+		"OUTCOME_RESOLVED_APPROVED": 6,
+		"OUTCOME_RESOLVED_DENIED":   7,
 	}
 )
 
@@ -82,6 +95,9 @@ const (
 	EscalationReason_ESCALATION_REASON_DEADLINE        EscalationReason = 3
 	EscalationReason_ESCALATION_REASON_SHARE_BUDGET    EscalationReason = 4
 	EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT   EscalationReason = 5
+	EscalationReason_ESCALATION_REASON_SUSPENDED       EscalationReason = 6
+	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending.
+	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
 )
 
 // Enum value maps for EscalationReason.
@@ -93,6 +109,8 @@ var (
 		3: "ESCALATION_REASON_DEADLINE",
 		4: "ESCALATION_REASON_SHARE_BUDGET",
 		5: "ESCALATION_REASON_ATTEMPT_LIMIT",
+		6: "ESCALATION_REASON_SUSPENDED",
+		7: "ESCALATION_REASON_REVOKED",
 	}
 	EscalationReason_value = map[string]int32{
 		"ESCALATION_REASON_UNSPECIFIED":     0,
@@ -101,6 +119,8 @@ var (
 		"ESCALATION_REASON_DEADLINE":        3,
 		"ESCALATION_REASON_SHARE_BUDGET":    4,
 		"ESCALATION_REASON_ATTEMPT_LIMIT":   5,
+		"ESCALATION_REASON_SUSPENDED":       6,
+		"ESCALATION_REASON_REVOKED":         7,
 	}
 )
 
@@ -144,8 +164,10 @@ type Ballot struct {
 	Statements []byte `protobuf:"bytes,6,opt,name=statements,proto3" json:"statements,omitempty"`
 	// Digest of the IDs of the attempts that the statements refer to, in order.
 	AttemptIdsDigest []byte `protobuf:"bytes,7,opt,name=attempt_ids_digest,json=attemptIdsDigest,proto3" json:"attempt_ids_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An encoded SignedAction, or empty.
+	SignedAction  []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -227,6 +249,75 @@ func (x *Ballot) GetAttemptIdsDigest() []byte {
 	return nil
 }
 
+func (x *Ballot) GetSignedAction() []byte {
+	if x != nil {
+		return x.SignedAction
+	}
+	return nil
+}
+
+// SignedAction is a governance action as it is submitted.
+type SignedAction struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Action     *Action                `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	Signatures []*OperatorSignature   `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// For a resolution, the receipt of the escalation.
+	Escalation    *Certificate `protobuf:"bytes,3,opt,name=escalation,proto3" json:"escalation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedAction) Reset() {
+	*x = SignedAction{}
+	mi := &file_declog_v1_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedAction) ProtoMessage() {}
+
+func (x *SignedAction) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedAction.ProtoReflect.Descriptor instead.
+func (*SignedAction) Descriptor() ([]byte, []int) {
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SignedAction) GetAction() *Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *SignedAction) GetSignatures() []*OperatorSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *SignedAction) GetEscalation() *Certificate {
+	if x != nil {
+		return x.Escalation
+	}
+	return nil
+}
+
 type SignedBallot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Ballot.
@@ -238,7 +329,7 @@ type SignedBallot struct {
 
 func (x *SignedBallot) Reset() {
 	*x = SignedBallot{}
-	mi := &file_declog_v1_log_proto_msgTypes[1]
+	mi := &file_declog_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +341,7 @@ func (x *SignedBallot) String() string {
 func (*SignedBallot) ProtoMessage() {}
 
 func (x *SignedBallot) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[1]
+	mi := &file_declog_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +354,7 @@ func (x *SignedBallot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedBallot.ProtoReflect.Descriptor instead.
 func (*SignedBallot) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SignedBallot) GetBody() []byte {
@@ -290,7 +381,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_declog_v1_log_proto_msgTypes[2]
+	mi := &file_declog_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +393,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[2]
+	mi := &file_declog_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +406,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Payload) GetBallots() []*SignedBallot {
@@ -340,7 +431,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_declog_v1_log_proto_msgTypes[3]
+	mi := &file_declog_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +443,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[3]
+	mi := &file_declog_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +456,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetHeight() uint64 {
@@ -420,7 +511,7 @@ type BlockHeader struct {
 
 func (x *BlockHeader) Reset() {
 	*x = BlockHeader{}
-	mi := &file_declog_v1_log_proto_msgTypes[4]
+	mi := &file_declog_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +523,7 @@ func (x *BlockHeader) String() string {
 func (*BlockHeader) ProtoMessage() {}
 
 func (x *BlockHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[4]
+	mi := &file_declog_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +536,7 @@ func (x *BlockHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockHeader.ProtoReflect.Descriptor instead.
 func (*BlockHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockHeader) GetVersion() uint32 {
@@ -518,7 +609,7 @@ type QuorumCertificate struct {
 
 func (x *QuorumCertificate) Reset() {
 	*x = QuorumCertificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +621,7 @@ func (x *QuorumCertificate) String() string {
 func (*QuorumCertificate) ProtoMessage() {}
 
 func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +634,7 @@ func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumCertificate.ProtoReflect.Descriptor instead.
 func (*QuorumCertificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuorumCertificate) GetHeader() *BlockHeader {
@@ -579,7 +670,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +682,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +695,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Block) GetHeader() *BlockHeader {
@@ -635,16 +726,21 @@ type Entry struct {
 	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Height of the block whose execution appended the entry.
-	Height        uint64    `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	LedgerTimeMs  int64     `protobuf:"varint,5,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
-	Decision      *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
+	Height       uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	LedgerTimeMs int64  `protobuf:"varint,5,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
+	// Exactly one of decision and governance is set.
+	Decision   *Decision   `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
+	Governance *Governance `protobuf:"bytes,7,opt,name=governance,proto3" json:"governance,omitempty"`
+	// The configuration that the decision pinned, or whose operators signed the suspension or the resolution.
+	// Absent for genesis, and in a configuration change, whose approvals suffice.
+	Configuration *ConfigurationReference `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +752,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +765,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetVersion() uint32 {
@@ -714,6 +810,20 @@ func (x *Entry) GetDecision() *Decision {
 	return nil
 }
 
+func (x *Entry) GetGovernance() *Governance {
+	if x != nil {
+		return x.Governance
+	}
+	return nil
+}
+
+func (x *Entry) GetConfiguration() *ConfigurationReference {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of all admitted signatures of the proposal, the one with the earliest expiry.
@@ -741,7 +851,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +863,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +876,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetSignedProposal() *SignedProposal {
@@ -866,7 +976,7 @@ type VoteTable struct {
 
 func (x *VoteTable) Reset() {
 	*x = VoteTable{}
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +988,7 @@ func (x *VoteTable) String() string {
 func (*VoteTable) ProtoMessage() {}
 
 func (x *VoteTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1001,7 @@ func (x *VoteTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteTable.ProtoReflect.Descriptor instead.
 func (*VoteTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoteTable) GetEndorsedBy() []byte {
@@ -933,7 +1043,7 @@ type AbstentionRow struct {
 
 func (x *AbstentionRow) Reset() {
 	*x = AbstentionRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1055,7 @@ func (x *AbstentionRow) String() string {
 func (*AbstentionRow) ProtoMessage() {}
 
 func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1068,7 @@ func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbstentionRow.ProtoReflect.Descriptor instead.
 func (*AbstentionRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbstentionRow) GetReason() AbstentionReason {
@@ -995,7 +1105,7 @@ type CitationRow struct {
 
 func (x *CitationRow) Reset() {
 	*x = CitationRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1117,7 @@ func (x *CitationRow) String() string {
 func (*CitationRow) ProtoMessage() {}
 
 func (x *CitationRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1130,7 @@ func (x *CitationRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CitationRow.ProtoReflect.Descriptor instead.
 func (*CitationRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CitationRow) GetVerdict() Verdict {
@@ -1064,14 +1174,16 @@ type Certificate struct {
 	Evidence *Evidence      `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	Ballots  []*BallotProof `protobuf:"bytes,8,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	// The attempts of the proposal that the ballots refer to.
-	Attempts      []*Attempt `protobuf:"bytes,9,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Attempts []*Attempt `protobuf:"bytes,9,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	// Present if the entry names a configuration.
+	Configuration *ConfigurationExcerpt `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1195,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1208,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Certificate) GetVersion() uint32 {
@@ -1162,6 +1274,13 @@ func (x *Certificate) GetAttempts() []*Attempt {
 	return nil
 }
 
+func (x *Certificate) GetConfiguration() *ConfigurationExcerpt {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 // BallotProof is a signed ballot with the attempt IDs that its statements refer to, in order.
 type BallotProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1173,7 +1292,7 @@ type BallotProof struct {
 
 func (x *BallotProof) Reset() {
 	*x = BallotProof{}
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1304,7 @@ func (x *BallotProof) String() string {
 func (*BallotProof) ProtoMessage() {}
 
 func (x *BallotProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1317,7 @@ func (x *BallotProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
 func (*BallotProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BallotProof) GetBallot() *SignedBallot {
@@ -1219,7 +1338,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x18declog/v1/proposal.proto\"\xfd\x01\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xa2\x02\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1229,7 +1348,16 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x06 \x01(\fR\n" +
 	"statements\x12,\n" +
-	"\x12attempt_ids_digest\x18\a \x01(\fR\x10attemptIdsDigest\"@\n" +
+	"\x12attempt_ids_digest\x18\a \x01(\fR\x10attemptIdsDigest\x12#\n" +
+	"\rsigned_action\x18\b \x01(\fR\fsignedAction\"\xaf\x01\n" +
+	"\fSignedAction\x12)\n" +
+	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
+	"signatures\x126\n" +
+	"\n" +
+	"escalation\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\n" +
+	"escalation\"@\n" +
 	"\fSignedBallot\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
@@ -1262,14 +1390,18 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x05Block\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12K\n" +
 	"\x12parent_certificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x11parentCertificate\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xbc\x01\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xbc\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12$\n" +
 	"\x0eledger_time_ms\x18\x05 \x01(\x03R\fledgerTimeMs\x12/\n" +
-	"\bdecision\x18\x06 \x01(\v2\x13.declog.v1.DecisionR\bdecision\"\x82\x04\n" +
+	"\bdecision\x18\x06 \x01(\v2\x13.declog.v1.DecisionR\bdecision\x125\n" +
+	"\n" +
+	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
+	"governance\x12G\n" +
+	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\x82\x04\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1302,7 +1434,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.declog.v1.VerdictR\averdict\x12/\n" +
 	"\bcitation\x18\x02 \x01(\v2\x13.declog.v1.CitationR\bcitation\x12\x19\n" +
 	"\bcited_by\x18\x03 \x01(\fR\acitedBy\x12!\n" +
-	"\fconfirmed_by\x18\x04 \x01(\fR\vconfirmedBy\"\x8e\x03\n" +
+	"\fconfirmed_by\x18\x04 \x01(\fR\vconfirmedBy\"\xd5\x03\n" +
 	"\vCertificate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12&\n" +
@@ -1314,23 +1446,31 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\aprofile\x18\x06 \x01(\v2\x12.declog.v1.ProfileR\aprofile\x12/\n" +
 	"\bevidence\x18\a \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x120\n" +
 	"\aballots\x18\b \x03(\v2\x16.declog.v1.BallotProofR\aballots\x12.\n" +
-	"\battempts\x18\t \x03(\v2\x12.declog.v1.AttemptR\battempts\"_\n" +
+	"\battempts\x18\t \x03(\v2\x12.declog.v1.AttemptR\battempts\x12E\n" +
+	"\rconfiguration\x18\n" +
+	" \x01(\v2\x1f.declog.v1.ConfigurationExcerptR\rconfiguration\"_\n" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*e\n" +
+	"attemptIds*\xd0\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_ESCALATED\x10\x03*\xe9\x01\n" +
+	"\x11OUTCOME_ESCALATED\x10\x03\x12\x16\n" +
+	"\x12OUTCOME_CONFIGURED\x10\x04\x12\x15\n" +
+	"\x11OUTCOME_SUSPENDED\x10\x05\x12\x1d\n" +
+	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
+	"\x17OUTCOME_RESOLVED_DENIED\x10\a*\xa9\x02\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
 	"!ESCALATION_REASON_LINEAGE_DISSENT\x10\x02\x12\x1e\n" +
 	"\x1aESCALATION_REASON_DEADLINE\x10\x03\x12\"\n" +
 	"\x1eESCALATION_REASON_SHARE_BUDGET\x10\x04\x12#\n" +
-	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05B\x98\x01\n" +
+	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05\x12\x1f\n" +
+	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12\x1d\n" +
+	"\x19ESCALATION_REASON_REVOKED\x10\aB\x98\x01\n" +
 	"\rcom.declog.v1B\bLogProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1347,63 +1487,75 @@ func file_declog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_declog_v1_log_proto_goTypes = []any{
-	(Outcome)(0),              // 0: declog.v1.Outcome
-	(EscalationReason)(0),     // 1: declog.v1.EscalationReason
-	(*Ballot)(nil),            // 2: declog.v1.Ballot
-	(*SignedBallot)(nil),      // 3: declog.v1.SignedBallot
-	(*Payload)(nil),           // 4: declog.v1.Payload
-	(*Checkpoint)(nil),        // 5: declog.v1.Checkpoint
-	(*BlockHeader)(nil),       // 6: declog.v1.BlockHeader
-	(*QuorumCertificate)(nil), // 7: declog.v1.QuorumCertificate
-	(*Block)(nil),             // 8: declog.v1.Block
-	(*Entry)(nil),             // 9: declog.v1.Entry
-	(*Decision)(nil),          // 10: declog.v1.Decision
-	(*VoteTable)(nil),         // 11: declog.v1.VoteTable
-	(*AbstentionRow)(nil),     // 12: declog.v1.AbstentionRow
-	(*CitationRow)(nil),       // 13: declog.v1.CitationRow
-	(*Certificate)(nil),       // 14: declog.v1.Certificate
-	(*BallotProof)(nil),       // 15: declog.v1.BallotProof
-	(*Attempt)(nil),           // 16: declog.v1.Attempt
-	(*SignedProposal)(nil),    // 17: declog.v1.SignedProposal
-	(*Encoding)(nil),          // 18: declog.v1.Encoding
-	(AbstentionReason)(0),     // 19: declog.v1.AbstentionReason
-	(Verdict)(0),              // 20: declog.v1.Verdict
-	(*Citation)(nil),          // 21: declog.v1.Citation
-	(*Profile)(nil),           // 22: declog.v1.Profile
-	(*Evidence)(nil),          // 23: declog.v1.Evidence
+	(Outcome)(0),                   // 0: declog.v1.Outcome
+	(EscalationReason)(0),          // 1: declog.v1.EscalationReason
+	(*Ballot)(nil),                 // 2: declog.v1.Ballot
+	(*SignedAction)(nil),           // 3: declog.v1.SignedAction
+	(*SignedBallot)(nil),           // 4: declog.v1.SignedBallot
+	(*Payload)(nil),                // 5: declog.v1.Payload
+	(*Checkpoint)(nil),             // 6: declog.v1.Checkpoint
+	(*BlockHeader)(nil),            // 7: declog.v1.BlockHeader
+	(*QuorumCertificate)(nil),      // 8: declog.v1.QuorumCertificate
+	(*Block)(nil),                  // 9: declog.v1.Block
+	(*Entry)(nil),                  // 10: declog.v1.Entry
+	(*Decision)(nil),               // 11: declog.v1.Decision
+	(*VoteTable)(nil),              // 12: declog.v1.VoteTable
+	(*AbstentionRow)(nil),          // 13: declog.v1.AbstentionRow
+	(*CitationRow)(nil),            // 14: declog.v1.CitationRow
+	(*Certificate)(nil),            // 15: declog.v1.Certificate
+	(*BallotProof)(nil),            // 16: declog.v1.BallotProof
+	(*Attempt)(nil),                // 17: declog.v1.Attempt
+	(*Action)(nil),                 // 18: declog.v1.Action
+	(*OperatorSignature)(nil),      // 19: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 20: declog.v1.Governance
+	(*ConfigurationReference)(nil), // 21: declog.v1.ConfigurationReference
+	(*SignedProposal)(nil),         // 22: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 23: declog.v1.Encoding
+	(AbstentionReason)(0),          // 24: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 25: declog.v1.Verdict
+	(*Citation)(nil),               // 26: declog.v1.Citation
+	(*Profile)(nil),                // 27: declog.v1.Profile
+	(*Evidence)(nil),               // 28: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 29: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
-	16, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
-	3,  // 1: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
-	5,  // 2: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
-	6,  // 3: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
-	6,  // 4: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
-	7,  // 5: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
-	10, // 6: declog.v1.Entry.decision:type_name -> declog.v1.Decision
-	17, // 7: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
-	0,  // 8: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
-	1,  // 9: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	18, // 10: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	11, // 11: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	12, // 12: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	13, // 13: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	19, // 14: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	20, // 15: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	21, // 16: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	9,  // 17: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	7,  // 18: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	22, // 19: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	23, // 20: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	15, // 21: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	16, // 22: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	3,  // 23: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
+	18, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
+	19, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
+	4,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
+	6,  // 5: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
+	7,  // 6: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
+	7,  // 7: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
+	8,  // 8: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
+	11, // 9: declog.v1.Entry.decision:type_name -> declog.v1.Decision
+	20, // 10: declog.v1.Entry.governance:type_name -> declog.v1.Governance
+	21, // 11: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
+	22, // 12: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	0,  // 13: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
+	1,  // 14: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
+	23, // 15: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	12, // 16: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	13, // 17: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	14, // 18: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	24, // 19: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	25, // 20: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	26, // 21: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	10, // 22: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	8,  // 23: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	27, // 24: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	28, // 25: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	16, // 26: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	17, // 27: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	29, // 28: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	4,  // 29: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }
@@ -1412,6 +1564,7 @@ func file_declog_v1_log_proto_init() {
 		return
 	}
 	file_declog_v1_genesis_proto_init()
+	file_declog_v1_governance_proto_init()
 	file_declog_v1_proposal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1419,7 +1572,7 @@ func file_declog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_log_proto_rawDesc), len(file_declog_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

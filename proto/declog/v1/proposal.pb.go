@@ -646,9 +646,11 @@ type Attempt struct {
 	SignedProposal *SignedProposal        `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
 	Encoding       *Encoding              `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// Digest of the policy under which validators judge; empty if the change matches no single domain.
-	PolicyDigest  []byte `protobuf:"bytes,3,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PolicyDigest []byte `protobuf:"bytes,3,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
+	// The configuration under which validators check and judge. It must be in force when the attempt is ordered.
+	ConfigurationSequence uint64 `protobuf:"varint,4,opt,name=configuration_sequence,json=configurationSequence,proto3" json:"configuration_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -700,6 +702,13 @@ func (x *Attempt) GetPolicyDigest() []byte {
 		return x.PolicyDigest
 	}
 	return nil
+}
+
+func (x *Attempt) GetConfigurationSequence() uint64 {
+	if x != nil {
+		return x.ConfigurationSequence
+	}
+	return 0
 }
 
 type Citation struct {
@@ -885,11 +894,12 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xa3\x01\n" +
+	"packedSize\"\xda\x01\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
-	"\rpolicy_digest\x18\x03 \x01(\fR\fpolicyDigest\"Z\n" +
+	"\rpolicy_digest\x18\x03 \x01(\fR\fpolicyDigest\x125\n" +
+	"\x16configuration_sequence\x18\x04 \x01(\x04R\x15configurationSequence\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +

@@ -101,16 +101,18 @@ type SnapshotState struct {
 	LedgerTimeMs    int64    `protobuf:"varint,4,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
 	SteadyClockMs   int64    `protobuf:"varint,5,opt,name=steady_clock_ms,json=steadyClockMs,proto3" json:"steady_clock_ms,omitempty"`
 	EvidenceClockMs int64    `protobuf:"varint,6,opt,name=evidence_clock_ms,json=evidenceClockMs,proto3" json:"evidence_clock_ms,omitempty"`
-	// One per domain, in the order of the configuration.
-	VoteClocksMs    []int64              `protobuf:"varint,7,rep,packed,name=vote_clocks_ms,json=voteClocksMs,proto3" json:"vote_clocks_ms,omitempty"`
-	Validators      []*SnapshotValidator `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
-	KeyBuckets      []*SnapshotBucket    `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
-	CooldownBuckets []*SnapshotBucket    `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
-	PositionBuckets []*SnapshotBucket    `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
+	// The configurations that proposals pin, then the one in force.
+	Configurations  []*SnapshotConfiguration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	Validators      []*SnapshotValidator     `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
+	KeyBuckets      []*SnapshotBucket        `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
+	CooldownBuckets []*SnapshotBucket        `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
+	PositionBuckets []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
 	// In ascending order of first position.
-	Proposals     []*SnapshotProposal `protobuf:"bytes,12,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposals         []*SnapshotProposal `protobuf:"bytes,12,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Suspensions       []*SuspensionRecord `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	ResolutionBuckets []*SnapshotBucket   `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -185,9 +187,9 @@ func (x *SnapshotState) GetEvidenceClockMs() int64 {
 	return 0
 }
 
-func (x *SnapshotState) GetVoteClocksMs() []int64 {
+func (x *SnapshotState) GetConfigurations() []*SnapshotConfiguration {
 	if x != nil {
-		return x.VoteClocksMs
+		return x.Configurations
 	}
 	return nil
 }
@@ -227,6 +229,74 @@ func (x *SnapshotState) GetProposals() []*SnapshotProposal {
 	return nil
 }
 
+func (x *SnapshotState) GetSuspensions() []*SuspensionRecord {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetResolutionBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.ResolutionBuckets
+	}
+	return nil
+}
+
+type SnapshotConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent for genesis.
+	Version *ConfigurationVersion `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// One per domain, in the order of the configuration.
+	VoteClocksMs  []int64 `protobuf:"varint,2,rep,packed,name=vote_clocks_ms,json=voteClocksMs,proto3" json:"vote_clocks_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotConfiguration) Reset() {
+	*x = SnapshotConfiguration{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotConfiguration) ProtoMessage() {}
+
+func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotConfiguration.ProtoReflect.Descriptor instead.
+func (*SnapshotConfiguration) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotConfiguration) GetVersion() *ConfigurationVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *SnapshotConfiguration) GetVoteClocksMs() []int64 {
+	if x != nil {
+		return x.VoteClocksMs
+	}
+	return nil
+}
+
 // SnapshotValidator describes a validator's ordered ballot with the highest sequence.
 type SnapshotValidator struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +310,7 @@ type SnapshotValidator struct {
 
 func (x *SnapshotValidator) Reset() {
 	*x = SnapshotValidator{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +322,7 @@ func (x *SnapshotValidator) String() string {
 func (*SnapshotValidator) ProtoMessage() {}
 
 func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +335,7 @@ func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotValidator.ProtoReflect.Descriptor instead.
 func (*SnapshotValidator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotValidator) GetSequence() uint64 {
@@ -307,7 +377,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +389,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +402,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -366,14 +436,19 @@ type SnapshotProposal struct {
 	// By the domain's vote clock.
 	AvailableAtMs int64 `protobuf:"varint,9,opt,name=available_at_ms,json=availableAtMs,proto3" json:"available_at_ms,omitempty"`
 	// By the steady clock; 0 unless the decision waits for confirmations.
-	ConfirmAtMs   int64 `protobuf:"varint,10,opt,name=confirm_at_ms,json=confirmAtMs,proto3" json:"confirm_at_ms,omitempty"`
+	ConfirmAtMs           int64  `protobuf:"varint,10,opt,name=confirm_at_ms,json=confirmAtMs,proto3" json:"confirm_at_ms,omitempty"`
+	ConfigurationSequence uint64 `protobuf:"varint,11,opt,name=configuration_sequence,json=configurationSequence,proto3" json:"configuration_sequence,omitempty"`
+	// Set if governance made the proposal escalate after its admission.
+	AbortReason EscalationReason `protobuf:"varint,12,opt,name=abort_reason,json=abortReason,proto3,enum=declog.v1.EscalationReason" json:"abort_reason,omitempty"`
+	// Bitmap of the validators that were quarantined at any time since the admission.
+	Excluded      []byte `protobuf:"bytes,13,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +460,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +473,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -471,6 +546,27 @@ func (x *SnapshotProposal) GetConfirmAtMs() int64 {
 	return 0
 }
 
+func (x *SnapshotProposal) GetConfigurationSequence() uint64 {
+	if x != nil {
+		return x.ConfigurationSequence
+	}
+	return 0
+}
+
+func (x *SnapshotProposal) GetAbortReason() EscalationReason {
+	if x != nil {
+		return x.AbortReason
+	}
+	return EscalationReason_ESCALATION_REASON_UNSPECIFIED
+}
+
+func (x *SnapshotProposal) GetExcluded() []byte {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
 // SnapshotAttempt omits the parts of the attempt's header that SnapshotProposal holds.
 type SnapshotAttempt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -491,7 +587,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +599,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +612,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -586,20 +682,20 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xd7\x04\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x84\x06\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
 	"\bfrontier\x18\x03 \x03(\fR\bfrontier\x12$\n" +
 	"\x0eledger_time_ms\x18\x04 \x01(\x03R\fledgerTimeMs\x12&\n" +
 	"\x0fsteady_clock_ms\x18\x05 \x01(\x03R\rsteadyClockMs\x12*\n" +
-	"\x11evidence_clock_ms\x18\x06 \x01(\x03R\x0fevidenceClockMs\x12$\n" +
-	"\x0evote_clocks_ms\x18\a \x03(\x03R\fvoteClocksMs\x12<\n" +
+	"\x11evidence_clock_ms\x18\x06 \x01(\x03R\x0fevidenceClockMs\x12H\n" +
+	"\x0econfigurations\x18\a \x03(\v2 .declog.v1.SnapshotConfigurationR\x0econfigurations\x12<\n" +
 	"\n" +
 	"validators\x18\b \x03(\v2\x1c.declog.v1.SnapshotValidatorR\n" +
 	"validators\x12:\n" +
@@ -608,7 +704,12 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10cooldown_buckets\x18\n" +
 	" \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fcooldownBuckets\x12D\n" +
 	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x129\n" +
-	"\tproposals\x18\f \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\xc8\x01\n" +
+	"\tproposals\x18\f \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12=\n" +
+	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
+	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\"x\n" +
+	"\x15SnapshotConfiguration\x129\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc8\x01\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
@@ -618,7 +719,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
-	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\"\xe0\x03\n" +
+	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\"\xf3\x04\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -630,7 +731,10 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x11available_attempt\x18\b \x01(\rR\x10availableAttempt\x12&\n" +
 	"\x0favailable_at_ms\x18\t \x01(\x03R\ravailableAtMs\x12\"\n" +
 	"\rconfirm_at_ms\x18\n" +
-	" \x01(\x03R\vconfirmAtMs\"\xb4\x02\n" +
+	" \x01(\x03R\vconfirmAtMs\x125\n" +
+	"\x16configuration_sequence\x18\v \x01(\x04R\x15configurationSequence\x12>\n" +
+	"\fabort_reason\x18\f \x01(\x0e2\x1b.declog.v1.EscalationReasonR\vabortReason\x12\x1a\n" +
+	"\bexcluded\x18\r \x01(\fR\bexcluded\"\xb4\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -657,37 +761,45 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_declog_v1_snapshot_proto_goTypes = []any{
-	(*SnapshotIndex)(nil),     // 0: declog.v1.SnapshotIndex
-	(*SnapshotState)(nil),     // 1: declog.v1.SnapshotState
-	(*SnapshotValidator)(nil), // 2: declog.v1.SnapshotValidator
-	(*SnapshotBucket)(nil),    // 3: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),  // 4: declog.v1.SnapshotProposal
-	(*SnapshotAttempt)(nil),   // 5: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),       // 6: declog.v1.BlockHeader
-	(*SignedProposal)(nil),    // 7: declog.v1.SignedProposal
-	(EscalationReason)(0),     // 8: declog.v1.EscalationReason
-	(*VoteTable)(nil),         // 9: declog.v1.VoteTable
-	(*Encoding)(nil),          // 10: declog.v1.Encoding
+	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
+	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
+	(*SnapshotConfiguration)(nil), // 2: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),     // 3: declog.v1.SnapshotValidator
+	(*SnapshotBucket)(nil),        // 4: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),      // 5: declog.v1.SnapshotProposal
+	(*SnapshotAttempt)(nil),       // 6: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 7: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 8: declog.v1.SuspensionRecord
+	(*ConfigurationVersion)(nil),  // 9: declog.v1.ConfigurationVersion
+	(*SignedProposal)(nil),        // 10: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 11: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 12: declog.v1.VoteTable
+	(*Encoding)(nil),              // 13: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	6,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
-	2,  // 1: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	3,  // 2: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	3,  // 3: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	3,  // 4: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	4,  // 5: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	7,  // 6: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	8,  // 7: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	9,  // 8: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	5,  // 9: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	10, // 10: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	2,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
+	3,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
+	4,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	4,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	4,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	5,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	8,  // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	4,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	9,  // 9: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	10, // 10: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	11, // 11: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	12, // 12: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	6,  // 13: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	11, // 14: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	13, // 15: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -695,6 +807,7 @@ func file_declog_v1_snapshot_proto_init() {
 	if File_declog_v1_snapshot_proto != nil {
 		return
 	}
+	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_proposal_proto_init()
 	type x struct{}
@@ -703,7 +816,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,12 @@ const (
 	// DecisionServiceGetRationaleProcedure is the fully-qualified name of the DecisionService's
 	// GetRationale RPC.
 	DecisionServiceGetRationaleProcedure = "/declog.v1.DecisionService/GetRationale"
+	// DecisionServiceSubmitActionProcedure is the fully-qualified name of the DecisionService's
+	// SubmitAction RPC.
+	DecisionServiceSubmitActionProcedure = "/declog.v1.DecisionService/SubmitAction"
+	// DecisionServiceGetConfigurationProcedure is the fully-qualified name of the DecisionService's
+	// GetConfiguration RPC.
+	DecisionServiceGetConfigurationProcedure = "/declog.v1.DecisionService/GetConfiguration"
 	// DecisionServiceGetStatusProcedure is the fully-qualified name of the DecisionService's GetStatus
 	// RPC.
 	DecisionServiceGetStatusProcedure = "/declog.v1.DecisionService/GetStatus"
@@ -69,6 +75,10 @@ type DecisionServiceClient interface {
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
+	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
+	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
+	// GetConfiguration returns the configuration and the suspensions in force at this validator.
+	GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
@@ -119,6 +129,18 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("GetRationale")),
 			connect.WithClientOptions(opts...),
 		),
+		submitAction: connect.NewClient[v1.SubmitActionRequest, v1.SubmitActionResponse](
+			httpClient,
+			baseURL+DecisionServiceSubmitActionProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("SubmitAction")),
+			connect.WithClientOptions(opts...),
+		),
+		getConfiguration: connect.NewClient[v1.GetConfigurationRequest, v1.GetConfigurationResponse](
+			httpClient,
+			baseURL+DecisionServiceGetConfigurationProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetConfiguration")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+DecisionServiceGetStatusProcedure,
@@ -142,14 +164,16 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // decisionServiceClient implements DecisionServiceClient.
 type decisionServiceClient struct {
-	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getDecision  *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
-	readLog      *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
-	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
-	getRationale *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
-	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	judgeCase    *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
-	setFaults    *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
+	submit           *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getDecision      *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
+	readLog          *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
+	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
+	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
+	setFaults        *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
 
 // Submit calls declog.v1.DecisionService.Submit.
@@ -197,6 +221,24 @@ func (c *decisionServiceClient) GetRationale(ctx context.Context, req *v1.GetRat
 	return nil, err
 }
 
+// SubmitAction calls declog.v1.DecisionService.SubmitAction.
+func (c *decisionServiceClient) SubmitAction(ctx context.Context, req *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error) {
+	response, err := c.submitAction.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetConfiguration calls declog.v1.DecisionService.GetConfiguration.
+func (c *decisionServiceClient) GetConfiguration(ctx context.Context, req *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error) {
+	response, err := c.getConfiguration.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls declog.v1.DecisionService.GetStatus.
 func (c *decisionServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -236,6 +278,10 @@ type DecisionServiceHandler interface {
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
+	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
+	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
+	// GetConfiguration returns the configuration and the suspensions in force at this validator.
+	GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
@@ -282,6 +328,18 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("GetRationale")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceSubmitActionHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceSubmitActionProcedure,
+		svc.SubmitAction,
+		connect.WithSchema(decisionServiceMethods.ByName("SubmitAction")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceGetConfigurationHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetConfigurationProcedure,
+		svc.GetConfiguration,
+		connect.WithSchema(decisionServiceMethods.ByName("GetConfiguration")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -312,6 +370,10 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case DecisionServiceGetRationaleProcedure:
 			decisionServiceGetRationaleHandler.ServeHTTP(w, r)
+		case DecisionServiceSubmitActionProcedure:
+			decisionServiceSubmitActionHandler.ServeHTTP(w, r)
+		case DecisionServiceGetConfigurationProcedure:
+			decisionServiceGetConfigurationHandler.ServeHTTP(w, r)
 		case DecisionServiceGetStatusProcedure:
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
 		case DecisionServiceJudgeCaseProcedure:
@@ -345,6 +407,14 @@ func (UnimplementedDecisionServiceHandler) GetEvidence(context.Context, *v1.GetE
 
 func (UnimplementedDecisionServiceHandler) GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetRationale is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.SubmitAction is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetConfiguration is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

@@ -1,0 +1,107 @@
+package genesis
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// MaxOperators bounds the signatures that one action makes every replica verify.
+const MaxOperators = 32
+
+func (r keyRegistry) registerOperators(operators *pb.OperatorSet) (map[string]*signing.PublicKey, error) {
+	count, threshold := len(operators.GetMembers()), operators.GetThreshold()
+	if operators != nil && (count > MaxOperators || threshold == 0 || uint64(threshold) > uint64(count)) {
+		return nil, fmt.Errorf("operator threshold is %d of %d, expected 1 to n of at most %d operators", threshold, count, MaxOperators)
+	}
+	keys := map[string]*signing.PublicKey{}
+	for _, operator := range operators.GetMembers() {
+		key, err := r.registerKey("operator", operator.GetName(), operator.GetPublicKey())
+		if err != nil {
+			return nil, err
+		}
+		keys[operator.GetName()] = key
+	}
+	return keys, nil
+}
+
+// FindOperatorByKey returns the name of the operator with the given public key.
+func (l *Log) FindOperatorByKey(publicKey []byte) (string, bool) {
+	members := l.Configuration.GetOperators().GetMembers()
+	if index := slices.IndexFunc(members, func(member *pb.Operator) bool { return bytes.Equal(member.GetPublicKey(), publicKey) }); index >= 0 {
+		return members[index].GetName(), true
+	}
+	return "", false
+}
+
+// CountRequiredSignatures returns how many operators must sign the action: one for a suspension, otherwise m.
+func (l *Log) CountRequiredSignatures(action *pb.Action) int {
+	if action.GetSuspension() != nil {
+		return 1
+	}
+	return int(l.Configuration.GetOperators().GetThreshold())
+}
+
+// VerifyActionSignatures checks that exactly the required number of operators signed, in ascending order of name.
+func (l *Log) VerifyActionSignatures(action *pb.Action, signatures []*pb.OperatorSignature) error {
+	return l.verifyOperatorSignatures(l.operatorKeys, l.CountRequiredSignatures(action), signing.BuildActionMessage(l.ID, action), signatures)
+}
+
+func (l *Log) verifyOperatorSignatures(keys map[string]*signing.PublicKey, requiredCount int, message signing.Digest, signatures []*pb.OperatorSignature) error {
+	if len(keys) == 0 {
+		return errors.New("the log has no operators")
+	}
+	if len(signatures) != requiredCount {
+		return fmt.Errorf("%d operators signed, expected %d", len(signatures), requiredCount)
+	}
+	claims := make([]signing.Claim, len(signatures))
+	for index, signature := range signatures {
+		name := signature.GetOperator()
+		if keys[name] == nil {
+			return fmt.Errorf("signer %.*q is not an operator", MaxNameLength, name)
+		}
+		if index > 0 && name <= signatures[index-1].GetOperator() {
+			return fmt.Errorf("signature of operator %q is repeated or out of order", name)
+		}
+		claims[index] = signing.Claim{Key: keys[name], Message: message, Signature: signature.GetSignature()}
+	}
+	if index := slices.Index(l.Committee.Verifier.Verify(claims...), false); index >= 0 {
+		return fmt.Errorf("signature of operator %q is invalid", signatures[index].GetOperator())
+	}
+	return nil
+}
+
+// verifyApprovals follows the operators from genesis to the last approval, which must be for the header.
+// It returns the operators of that configuration.
+func (l *Log) verifyApprovals(approvals []*pb.Approval, header *pb.ConfigurationHeader) (*pb.OperatorSet, error) {
+	if digest := hashHeader(header); len(approvals) == 0 || !bytes.Equal(approvals[len(approvals)-1].GetHeaderDigest(), digest[:]) {
+		return nil, fmt.Errorf("operators did not approve configuration %d with header digest %s", header.GetSequence(), digest)
+	}
+	operators, keys := l.root.Configuration.GetOperators(), l.root.operatorKeys
+	for index, approval := range approvals {
+		next := approval.GetOperators()
+		switch {
+		case next == nil && index < len(approvals)-1, next != nil && proto.Equal(next, operators):
+			return nil, fmt.Errorf("approval %d does not change the operators", index)
+		case next == nil:
+			next = operators
+		}
+		digest := hashConfiguration(approval.GetHeaderDigest(), next)
+		message := signing.BuildApprovalMessage(l.ID, approval.GetActionId(), digest[:])
+		err := l.verifyOperatorSignatures(keys, int(operators.GetThreshold()), message, approval.GetSignatures())
+		if err == nil {
+			keys, err = l.newKeyRegistry().registerOperators(next)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("approval %d: %w", index, err)
+		}
+		operators = next
+	}
+	return operators, nil
+}

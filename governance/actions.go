@@ -1,0 +1,59 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// DraftChange returns the unsigned action that applies the operations to s.
+func (s State) DraftChange(reason string, operations ...*pb.Operation) (*pb.SignedAction, error) {
+	next, err := s.ApplyOperations(operations...)
+	if err != nil {
+		return nil, err
+	}
+	digest := next.Log.GetDigest()
+	change := &pb.ConfigurationChange{Sequence: next.Log.Sequence, Operations: operations, ConfigurationDigest: digest[:]}
+	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Change{Change: change}}, nil)
+}
+
+// DraftSuspension returns the unsigned action that suspends the domain.
+func (s State) DraftSuspension(reason, domain string) (*pb.SignedAction, error) {
+	if _, err := s.Suspend(domain, 0); err != nil {
+		return nil, err
+	}
+	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Suspension{Suspension: &pb.Suspension{Sequence: s.Log.Sequence, Domain: domain}}}, nil)
+}
+
+// DraftResolution returns the unsigned action that resolves an escalation, which must come with its receipt.
+func (s State) DraftResolution(reason string, escalation *verify.Decision, isApproved bool) (*pb.SignedAction, error) {
+	resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved}
+	if _, err := VerifyEscalation(s.Log, resolution, escalation.Certificate); err != nil {
+		return nil, err
+	}
+	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}, escalation.Certificate)
+}
+
+func (s State) wrapAction(action *pb.Action, escalation *pb.Certificate) (*pb.SignedAction, error) {
+	action.Version = signing.FormatVersion
+	signed := &pb.SignedAction{Action: action, Escalation: escalation}
+	if err := s.checkForm(signed); err != nil {
+		return nil, err
+	}
+	return signed, nil
+}
+
+// Sign adds the signature of the operator who has key in log, or replaces that operator's earlier one.
+func Sign(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
+	name, isOperator := log.FindOperatorByKey(key.GetPublicKey())
+	if !isOperator {
+		return fmt.Errorf("key %x is not an operator's key in configuration %d", key.GetPublicKey(), log.Sequence)
+	}
+	signature := &pb.OperatorSignature{Operator: name, Signature: key.Sign(signing.BuildActionMessage(log.ID, signed.GetAction()))}
+	signed.Signatures = setNamed(slices.Clone(signed.GetSignatures()), signature, (*pb.OperatorSignature).GetOperator)
+	return nil
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/rpc"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// cachedConfigurationCount earlier configurations stay compiled for the certificates of their entries.
+const cachedConfigurationCount = 8
+
+func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
+	cache, _ := lru.New[uint64, *genesis.Log](cachedConfigurationCount) // Fails only for a size below 1.
+	return cache
+}
+
+// findCaller returns the client that has the key now, or nil. isCurrent is false while the validator is catching up;
+// it then serves no part of the log.
+func findCaller(config Config, publicKey []byte) (client *genesis.Client, isCurrent bool) {
+	backend := config.GetBackend()
+	if backend == nil {
+		return config.Log.FindClientByKey(publicKey), false
+	}
+	isCurrent = backend.Replica.GetView() != nil
+	return backend.Replica.GetGovernance().Log.FindClientByKey(publicKey), isCurrent
+}
+
+// loadConfiguration returns the configuration that an entry of this log names.
+func (s *service) loadConfiguration(backend *Backend, reference *pb.ConfigurationReference) (*genesis.Log, error) {
+	if reference == nil {
+		return backend.Log, nil
+	}
+	if current := backend.Replica.GetGovernance().Log; current.Sequence == reference.GetSequence() {
+		return current, nil
+	}
+	if log, isCached := s.configurations.Get(reference.GetSequence()); isCached {
+		return log, nil
+	}
+	entry, err := backend.readEntry(reference.GetEntryIndex())
+	if err != nil {
+		return nil, err
+	}
+	log, err := backend.Log.OpenVersion(entry.GetGovernance().GetInstalled())
+	if err == nil {
+		s.configurations.Add(log.Sequence, log)
+	}
+	return log, err
+}
+
+func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequest) (*pb.SubmitActionResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	action, err := backend.Replica.PrepareAction(request.GetSignedAction())
+	if err != nil {
+		return nil, err
+	}
+	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.SubmitAction(action, done) })
+	if err != nil {
+		return nil, err
+	}
+	backend, view, err := waitForLogSize(ctx, s.config, index+1, uint32(rpc.MaxWait.Milliseconds()))
+	if err != nil {
+		return nil, err
+	}
+	if index >= getLogSize(view) {
+		return nil, fmt.Errorf("no signed checkpoint covers entry %d yet", index)
+	}
+	certificate, err := s.buildReceipt(backend, view, index)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SubmitActionResponse{Certificate: certificate}, nil
+}
+
+func (s *service) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	state := backend.Replica.GetGovernance()
+	return &pb.GetConfigurationResponse{Version: state.Log.Version, Suspensions: state.Suspensions}, nil
+}
+
+// findResolution returns the index of the entry that resolves an escalation.
+func (s *service) findResolution(escalationIndex uint64) (uint64, error) {
+	backend, view, err := getView(s.config)
+	if err != nil {
+		return 0, err
+	}
+	index, err := backend.Store.FindKey(signing.HashResolutionKey(escalationIndex))
+	switch {
+	case err == nil:
+		return index, nil
+	case errors.Is(err, storage.ErrNotFound) && view.HasAllEntries:
+		return 0, newError(connect.CodeNotFound, "entry %d has no resolution", escalationIndex)
+	default:
+		return 0, fmt.Errorf("find the resolution of entry %d: %w", escalationIndex, err)
+	}
+}

@@ -1,0 +1,109 @@
+package api_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func (c *testCluster) applyOperations(operations ...*pb.Operation) *verify.Decision {
+	draft := must(must(c.client.GetGovernance(c.ctx)).DraftChange("test", operations...))
+	return must(c.client.SubmitAction(c.ctx, c.SignAction(draft.GetAction(), "operator-0", "operator-2")))
+}
+
+func TestUpgradeUnderLoadCommitsEveryProposal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	const workerCount, proposalsPerWorker = 4, 6
+	var workers sync.WaitGroup
+	for worker := range uint64(workerCount) {
+		workers.Go(func() {
+			for index := range uint64(proposalsPerWorker) {
+				if decision, err := c.client.Submit(c.ctx, c.newRequest(worker*proposalsPerWorker+index, workload.Valid)); err != nil || decision.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+					t.Errorf("decision is %v with error %v, expected a commit", decision, err)
+				}
+			}
+		})
+	}
+	must(c.client.WaitByIndex(c.ctx, 0))
+	operation := &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: "lineage-1", Version: "2"}}}
+	upgraded := must(governance.State{Log: c.Log}.ApplyOperations(operation))
+	upgrade := c.applyOperations(append(genesistest.ListProfileOperations(upgraded.Log.Configuration), operation)...)
+	workers.Wait()
+	latest := must(c.client.Submit(c.ctx, c.newRequest(1000, workload.Valid)))
+	if upgrade.Outcome != pb.Outcome_OUTCOME_CONFIGURED || latest.Configuration.Validators[1].GetJudgeVersion() != "2" || latest.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+		t.Fatalf("after %v, the decision is %v under configuration %d", upgrade.Outcome, latest.Outcome, latest.Configuration.Sequence)
+	}
+	// The server must now read the first configuration from its entry, and a new reader must fetch it.
+	c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "proposer"}})
+	must(verify.New(c.Log).VerifyCertificate(must(c.client.GetFullCertificate(c.ctx, latest)).Certificate))
+	reader := must(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
+	defer reader.Close()
+	var outcomes []pb.Outcome
+	for decision, err := range reader.ReadLog(c.ctx, latest.Index) {
+		outcomes = append(outcomes, must(decision, err).Outcome)
+	}
+	if len(outcomes) != 2 || outcomes[0] != pb.Outcome_OUTCOME_COMMITTED || outcomes[1] != pb.Outcome_OUTCOME_CONFIGURED {
+		t.Errorf("outcomes are %v, expected a commit and a configuration change", outcomes)
+	}
+}
+
+func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	service := connectAs(t, "reader", c.endpoints[0])
+	must(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))
+	waitResult := make(chan error)
+	go func() { waitResult <- getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{WaitMs: 30_000})) }()
+	revocation := c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "reader"}})
+	requireCode(t, "waiting ReadLog", <-waitResult, connect.CodePermissionDenied)
+	requireCode(t, "later ReadLog", getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{})), connect.CodePermissionDenied)
+
+	for _, endpoint := range c.endpoints {
+		request := selectIndex(revocation.Index)
+		request.WaitMs = 30_000
+		must(connectAs(t, genesistest.ClientName, endpoint).GetDecision(c.ctx, request))
+	}
+	revoked := must(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
+	defer revoked.Close()
+	if _, err := revoked.GetByIndex(c.ctx, 0); !errors.Is(err, client.ErrPermission) {
+		t.Errorf("error on a new connection is %v, expected ErrPermission", err)
+	}
+}
+
+func TestActionErrors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	state := must(c.client.GetGovernance(c.ctx))
+	draft := func(name string) *pb.Action {
+		return must(state.DraftChange("", &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}})).GetAction()
+	}
+	requireFailure := func(signed *pb.SignedAction, expected error) {
+		t.Helper()
+		if _, err := c.client.SubmitAction(c.ctx, signed); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
+	}
+	requireFailure(nil, client.ErrInvalid)
+	requireFailure(c.SignAction(draft("reader"), "operator-0"), client.ErrPermission)
+	mismatched := proto.CloneOf(draft("reader"))
+	mismatched.GetChange().Operations = draft("proposer").GetChange().GetOperations()
+	requireFailure(c.SignAction(mismatched, "operator-0", "operator-1"), client.ErrInvalid)
+
+	signed := c.SignAction(draft("reader"), "operator-0", "operator-1")
+	requireCode(t, "proposer", getError(connectAs(t, "proposer", c.endpoints[0]).SubmitAction(c.ctx, &pb.SubmitActionRequest{SignedAction: signed})), connect.CodePermissionDenied)
+	if first, second := must(c.client.SubmitAction(c.ctx, signed)), must(c.client.SubmitAction(c.ctx, signed)); first.Index != 0 || second.Index != 0 {
+		t.Errorf("a repeated action has indexes %d and %d, expected 0", first.Index, second.Index)
+	}
+	requireFailure(c.SignAction(draft("proposer"), "operator-0", "operator-1"), client.ErrKeyConflict)
+}

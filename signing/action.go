@@ -1,0 +1,49 @@
+package signing
+
+import (
+	"encoding/binary"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// HashAction returns the action ID.
+func HashAction(action *pb.Action) Digest { return Hash("action", Marshal(action)) }
+
+// HashActionKey returns the counterpart of HashIdempotencyKey for an action: of all actions with one key,
+// the log holds at most one.
+func HashActionKey(action *pb.Action) Digest {
+	switch body := action.GetBody().(type) {
+	case *pb.Action_Suspension:
+		return Hash("suspension-key", binary.BigEndian.AppendUint64(nil, body.Suspension.GetSequence()), []byte(body.Suspension.GetDomain()))
+	case *pb.Action_Resolution:
+		return HashResolutionKey(body.Resolution.GetEscalationIndex())
+	default:
+		return Hash("change-key", binary.BigEndian.AppendUint64(nil, action.GetChange().GetSequence()))
+	}
+}
+
+// HashResolutionKey returns the key of every resolution of the escalation at the given index.
+func HashResolutionKey(escalationIndex uint64) Digest {
+	return Hash("resolution-key", binary.BigEndian.AppendUint64(nil, escalationIndex))
+}
+
+// IdentifyEntry returns the ID and the key digest of the entry's proposal or action.
+func IdentifyEntry(entry *pb.Entry) (id, keyID Digest) {
+	if action := entry.GetGovernance().GetAction(); action != nil {
+		return HashAction(action), HashActionKey(action)
+	}
+	proposal := entry.GetDecision().GetSignedProposal().GetProposal()
+	return HashProposal(proposal), HashIdempotencyKey(proposal)
+}
+
+// BuildActionMessage returns what an operator signs.
+func BuildActionMessage(logID Digest, action *pb.Action) Digest {
+	actionID := HashAction(action)
+	return BuildApprovalMessage(logID, actionID[:], action.GetChange().GetConfigurationDigest())
+}
+
+// BuildApprovalMessage is BuildActionMessage for a verifier that has the digest of a configuration,
+// but not the operations that led to it. configurationDigest is empty for the other kinds of action.
+func BuildApprovalMessage(logID Digest, actionID, configurationDigest []byte) Digest {
+	return Scope{LogID: logID}.BuildMessage("action", actionID, configurationDigest)
+}

@@ -1,0 +1,136 @@
+package verify
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// MissingConfigurationError means that VerifyEntry does not know the configuration that an entry names.
+// Verify the entry at EntryIndex, or its certificate, and try again.
+type MissingConfigurationError struct {
+	Sequence, EntryIndex uint64
+}
+
+func (e *MissingConfigurationError) Error() string {
+	return fmt.Sprintf("configuration %d, which entry %d installed, is unknown", e.Sequence, e.EntryIndex)
+}
+
+// findConfiguration returns genesis, or a configuration whose entry was verified recently.
+func (v *Verifier) findConfiguration(reference *pb.ConfigurationReference) (*genesis.Log, error) {
+	if reference == nil {
+		return v.log, nil
+	}
+	if log, isKnown := v.configurations.Get(string(reference.GetDigest())); isKnown && proto.Equal(log.Reference, reference) {
+		return log, nil
+	}
+	return nil, &MissingConfigurationError{Sequence: reference.GetSequence(), EntryIndex: reference.GetEntryIndex()}
+}
+
+// openExcerpt caches its result, because the receipts of one client and domain repeat it.
+func (v *Verifier) openExcerpt(certificate *pb.Certificate) (*genesis.Log, error) {
+	entry := certificate.GetEntry()
+	if entry.GetConfiguration() == nil || entry.GetDecision() == nil || certificate.GetEvidence() != nil {
+		return v.log.OpenExcerpt(certificate)
+	}
+	key := signing.Hash("excerpt-cache", signing.Marshal(entry.GetConfiguration()), signing.Marshal(certificate.GetConfiguration()),
+		signing.Marshal(certificate.GetProfile()), []byte(entry.GetDecision().GetSignedProposal().GetProposal().GetChange().GetAction()))
+	if log, isCached := v.excerpts.Get(key); isCached {
+		return log, nil
+	}
+	log, err := v.log.OpenExcerpt(certificate)
+	if err == nil {
+		v.excerpts.Add(key, log)
+	}
+	return log, err
+}
+
+// verifyGovernance checks that the operators of log signed the entry's action.
+// Only the checkpoint vouches that the action was the first with its sequence, or for its escalation.
+func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
+	record := entry.GetGovernance()
+	action := record.GetAction()
+	if entry.GetDecision() != nil || action.GetVersion() != signing.FormatVersion || (record.GetInstalled() != nil) != (action.GetChange() != nil) {
+		return nil, errors.New("governance entry is malformed")
+	}
+	decision := &Decision{Index: entry.GetIndex(), ProposalID: signing.HashAction(action), Entry: entry, IsSimulation: log.Genesis.GetSimulation(), Configuration: log}
+	switch body := action.GetBody().(type) {
+	case *pb.Action_Change:
+		decision.Outcome = pb.Outcome_OUTCOME_CONFIGURED
+		return decision, v.verifyChange(decision)
+	case *pb.Action_Suspension:
+		decision.Outcome = pb.Outcome_OUTCOME_SUSPENDED
+		if sequence := body.Suspension.GetSequence(); sequence != log.Sequence {
+			return nil, fmt.Errorf("suspension has sequence %d, expected %d", sequence, log.Sequence)
+		}
+	case *pb.Action_Resolution:
+		if decision.Outcome = pb.Outcome_OUTCOME_RESOLVED_DENIED; body.Resolution.GetApproved() {
+			decision.Outcome = pb.Outcome_OUTCOME_RESOLVED_APPROVED
+		}
+		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
+			return nil, err
+		}
+	default:
+		return nil, errors.New("action has no change, suspension or resolution")
+	}
+	return decision, log.VerifyActionSignatures(action, record.GetSignatures())
+}
+
+// verifyChange relies on the last approval, which is the operators' signatures on the action and its result.
+func (v *Verifier) verifyChange(decision *Decision) error {
+	record := decision.Entry.GetGovernance()
+	installed, err := v.log.OpenVersion(record.GetInstalled())
+	if err != nil {
+		return err
+	}
+	change, approvals := record.GetAction().GetChange(), record.GetInstalled().GetApprovals()
+	approval := approvals[len(approvals)-1]
+	reference := &pb.ConfigurationReference{Sequence: change.GetSequence(), EntryIndex: decision.Index, Digest: change.GetConfigurationDigest()}
+	isSameSignature := func(a, b *pb.OperatorSignature) bool { return proto.Equal(a, b) }
+	if decision.Entry.GetConfiguration() != nil || !proto.Equal(installed.Reference, reference) || !bytes.Equal(approval.GetActionId(), decision.ProposalID[:]) ||
+		!slices.EqualFunc(approval.GetSignatures(), record.GetSignatures(), isSameSignature) {
+		return fmt.Errorf("configuration %d is not the result of action %s at this index", installed.Sequence, decision.ProposalID)
+	}
+	decision.Configuration = installed
+	v.configurations.Add(string(reference.GetDigest()), installed)
+	return nil
+}
+
+// GetAction returns the action of a governance entry, or nil.
+func (d *Decision) GetAction() *pb.Action { return d.Entry.GetGovernance().GetAction() }
+
+// ListOperators returns the names of the operators who signed a governance entry.
+func (d *Decision) ListOperators() []string {
+	var names []string
+	for _, signature := range d.Entry.GetGovernance().GetSignatures() {
+		names = append(names, signature.GetOperator())
+	}
+	return names
+}
+
+func (d *Decision) describeAction() string {
+	action, signers := d.GetAction(), strings.Join(d.ListOperators(), ", ")
+	var text string
+	switch d.Outcome {
+	case pb.Outcome_OUTCOME_CONFIGURED:
+		text = fmt.Sprintf("%s installed configuration %d", signers, action.GetChange().GetSequence())
+	case pb.Outcome_OUTCOME_SUSPENDED:
+		text = fmt.Sprintf("%s suspended domain %q", signers, action.GetSuspension().GetDomain())
+	case pb.Outcome_OUTCOME_RESOLVED_APPROVED:
+		text = fmt.Sprintf("%s approved the change of escalation %d", signers, action.GetResolution().GetEscalationIndex())
+	default:
+		text = fmt.Sprintf("%s denied the change of escalation %d", signers, action.GetResolution().GetEscalationIndex())
+	}
+	if action.GetReason() == "" {
+		return text
+	}
+	return text + ": " + action.GetReason()
+}
