@@ -28,9 +28,11 @@ type clocks struct {
 
 // validatorClock describes a validator's ordered ballot with the highest sequence.
 type validatorClock struct {
-	sequence                       uint64
-	timestampMs                    int64
-	orderedAtMs, orderedAtSteadyMs int64
+	sequence    uint64
+	timestampMs int64
+	orderedAtMs int64
+	// orderedAtSteadyMs is the start of the window in which the validator is awaited. It can lie ahead of steadyMs.
+	orderedAtSteadyMs int64
 }
 
 // domain holds the clock and the timers of one domain's available proposals.
@@ -83,7 +85,8 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	stepMs := min(l.timeMs-previousTimeMs, maxClockStepMs)
 	l.steadyMs += stepMs
 	for validator := range heard.All() {
-		l.validators[validator].orderedAtMs, l.validators[validator].orderedAtSteadyMs = l.timeMs, l.steadyMs
+		l.validators[validator].orderedAtMs = l.timeMs
+		l.restartWindow(&l.validators[validator])
 	}
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)

@@ -126,6 +126,9 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
 	}
 	batch.VerifySignatures(l.log)
+	if header.GetTerm() != l.header.GetTerm() {
+		l.extendWindows()
+	}
 	result := &Result{}
 	l.header, l.result = header, result
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/consensus"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -50,14 +52,28 @@ func TestByzantineFollowerCannotReplaceAnHonestLeader(t *testing.T) {
 
 // TestCensoringLeadersCannotHideADissent has consecutive leaders omit the only lineage that rejects a harmful change.
 func TestCensoringLeadersCannotHideADissent(t *testing.T) {
-	for _, censorCount := range []int{1, 3} {
-		t.Run(fmt.Sprint(censorCount, " leaders"), func(t *testing.T) {
+	for name, attack := range map[string]struct {
+		censorCount uint64
+		// tenure, if not 0, is the time after which each leader resigns, before any ballot is overdue.
+		tenure time.Duration
+	}{"one": {1, 0}, "three": {3, 0}, "three that resign": {3, 1300 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
 				term := s.getTerm()
+				if attack.tenure > 0 {
+					s.startSteadyLoad(200 * time.Millisecond) // Frequent ballots let the steady clock keep up with real time.
+				}
 				victim := s.log.Validators[len(s.log.Validators)-1].GetLineage()
-				for offset := range uint64(censorCount) {
-					s.getLeader(term + offset).setBehaviors(adversary.CensoringLeader)
+				for offset := range attack.censorCount {
+					leader := s.getLeader(term + offset)
+					leader.setBehaviors(adversary.CensoringLeader)
+					if attack.tenure > 0 {
+						resignation := &pb.PeerMessage_Consensus{Consensus: consensus.SignComplaint(s.log.Committee, leader.process, term+offset)}
+						s.runAfter(time.Duration(offset+1)*attack.tenure, func() {
+							leader.process.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: resignation})
+						})
+					}
 				}
 				injection := &simulated.ErrorInjection{}
 				for _, validator := range s.log.Validators {
@@ -67,8 +83,13 @@ func TestCensoringLeadersCannotHideADissent(t *testing.T) {
 				}
 				// While the cluster is idle, the lineage's last heartbeat ages without any ballot being overdue.
 				s.runFor(500 * time.Millisecond)
-				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful, Injection: injection}, ingress: s.getLeader(term)})
-				s.runUntil(commitDeadline, pollInterval, s.findUnansweredRequest)
+				harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful, Injection: injection}, ingress: s.getLeader(term + 3)})
+				s.runUntil(commitDeadline, pollInterval, func() error {
+					if !harmful.isAnswered() {
+						return fmt.Errorf("%v has no answer", harmful)
+					}
+					return nil
+				})
 				harmful.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 			})
 		})
