@@ -19,7 +19,8 @@ const servedSnapshotCount = 3
 type snapshots struct {
 	*Replica
 	// recent is in ascending order of height.
-	recent      []*ledger.Snapshot
+	recent []*ledger.Snapshot
+	// savedHeight is the height up to which no snapshot is to be saved: the store has a later one, or has skipped it.
 	savedHeight uint64
 	isSaving    bool
 	// target is the latest certified checkpoint to download the snapshot of; nil without a download.
@@ -167,6 +168,7 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 	s.config.Logger.Info("installing a certified snapshot", "height", snapshot.Height, "log_size", snapshot.LogSize)
 	s.shardRepair.addRange(s.ledger.GetCheckpoint().GetLogSize(), snapshot.LogSize)
 	s.config.Store.SkipTo(snapshot.Height, snapshot.LogSize, restored.GetFrontier())
+	s.savedHeight = snapshot.Height
 	s.save(snapshot, func() {
 		s.target = nil
 		if snapshot.Height <= s.getFinalizedHeight() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -71,7 +72,13 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			// Timeouts of the ledger advance with blocks, and its windows with the clocks.
 			s.runLongOutage(3*time.Hour, 3)
 			s.runFor(25 * time.Second)
-			sizes = append(sizes, observed.measureState())
+			s.checkCommitResumes()
+			size := math.MaxInt
+			for range 20 { // The minimum leaves out the blocks and ballots that are in flight.
+				s.runFor(110 * time.Millisecond)
+				size = min(size, observed.measureState())
+			}
+			sizes = append(sizes, size)
 		}
 		s.tracef("state sizes: %v", sizes)
 		if growth := sizes[roundCount-1] - slices.Max(sizes[:2]); growth > 2*requestsPerRound*maxGrowthBytesPerRequest {

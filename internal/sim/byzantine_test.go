@@ -90,19 +90,41 @@ func TestFaultyLeadersInARow(t *testing.T) {
 	}
 }
 
-// TestTwinLeadersInSeparatePartitions gives each of two sides all t duplicated keys, the leader's among them.
+// startWithTwinLeader duplicates t keys, replaces leaders until one of those keys leads, and returns the twins.
+func (s *simulation) startWithTwinLeader() (twins []*node) {
+	const twinTerm = 4 // Start-up uses the earlier terms.
+	s.createCluster(committee{validatorCount: 7, byzantineCount: 1})
+	s.exceedsByzantineCount = true
+	twins = []*node{s.getLeader(twinTerm).addTwin(), s.getLeader(twinTerm + 1).addTwin()}
+	s.startNodes()
+	for s.checkCommitResumes(); s.getTerm() < twinTerm; s.checkCommitResumes() {
+		leader := s.getLeader(s.getTerm())
+		leader.setPaused(true)
+		s.runFor(time.Second)
+		leader.setPaused(false)
+	}
+	if !s.getLeader(s.getTerm()).isByzantine {
+		s.failf("term %d has an honest leader, expected a twin", s.getTerm())
+	}
+	return twins
+}
+
+// TestTwinLeadersInSeparatePartitions gives each side the leader's key, one side a quorum and the other one key less.
 func TestTwinLeadersInSeparatePartitions(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.createCluster(committee{validatorCount: 7, byzantineCount: 1})
-		s.exceedsByzantineCount = true
-		originals := []*node{s.getLeader(1), s.getLeader(2)}
-		side := s.listOthers(originals)[:2]
-		for _, n := range originals {
-			side = append(side, n.addTwin())
-		}
-		s.startNodes()
-		s.trackFault(s.partition(side))
+		twins := s.startWithTwinLeader()
+		s.trackFault(s.partition(append(twins, s.listHonestNodes()[:2]...)))
 		s.startLoad(10, 3*time.Second)
 		s.runFor(5 * time.Second)
+	})
+}
+
+// TestTwinLeadersOnOneNetwork lets every validator receive both blocks of each view, in either order.
+func TestTwinLeadersOnOneNetwork(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.network.baseLatency = 20 * time.Millisecond
+		s.startWithTwinLeader()
+		s.startSteadyLoad(50 * time.Millisecond)
+		s.runFor(2 * time.Second)
 	})
 }

@@ -102,15 +102,15 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil {
 			lastErr = err
 		}
-		if !n.exceedsByzantineCount && !hasShard(p.store, decision.Entry.GetDecision().GetEncoding()) {
+		if !n.exceedsByzantineCount && !n.hasShard(p.store, decision.Entry.GetDecision().GetEncoding()) {
 			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
 		}
 	}
 	for index, id := range n.checker.finalizedIDs[:height] {
 		if block, err := p.store.GetBlock(uint64(index + 1)); err != nil {
 			lastErr = err
-		} else if signing.HashBlockHeader(block.GetHeader()) != id {
-			n.failf("fork: %v holds another block at height %d", n, index+1)
+		} else if signing.HashBlockHeader(block.GetHeader()) != id || !slices.Equal(block.GetPayload(), n.checker.blocks[id].GetPayload()) {
+			n.failf("%v holds a wrong block at height %d", n, index+1)
 		}
 	}
 	if lastErr != nil && status.GetHistoryComplete() && !n.disk.hasDamage {
@@ -121,9 +121,10 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 
 // checkEvidenceIsRetrievable restores the bundle of every entry through a random honest node.
 func (s *simulation) checkEvidenceIsRetrievable() {
-	outstandingCount, honestNodes := len(s.checker.entries), s.listHonestNodes()
+	outstandingCount := len(s.checker.entries)
+	runningNodes := slices.DeleteFunc(s.listHonestNodes(), func(n *node) bool { return n.process == nil })
 	for _, decision := range s.checker.entries {
-		n, expected := drawElement(s, honestNodes), s.requestsByID[decision.ProposalID].source.Bundle
+		n, expected := drawElement(s, runningNodes), s.requestsByID[decision.ProposalID].source.Bundle
 		n.process.replica.RetrieveBundle(decision.Entry.GetDecision(), func(restored *bundle.Bundle, err error) {
 			if outstandingCount--; err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
 				s.failf("the evidence of entry %d is lost or wrong at %v: %v", decision.Index, n, err)

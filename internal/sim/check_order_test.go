@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -23,6 +24,7 @@ const (
 type checker struct {
 	*simulation
 	verifier *verify.Verifier
+	coder    *erasure.Coder
 
 	// blocks holds every proposed block by ID, and blocksByVote by the message that a vote for it signs.
 	blocks, blocksByVote map[signing.Digest]*proposedBlock
@@ -58,7 +60,9 @@ type processObservation struct {
 
 func newChecker(s *simulation) *checker {
 	return &checker{
-		simulation: s, verifier: verify.New(s.log), blocks: map[signing.Digest]*proposedBlock{}, blocksByVote: map[signing.Digest]*proposedBlock{},
+		simulation: s, verifier: verify.New(s.log),
+		coder:  mustSucceed(erasure.NewCoder(len(s.log.Validators), s.log.Committee.GetFaultTolerance()+1)),
+		blocks: map[signing.Digest]*proposedBlock{}, blocksByVote: map[signing.Digest]*proposedBlock{},
 		blocksByHeight: map[uint64][]*proposedBlock{}, signedBlocks: map[signedView]signing.Digest{}, indexesByKey: map[string]uint64{},
 	}
 }
@@ -167,7 +171,7 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 		// Rival blocks can have different attempts at one position.
 		isDurable := slices.ContainsFunc(c.blocksByHeight[record.Position.Height], func(block *proposedBlock) bool {
 			attempts := ledger.DecodeBatch(block.GetPayload()).Attempts
-			return int(record.Position.Offset) < len(attempts) && hasShard(store, attempts[record.Position.Offset].Attempt.GetEncoding())
+			return int(record.Position.Offset) < len(attempts) && p.hasShard(store, attempts[record.Position.Offset].Attempt.GetEncoding())
 		})
 		if !isDurable {
 			c.failf("%v acknowledged the shard at %+v before it was durable", p, record.Position)
@@ -175,10 +179,15 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 	}
 }
 
-func hasShard(store *storage.Store, encoding *pb.Encoding) bool {
+// hasShard fails if the store returns a shard that does not match its root.
+func (n *node) hasShard(store *storage.Store, encoding *pb.Encoding) bool {
 	root, err := signing.DecodeDigest(encoding.GetShardRoot())
-	if err == nil {
-		_, err = store.GetShard(root)
+	if err != nil {
+		return false
+	}
+	shard, err := store.GetShard(root)
+	if err == nil && n.checker.coder.VerifyShard(encoding, shard, n.validator) != nil {
+		n.failf("%v holds a wrong shard for root %s", n, root)
 	}
 	return err == nil
 }

@@ -42,6 +42,9 @@ func runRandomFaults(s *simulation) {
 	s.createCluster(s.drawCommittee())
 	s.network.baseLatency = drawElement(s, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
 	injector := s.assignRoles()
+	for _, n := range s.nodes {
+		n.blockDelay = s.drawDuration(0, drawElement(s, []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond}))
+	}
 	s.startNodes()
 
 	duration := s.drawDuration(2*time.Second, 9*time.Second)

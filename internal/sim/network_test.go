@@ -66,6 +66,8 @@ func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessa
 	delay := route.lastArrivalAt[lane] - n.now
 	if message.GetEvidence() != nil {
 		delay += receiver.evidenceDelay
+	} else if message.GetConsensus().GetBlockResponse() != nil {
+		delay += receiver.blockDelay
 	}
 	if n.drawChance(conditions.delayRate) {
 		delay += n.drawDuration(0, conditions.maxDelay)

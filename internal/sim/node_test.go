@@ -43,6 +43,8 @@ type node struct {
 	judgeLatency  time.Duration
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
+	// blockDelay holds back fetched blocks. Executing them takes no simulated time, so they would otherwise outrun a snapshot.
+	blockDelay time.Duration
 }
 
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.

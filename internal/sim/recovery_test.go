@@ -48,10 +48,11 @@ func TestCatchUpUnderLoad(t *testing.T) {
 				victim := s.getLeader(s.getTerm())
 				loseData(victim)
 				missedCount := len(s.checker.entries)
+				victim.blockDelay = 100 * time.Millisecond
 				victim.start()
 				victim.runUntilRepaired()
 				for _, decision := range s.checker.entries[:missedCount] {
-					if !hasShard(victim.process.store, decision.Entry.GetDecision().GetEncoding()) {
+					if !victim.hasShard(victim.process.store, decision.Entry.GetDecision().GetEncoding()) {
 						s.failf("%v reports a complete history without the shard of entry %d", victim, decision.Index)
 					}
 				}
@@ -147,6 +148,24 @@ func TestPowerLossAtEachWrite(t *testing.T) {
 				s.runFor(10 * time.Millisecond)
 			}
 			s.runUntilAnswered()
+		}
+	})
+}
+
+// TestExecutionDuringSnapshotInstallation makes saving a peer's snapshot slow, so that the old ledger meanwhile
+// executes fetched blocks and takes a snapshot of its own, at a height that the store has already skipped.
+func TestExecutionDuringSnapshotInstallation(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		stopLoad := s.startSteadyLoad(40 * time.Millisecond)
+		s.runFor(3 * time.Second)
+		stopLoad()
+		victim := s.nodes[0] // It saves each snapshot without a delay.
+		victim.diskLatency = 20 * time.Millisecond
+		for victim.blockDelay = 0; victim.blockDelay < 60*time.Millisecond; victim.blockDelay += 2 * time.Millisecond {
+			victim.eraseDisk()
+			victim.start()
+			s.runFor(300 * time.Millisecond)
 		}
 	})
 }

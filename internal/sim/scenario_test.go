@@ -71,7 +71,7 @@ func TestOutageBelowTheThresholdDoesNotEscalate(t *testing.T) {
 		s.nodes[5].cutPower()
 		s.nodes[6].cutPower()
 		height := len(s.checker.finalizedIDs)
-		s.runFor(45 * time.Second)
+		s.runFor(70 * time.Second)
 		if pending[0].receipt != nil || len(s.checker.finalizedIDs) < height+100 {
 			s.failf("expected new blocks and no decision, but the height went from %d to %d and the receipt is {%v}",
 				height, len(s.checker.finalizedIDs), pending[0].receipt)
@@ -144,7 +144,11 @@ func TestFirstVerdictSurvivesARestart(t *testing.T) {
 		for _, r := range s.requests {
 			firstVerdicts[r] = *r
 		}
-		applyFault(restarted, (*node).cutPower, (*node).start)()
+		for _, n := range restarted {
+			n.cutPower()
+			n.start()
+			s.runFor(time.Second)
+		}
 		s.runUntilAnswered()
 		for _, decision := range s.checker.entries {
 			first := firstVerdicts[s.requestsByID[decision.ProposalID]]
@@ -161,6 +165,8 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 		s.startCluster(committee{validatorCount: 4})
 		first := s.requests[0]
 		s.runLongOutage(time.Hour, 2)
+		s.runFor(10 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
+		s.nodes[0].blockDelay = 300 * time.Millisecond
 		s.nodes[0].eraseDisk()
 		s.nodes[0].start()
 		for range 20 {

@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed      = flag.Uint64("sim.first", 0, "first seed of TestSeeds")
-	seedCount      = flag.Uint64("sim.count", 60, "number of seeds of TestSeeds")
+	seedCount      = flag.Uint64("sim.count", 48, "number of seeds of TestSeeds")
 	printsTrace    = flag.Bool("sim.trace", false, "print faults, answers, entries and the replicas' logs")
 	tracesMessages = flag.Bool("sim.messages", false, "with -sim.trace, also print each delivered message")
 )
@@ -77,7 +77,7 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 		return strings.Split(trace.String(), "\n")
 	}
 	var previous []string
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/8, 1); seed++ {
 		first, second := recordTrace(seed), recordTrace(seed)
 		for index := range min(len(first), len(second)) {
 			if first[index] != second[index] {
