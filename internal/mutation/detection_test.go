@@ -1,0 +1,57 @@
+//go:build mutation
+
+package mutation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// writeOverlay writes the patched files and returns the argument of go's -overlay flag.
+func writeOverlay(t *testing.T, patches []patch) string {
+	t.Helper()
+	directory := t.TempDir()
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	replacements := map[string]string{}
+	for path, content := range applyPatches(t, patches) {
+		replacements[path] = writeFile(strconv.Itoa(len(replacements))+".go", []byte(content))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeFile("overlay.json", overlay)
+}
+
+// TestMutantsAreDetected requires a failure of the named test with the expected message,
+// so a mutant that does not compile or that fails for another reason does not count.
+func TestMutantsAreDetected(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches), "-run", "^"+m.testName+"$", m.testPackage)
+			command.Dir = moduleDirectory
+			output, err := command.CombinedOutput()
+			if _, report, hasFailed := strings.Cut(string(output), "--- FAIL: "+m.testName); hasFailed {
+				for line := range strings.Lines(report) {
+					if strings.Contains(line, "_test.go:") && strings.Contains(line, m.expectedMessage) {
+						t.Logf("detected by %s: %.250s", m.testName, strings.TrimSpace(line))
+						return
+					}
+				}
+			}
+			t.Errorf("the mutant survived: expected %s to fail with %q, but go test returned %v:\n%.2000s", m.testName, m.expectedMessage, err, output)
+		})
+	}
+}

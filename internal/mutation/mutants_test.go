@@ -1,0 +1,161 @@
+package mutation
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const (
+	moduleDirectory  = "../.."
+	simPackage       = "./internal/sim"
+	consensusPackage = "./internal/consensus"
+)
+
+// patch replaces the only occurrence of old in file.
+type patch struct{ file, old, replacement string }
+
+// mutant is the product without one safety rule, and the test that must then fail with the expected message.
+type mutant struct {
+	name                  string
+	patches               []patch
+	testPackage, testName string
+	expectedMessage       string
+}
+
+var mutants = []mutant{
+	{
+		"one vote per view", []patch{
+			{"internal/consensus/voter.go", "case !proposedView.isAfter(c.voter.proposedView):", "case c.voter.proposedView.isAfter(proposedView):"},
+			{"internal/consensus/voter.go", "isAfter(maxView(c.voter.votedView, c.highest.getView()))", "isAfter(c.highest.getView())"},
+		},
+		simPackage, "TestTwinLeadersOnOneNetwork", "signed two blocks",
+	},
+	{
+		"first block of a term extends the lock",
+		[]patch{{"internal/consensus/voter.go", " && !getLockedView(candidate).isAfter(parentView)", ""}},
+		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "got true, expected false",
+	},
+	{
+		"finality needs two rounds of one term",
+		[]patch{{"internal/consensus/finality.go", " && node.parent.getView().term == node.getView().term", ""}},
+		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
+	},
+	{
+		"fsync before a vote",
+		[]patch{{"internal/replica/chain.go", "c.syncer.runAfterSync(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
+	},
+	{
+		"fsync before a storage acknowledgement",
+		[]patch{{"internal/replica/statements.go", " && t.shardSyncNumber <= v.syncer.completedCount", ""}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "acknowledged the shard",
+	},
+	{
+		"fdatasync of the log",
+		[]patch{{"internal/storage/wal.go", "err := w.file.SyncData()", "err := error(nil)"}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "was durable",
+	},
+	{
+		"quorum size",
+		[]patch{{"signing/committee.go", "c.GetFaultTolerance())/2 + 1", "c.GetFaultTolerance())/2"}},
+		simPackage, "TestTwinLeadersInSeparatePartitions", "fork",
+	},
+	{
+		"start-up recovery",
+		[]patch{{"internal/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
+		simPackage, "TestSeeds", "before it has caught up",
+	},
+	{
+		"views skipped after a restart",
+		[]patch{{"internal/consensus/recovery.go", "maxView(c.voter.votedView, skipped)", "maxView(c.voter.votedView, view{term: skipped.term})"}},
+		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
+	},
+	{
+		"share budget",
+		[]patch{{"policy/weights.go", "w.scaleLineages(maxSharePPB)", ""}},
+		simPackage, "TestHeavyLineageCannotCarryAHarmfulChange", "a harmful or uncalibrated change committed",
+	},
+	{
+		"lineage rejection budget",
+		[]patch{{"policy/rule.go", "r.Profile.GetLineages()[lineage].GetRejectionBudget()", "r.TotalWeight"}},
+		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+	},
+	{
+		"wait for a slow lineage",
+		[]patch{{"policy/rule.go", "tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))", "tally.Rejecters"}},
+		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+	},
+	{
+		"confirmation count",
+		[]patch{{"policy/validity.go", "Count() > byzantineCount", "Count() >= byzantineCount"}},
+		simPackage, "TestUnconfirmedCitationsDoNotCount", "only f validators confirmed",
+	},
+	{
+		"storage quorum",
+		[]patch{{"internal/ledger/statements.go", "attempt.StoredBy.Count() >= l.log.Committee.GetQuorumSize()", "attempt.StoredBy.Count() > 0"}},
+		simPackage, "TestSeeds", "validators stored the evidence",
+	},
+	{
+		"first verdict is final",
+		[]patch{{"internal/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
+			{"internal/replica/judging.go", " && !isFinal(t.admitted.GetVerdict(v.config.Self))", ""}},
+		simPackage, "TestFirstVerdictSurvivesARestart", "also have another verdict",
+	},
+	{
+		"no lookup of a key during repair",
+		[]patch{{"internal/replica/submission.go", "hadGap || hasGap", "false && (hadGap || hasGap)"}},
+		simPackage, "TestRetriesOutliveTheDuplicateWindow", "two decisions",
+	},
+	{
+		"deadlines pause in an outage",
+		[]patch{{"internal/ledger/clock.go", "min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)", "0"}},
+		simPackage, "TestOutageBelowTheThresholdDoesNotEscalate", "is OUTCOME_ESCALATED",
+	},
+	{
+		"record checksum",
+		[]patch{{"internal/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
+		simPackage, "TestScrubRepairsWithoutAReader", "holds a wrong",
+	},
+	{
+		"no snapshot below an installed one",
+		[]patch{{"internal/replica/snapshots.go", "s.savedHeight = snapshot.Height\n", "\n"}},
+		simPackage, "TestExecutionDuringSnapshotInstallation", "store never had log size",
+	},
+	{
+		"release of closed attempts",
+		[]patch{{"internal/replica/voter.go", "delete(v.tasks, id)", ""}},
+		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
+	},
+}
+
+// applyPatches returns the mutated content of each patched file, by absolute path.
+func applyPatches(t *testing.T, patches []patch) map[string]string {
+	t.Helper()
+	contents := map[string]string{}
+	for _, p := range patches {
+		path, err := filepath.Abs(filepath.Join(moduleDirectory, p.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if contents[path] == "" {
+			original, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			contents[path] = string(original)
+		}
+		if count := strings.Count(contents[path], p.old); count != 1 {
+			t.Fatalf("%s contains %q %d times, expected once: adapt the patch to the source", p.file, p.old, count)
+		}
+		contents[path] = strings.Replace(contents[path], p.old, p.replacement, 1)
+	}
+	return contents
+}
+
+func TestPatchesApply(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { applyPatches(t, m.patches) })
+	}
+}
