@@ -96,7 +96,7 @@ func (n *node) dropUnsyncedWrites() {
 
 // tearWrites returns before with a random subset of the sectors of after, and an appended part cut at any byte.
 func (s *simulation) tearWrites(before, after []byte) []byte {
-	torn := append(before, make([]byte, s.random.IntN(max(len(after)-len(before), 0)+1))...)
+	torn := slices.Concat(before, make([]byte, s.random.IntN(max(len(after)-len(before), 0)+1)))
 	for offset := 0; offset < min(len(torn), len(after)); offset += sectorBytes {
 		if s.drawChance(0.7) {
 			copy(torn[offset:], after[offset:min(offset+sectorBytes, len(after))])
