@@ -57,6 +57,15 @@ func New(items []Item) (*Bundle, error) {
 	return b, nil
 }
 
+// ListItems is the inverse of New.
+func (b *Bundle) ListItems() []Item {
+	items := make([]Item, len(b.Contents))
+	for index, item := range b.Manifest.GetItems() {
+		items[index] = Item{Name: item.GetName(), Kind: item.GetKind(), Content: b.Contents[index], Attestation: item.GetAttestation()}
+	}
+	return items
+}
+
 // Open validates untrusted evidence against manifestDigest and a limit of maxBytes of content.
 // It checks every digest, but no signature: see VerifyAttestations.
 func Open(evidence *pb.Evidence, manifestDigest []byte, maxBytes uint64) (*Bundle, error) {

@@ -43,7 +43,7 @@ func (f *certificateFlags) deliverDecision(ctx context.Context, app *application
 	if f.full {
 		complete, err := cluster.GetFullCertificate(ctx, decision)
 		if err != nil {
-			return errors.Join(app.printDecision(cluster.GetLog(), decision), fmt.Errorf("fetch the full certificate: %w", err))
+			return errors.Join(app.printDecision(decision), fmt.Errorf("fetch the full certificate: %w", err))
 		}
 		decision = complete
 	}
@@ -51,7 +51,7 @@ func (f *certificateFlags) deliverDecision(ctx context.Context, app *application
 	if f.outputPath != "" {
 		writeErr = writeCertificate(f.outputPath, decision)
 	}
-	return errors.Join(app.printDecision(cluster.GetLog(), decision), writeErr)
+	return errors.Join(app.printDecision(decision), writeErr)
 }
 
 // writeCertificate creates the file for its owner only, because it holds the change and possibly the evidence.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -57,6 +58,14 @@ func (f *clusterFlags) callCluster(command *cobra.Command, call func(context.Con
 		return fmt.Errorf("no answer within %s: %w", f.timeout, err)
 	}
 	return err
+}
+
+// fetchConfiguration returns the configuration in force, or fails after the timeout.
+func (f *clusterFlags) fetchConfiguration(ctx context.Context, cluster *client.Client) (*genesis.Log, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	state, err := cluster.GetGovernance(ctx)
+	return state.Log, err
 }
 
 // entrySelector is the argument INDEX|ID.

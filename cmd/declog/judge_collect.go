@@ -104,6 +104,8 @@ func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config
 	if config.Validators, err = replaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
 		return config, err
 	}
+	// A quarantined validator may be down, and its votes do not count.
+	config.Validators = slices.DeleteFunc(config.Validators, (*pb.Validator).GetQuarantined)
 	domains := f.domains
 	for _, domain := range log.ListDomains() {
 		config.Policies = append(config.Policies, domain.Policy)
@@ -128,7 +130,11 @@ type collectReport struct {
 }
 
 func (app *application) collectVotes(ctx context.Context, cluster *client.Client, flags *collectFlags, arguments []string) error {
-	config, err := flags.buildConfig(cluster.GetLog(), arguments)
+	log, err := flags.fetchConfiguration(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	config, err := flags.buildConfig(log, arguments)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -39,14 +40,28 @@ The timeout applies to each entry, and not at all with --follow.`,
 			return errors.Join(reader.printEntries(command.Context(), cluster, output, app.jsonOutput), output.Flush())
 		},
 	}
-	reader.cluster.addFlags(command, defaultReadTimeout)
-	command.Flags().Uint64Var(&reader.firstIndex, "from", 0, "start at index `N`")
-	command.Flags().Uint64Var(&reader.count, "count", 0, "stop after `N` entries; 0 means no limit")
+	reader.addFlags(command)
 	command.Flags().BoolVar(&reader.follow, "follow", false, "wait for new entries until interrupted")
 	return command
 }
 
+func (l *logCommand) addFlags(command *cobra.Command) {
+	l.cluster.addFlags(command, defaultReadTimeout)
+	command.Flags().Uint64Var(&l.firstIndex, "from", 0, "start at index `N`")
+	command.Flags().Uint64Var(&l.count, "count", 0, "stop after `N` entries; 0 means no limit")
+}
+
 func (l *logCommand) printEntries(ctx context.Context, cluster *client.Client, output *bufio.Writer, asJSON bool) error {
+	return l.readEntries(ctx, cluster, func(decision *verify.Decision) error {
+		if err := writeLogLine(output, decision, asJSON); err != nil || !l.follow {
+			return err
+		}
+		return output.Flush()
+	})
+}
+
+// readEntries calls handleEntry for each entry of the selected range.
+func (l *logCommand) readEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(l.cluster.timeout, func() { cancel(context.DeadlineExceeded) })
@@ -66,7 +81,7 @@ func (l *logCommand) printEntries(ctx context.Context, cluster *client.Client, o
 			return err
 		}
 		stallTimer.Stop() // A slow consumer of the output is not a stalled cluster.
-		if err := writeLogLine(output, decision, asJSON); err != nil {
+		if err := handleEntry(decision); err != nil {
 			return err
 		}
 		if decision.Index-l.firstIndex+1 == l.count {
@@ -74,15 +89,13 @@ func (l *logCommand) printEntries(ctx context.Context, cluster *client.Client, o
 		}
 		if !l.follow {
 			stallTimer.Reset(l.cluster.timeout)
-		} else if err := output.Flush(); err != nil {
-			return err
 		}
 	}
 	return nil
 }
 
 func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {
-	summary := summarizeDecision(decision)
+	summary := audit.SummarizeDecision(decision)
 	if asJSON {
 		return writeJSON(output, summary)
 	}

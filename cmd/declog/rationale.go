@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/audit"
 )
 
 // rationaleTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.
@@ -62,7 +63,7 @@ func (app *application) printRationales(ctx context.Context, cluster *client.Cli
 			validator := cluster.GetLog().Validators[reference.Validator]
 			text, err := cluster.GetRationale(ctx, reference)
 			reports[index] = rationaleReport{
-				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: formatEnum(reference.Verdict), Text: string(text),
+				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict), Text: string(text),
 			}
 			if err != nil {
 				reports[index].Error = err.Error()

@@ -44,7 +44,7 @@ Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.`,
 					return err
 				}
 			}
-			if err := app.printDecision(log, decision); err != nil {
+			if err := app.printDecision(decision); err != nil {
 				return err
 			}
 			return convertOutcome(decision.Outcome)

@@ -26,7 +26,8 @@ const mockAPIKey = "mock-key"
 // and otherwise cites the first record of each eligible item.
 type mockAPI struct {
 	// status, if not 0, replaces the answer.
-	status atomic.Int64
+	status                  atomic.Int64
+	callCount, failureCount atomic.Int64
 	// requests maps each model to its latest chatRequest.
 	requests sync.Map
 }
@@ -34,7 +35,9 @@ type mockAPI struct {
 func (m *mockAPI) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	var chat chatRequest
 	var data promptData
+	m.callCount.Add(1)
 	if status := m.status.Load(); status != 0 {
+		m.failureCount.Add(1)
 		response.WriteHeader(int(status))
 	} else if request.URL.Path != "/v1/chat/completions" || request.Header.Get("Authorization") != "Bearer "+mockAPIKey ||
 		json.NewDecoder(request.Body).Decode(&chat) != nil || json.Unmarshal([]byte(chat.Messages[1].Content), &data) != nil {

@@ -21,7 +21,7 @@ var (
 	}
 )
 
-// Votes is a complete table of labelled votes: every validator has one verdict on every case.
+// Votes is a complete table of labelled votes: every validator that is not quarantined has one verdict on every case.
 type Votes struct {
 	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
 	Validators []*pb.Validator
@@ -66,7 +66,7 @@ func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
 	}
 	for _, labelled := range r.cases {
 		for index, validator := range r.Validators {
-			if labelled.getVerdict(index) == pb.Verdict_VERDICT_UNSPECIFIED {
+			if labelled.getVerdict(index) == pb.Verdict_VERDICT_UNSPECIFIED && !validator.GetQuarantined() {
 				return nil, fmt.Errorf("line %d: item %q of domain %q has no vote of validator %q; record a judge that did not answer as abstain",
 					labelled.firstLine, labelled.item, labelled.domain, validator.GetName())
 			}

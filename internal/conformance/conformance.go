@@ -152,10 +152,7 @@ func (c *checker) checkConcurrency(ctx context.Context) error {
 }
 
 func appendItems(source *bundle.Bundle, contents [][]byte) (*bundle.Bundle, error) {
-	var items []bundle.Item
-	for index, item := range source.Manifest.GetItems() {
-		items = append(items, bundle.Item{Name: item.GetName(), Kind: item.GetKind(), Content: source.Contents[index], Attestation: item.GetAttestation()})
-	}
+	items := source.ListItems()
 	for index, content := range contents {
 		items = append(items, bundle.Item{Name: fmt.Sprintf("tool-output-%d", index+1), Kind: "tool-output", Content: content})
 	}

@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// RecountNotice accompanies every recount.
+const RecountNotice = "An entry holds only the votes that were ordered before its decision. " +
+	"An undetermined entry lacks enough recorded votes, but later votes or other evidence might have committed it."
+
+// Results of a recount.
+const (
+	// ResultPasses means that the remaining recorded votes satisfy the commit rule.
+	ResultPasses = "passes"
+	// ResultUndetermined means that they do not, but that endorsements which the entry does not record could.
+	ResultUndetermined = "undetermined"
+	// ResultFails means that no further endorsement could.
+	ResultFails = "fails"
+)
+
+const attestorPrefix = "attestor:"
+
+// Exclusion is what a recount leaves out.
+type Exclusion struct {
+	validators validatorset.Set
+	attestors  []string
+}
+
+// ParseExclusion resolves names of lineages, sources, validators and attestors. A prefix such as "source:" selects the
+// kind. With "attestor:", the name need not be registered, since it may have been revoked.
+func ParseExclusion(log *genesis.Log, names []string) (*Exclusion, error) {
+	members := map[string]validatorset.Set{}
+	for index, validator := range log.Validators {
+		keys := []string{"validator:" + validator.GetName(), "lineage:" + validator.GetLineage()}
+		for _, source := range validator.GetSources() {
+			keys = append(keys, "source:"+source)
+		}
+		for _, key := range keys {
+			members[key] = members[key].Union(validatorset.New(index))
+		}
+	}
+	for _, attestor := range log.Configuration.GetAttestors() {
+		members[attestorPrefix+attestor.GetName()] = validatorset.Set{}
+	}
+	exclusion := &Exclusion{}
+	for _, name := range names {
+		matches := slices.DeleteFunc([]string{name, "lineage:" + name, "source:" + name, "validator:" + name, attestorPrefix + name}, func(key string) bool {
+			_, isKnown := members[key]
+			return !isKnown && (key != name || !strings.HasPrefix(name, attestorPrefix))
+		})
+		if len(matches) == 0 {
+			return nil, fmt.Errorf("%q is not a lineage, source, validator or attestor of this log; for a revoked attestor, write %s%s", name, attestorPrefix, name)
+		} else if len(matches) > 1 {
+			return nil, fmt.Errorf("%q is ambiguous, expected one of %q", name, matches)
+		}
+		exclusion.validators = exclusion.validators.Union(members[matches[0]])
+		if attestor, isAttestor := strings.CutPrefix(matches[0], attestorPrefix); isAttestor {
+			exclusion.attestors = append(exclusion.attestors, attestor)
+		}
+	}
+	return exclusion, nil
+}
+
+// Recount is the result for one committed entry. Weights are effective weights.
+type Recount struct {
+	Result string `json:"result"`
+	// RemainingWeight is that of the recorded endorsements that still count.
+	RemainingWeight uint64 `json:"remaining_weight"`
+	// PossibleWeight adds every validator that might still have given an endorsement that counts.
+	PossibleWeight uint64 `json:"possible_weight"`
+	// Obligations names those that relied on an excluded attestor.
+	Obligations []string `json:"obligations,omitempty"`
+}
+
+// RecountDecision applies the rule of a committed decision again, as if the excluded validators had abstained and the
+// excluded attestors had signed nothing. Confirmations of citations stand. It calls getManifest only if an obligation
+// accepts both an excluded attestor and another.
+func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func() (*pb.Manifest, error)) (Recount, error) {
+	var recount Recount
+	record := decision.Entry.GetDecision()
+	endorsers := decision.Endorsers.Subtract(e.validators)
+	possible := validatorset.NewRange(len(decision.Configuration.Validators)).Subtract(decodeBitmap(record.GetVotes().GetRejectedBy())).Subtract(e.validators)
+	var manifest *pb.Manifest
+	for index, obligation := range decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest()).Policy.Source.GetObligations() {
+		remaining := slices.DeleteFunc(slices.Clone(obligation.GetAttestors()), e.excludesAttestor)
+		if len(remaining) == len(obligation.GetAttestors()) {
+			continue
+		}
+		if len(remaining) > 0 && manifest == nil {
+			var err error
+			if manifest, err = getManifest(); err != nil {
+				return Recount{}, err
+			}
+		}
+		isSupport := func(item *pb.Item) bool {
+			return item.GetKind() == obligation.GetItemKind() && slices.Contains(remaining, item.GetAttestation().GetAttestor())
+		}
+		var unsupported validatorset.Set
+		for _, row := range record.GetVotes().GetCitations() {
+			citation := row.GetCitation()
+			if row.GetVerdict() == pb.Verdict_VERDICT_ENDORSE && int(citation.GetObligation()) == index+1 && !isSupport(getByNumber(manifest.GetItems(), citation.GetItem())) {
+				unsupported = unsupported.Union(findValidCiters(decision, row))
+			}
+		}
+		if !unsupported.IsEmpty() {
+			endorsers, recount.Obligations = endorsers.Subtract(unsupported), append(recount.Obligations, obligation.GetName())
+		}
+		if !slices.ContainsFunc(manifest.GetItems(), isSupport) {
+			possible = validatorset.Set{}
+		}
+	}
+	commits := func(endorsers validatorset.Set) bool {
+		tally := policy.Tally{Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true}
+		return decision.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+	}
+	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)
+	switch {
+	case commits(endorsers):
+		recount.Result = ResultPasses
+	case commits(possible):
+		recount.Result = ResultUndetermined
+	default:
+		recount.Result = ResultFails
+	}
+	return recount, nil
+}
+
+func (e *Exclusion) excludesAttestor(name string) bool { return slices.Contains(e.attestors, name) }

@@ -1,0 +1,213 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Summary is one line of 'declog log --json'.
+type Summary struct {
+	Index            uint64   `json:"index"`
+	Outcome          string   `json:"outcome"`
+	EscalationReason string   `json:"escalation_reason,omitempty"`
+	Lineages         []string `json:"lineages,omitempty"`
+	Reason           string   `json:"reason"`
+	ProposalID       string   `json:"proposal_id"`
+	Time             string   `json:"time"`
+	Client           string   `json:"client"`
+	IdempotencyKey   string   `json:"idempotency_key"`
+	Domain           string   `json:"domain"`
+	Change           struct {
+		Action   string          `json:"action"`
+		Resource string          `json:"resource"`
+		Content  json.RawMessage `json:"content"`
+	} `json:"change"`
+	ManifestDigest  string `json:"manifest_digest"`
+	EndorsingWeight uint64 `json:"endorsing_weight"`
+	RejectingWeight uint64 `json:"rejecting_weight"`
+	Threshold       uint64 `json:"threshold"`
+	TotalWeight     uint64 `json:"total_weight"`
+}
+
+// Report is the output of submit, get and verify.
+type Report struct {
+	Summary
+	Votes       []LineageVotes `json:"votes"`
+	Objections  []Objection    `json:"objections"`
+	Abstentions []Abstention   `json:"abstentions"`
+	LogID       string         `json:"log_id"`
+	LogSize     uint64         `json:"log_size"`
+	Full        bool           `json:"full"`
+	Simulation  bool           `json:"simulation"`
+}
+
+// LineageVotes holds effective weights. Weight without a valid vote at the time of the decision is abstaining.
+type LineageVotes struct {
+	Lineage          string `json:"lineage"`
+	Weight           uint64 `json:"weight"`
+	Endorsing        uint64 `json:"endorsing"`
+	Rejecting        uint64 `json:"rejecting"`
+	Abstaining       uint64 `json:"abstaining"`
+	RejectionBudget  uint64 `json:"rejection_budget"`
+	AbstentionBudget uint64 `json:"abstention_budget"`
+}
+
+// Objection is a citation of valid rejections.
+type Objection struct {
+	ValidatorCount int    `json:"validator_count"`
+	Obligation     string `json:"obligation,omitempty"`
+	Item           uint32 `json:"item,omitempty"`
+	// ItemName is known only in a full certificate.
+	ItemName string `json:"item_name,omitempty"`
+	Location string `json:"location,omitempty"`
+
+	obligationDescription string
+}
+
+// Abstention counts the validators that abstained for one reason.
+type Abstention struct {
+	ValidatorCount int    `json:"validator_count"`
+	Reason         string `json:"reason"`
+}
+
+// FormatEnum returns the name of value in lower case and without the prefix of its type, or "" if it is unspecified.
+func FormatEnum(value protoreflect.Enum) string {
+	values := value.Descriptor().Values()
+	named := values.ByNumber(value.Number())
+	if named == nil || value.Number() == 0 {
+		return ""
+	}
+	prefix := strings.TrimSuffix(string(values.ByNumber(0).Name()), "UNSPECIFIED")
+	return strings.ToLower(strings.TrimPrefix(string(named.Name()), prefix))
+}
+
+// SummarizeDecision returns the summary of any entry.
+func SummarizeDecision(decision *verify.Decision) Summary {
+	record, proposal := decision.Entry.GetDecision(), decision.GetProposal()
+	summary := Summary{
+		Index:            decision.Index,
+		Outcome:          FormatEnum(decision.Outcome),
+		EscalationReason: FormatEnum(record.GetEscalationReason()),
+		Lineages:         record.GetLineages(),
+		Reason:           decision.Describe(),
+		ProposalID:       decision.ProposalID.String(),
+		Time:             time.UnixMilli(decision.Entry.GetLedgerTimeMs()).UTC().Format("2006-01-02T15:04:05.000Z"),
+		Client:           proposal.GetClient(),
+		IdempotencyKey:   proposal.GetIdempotencyKey(),
+		Domain:           record.GetDomain(),
+		ManifestDigest:   fmt.Sprintf("%x", proposal.GetManifestDigest()),
+		EndorsingWeight:  decision.EndorsingWeight,
+		RejectingWeight:  decision.RejectingWeight,
+		Threshold:        decision.Threshold,
+		TotalWeight:      decision.TotalWeight,
+	}
+	change := proposal.GetChange()
+	summary.Change.Action, summary.Change.Resource = change.GetAction(), change.GetResource()
+	summary.Change.Content = json.RawMessage(change.GetContent())
+	return summary
+}
+
+// BuildReport returns the report of an entry that has a certificate.
+func BuildReport(decision *verify.Decision) Report {
+	report := Report{
+		Summary:     SummarizeDecision(decision),
+		Votes:       listLineageVotes(decision),
+		Objections:  listObjections(decision),
+		Abstentions: []Abstention{},
+		LogID:       decision.Configuration.ID.String(),
+		LogSize:     decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(),
+		Full:        decision.IsFull,
+		Simulation:  decision.IsSimulation,
+	}
+	for _, row := range decision.Entry.GetDecision().GetVotes().GetAbstentions() {
+		report.Abstentions = append(report.Abstentions, Abstention{decodeBitmap(row.GetValidators()).Count(), FormatEnum(row.GetReason())})
+	}
+	return report
+}
+
+// decodeBitmap decodes a bitmap of a verified entry.
+func decodeBitmap(bitmap []byte) validatorset.Set {
+	set, _ := validatorset.Decode(bitmap, validatorset.MaxValidators)
+	return set
+}
+
+func listLineageVotes(decision *verify.Decision) []LineageVotes {
+	votes, rule := []LineageVotes{}, decision.Rule
+	if rule == nil {
+		return votes
+	}
+	for index, lineage := range rule.Lineages {
+		budgets := rule.Profile.GetLineages()[index]
+		endorsing, rejecting := rule.SumWeight(lineage.Members.Intersect(decision.Endorsers)), rule.SumWeight(lineage.Members.Intersect(decision.Rejecters))
+		votes = append(votes, LineageVotes{
+			Lineage: lineage.Name, Weight: lineage.Weight,
+			Endorsing: endorsing, Rejecting: rejecting, Abstaining: lineage.Weight - endorsing - rejecting,
+			RejectionBudget: budgets.GetRejectionBudget(), AbstentionBudget: budgets.GetAbstentionBudget(),
+		})
+	}
+	return votes
+}
+
+// listObjections returns the citations of the valid rejections, the most frequent first.
+func listObjections(decision *verify.Decision) []Objection {
+	objections, record := []Objection{}, decision.Entry.GetDecision()
+	domain := decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest())
+	if domain == nil {
+		return objections
+	}
+	for _, row := range record.GetVotes().GetCitations() {
+		citation := row.GetCitation()
+		count := decodeBitmap(row.GetCitedBy()).Intersect(decision.Rejecters).Count()
+		if count == 0 {
+			continue
+		}
+		obligation := getByNumber(domain.Policy.Source.GetObligations(), citation.GetObligation())
+		item := getByNumber(decision.Certificate.GetEvidence().GetManifest().GetItems(), citation.GetItem())
+		objections = append(objections, Objection{
+			ValidatorCount: count, Obligation: obligation.GetName(), obligationDescription: obligation.GetDescription(),
+			Item: citation.GetItem(), ItemName: item.GetName(), Location: citation.GetLocation(),
+		})
+	}
+	slices.SortStableFunc(objections, func(a, b Objection) int { return b.ValidatorCount - a.ValidatorCount })
+	return objections
+}
+
+// getByNumber returns the element with the given 1-based number, or nil.
+func getByNumber[T any](elements []*T, number uint32) *T {
+	if number == 0 || uint64(number) > uint64(len(elements)) {
+		return nil
+	}
+	return elements[number-1]
+}
+
+// Describe returns the objection in one line.
+func (o Objection) Describe() string {
+	subject := "the change"
+	if o.Obligation != "" {
+		subject = fmt.Sprintf("%s (%s)", o.Obligation, strings.TrimSuffix(o.obligationDescription, "."))
+	}
+	if o.Item == 0 {
+		return "no evidence supports " + subject
+	}
+	return DescribeLocation(o.Item, o.ItemName, o.Location) + " is cited against " + subject
+}
+
+// DescribeLocation names a cited location. itemName and location may be empty.
+func DescribeLocation(item uint32, itemName, location string) string {
+	source := fmt.Sprintf("evidence item %d", item)
+	if itemName != "" {
+		source += fmt.Sprintf(" (%s)", itemName)
+	}
+	if location != "" {
+		source += " at " + location
+	}
+	return source
+}
