@@ -1,20 +1,44 @@
 package judge
 
 import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// OpenCase validates a case that belongs to no proposal. It does not verify attestor signatures.
-func OpenCase(change *pb.Change, evidence *pb.Evidence, policy *justification.Policy, expiresAtMs int64, maxBundleBytes uint64) (*justification.Case, error) {
+const maxCachedPolicies = 64
+
+// CaseOpener validates cases that belong to no proposal and come with their own policy. It is safe for concurrent use.
+type CaseOpener struct {
+	maxBundleBytes uint64
+	policies       *lru.Cache[signing.Digest, *justification.Policy]
+}
+
+// NewCaseOpener returns an opener that refuses evidence of more than maxBundleBytes.
+func NewCaseOpener(maxBundleBytes uint64) *CaseOpener {
+	policies, _ := lru.New[signing.Digest, *justification.Policy](maxCachedPolicies) // It fails only for a size below 1.
+	return &CaseOpener{maxBundleBytes: maxBundleBytes, policies: policies}
+}
+
+// OpenCase does not verify attestor signatures.
+func (o *CaseOpener) OpenCase(change *pb.Change, evidence *pb.Evidence, source *pb.Policy, expiresAtMs int64) (*justification.Case, error) {
+	policy, isCached := o.policies.Get(signing.HashPolicy(source))
+	if !isCached {
+		var err error
+		if policy, err = justification.CompilePolicy(source); err != nil {
+			return nil, err
+		}
+		o.policies.Add(policy.Digest, policy)
+	}
 	parsed, err := justification.ParseChange(change)
 	if err != nil {
 		return nil, err
 	}
 	manifestDigest := signing.HashManifest(evidence.GetManifest())
-	opened, err := bundle.Open(evidence, manifestDigest[:], maxBundleBytes)
+	opened, err := bundle.Open(evidence, manifestDigest[:], o.maxBundleBytes)
 	if err != nil {
 		return nil, err
 	}

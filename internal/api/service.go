@@ -13,7 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/replica"
-	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -23,8 +23,8 @@ type service struct {
 	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
 	prepareSlots *semaphore.Weighted
 	// calibrationSlot limits the decoding of calibration cases to one core.
-	calibrationSlot     *semaphore.Weighted
-	calibrationPolicies map[string]*justification.Policy
+	calibrationSlot *semaphore.Weighted
+	caseOpener      *judge.CaseOpener
 	// configurations holds earlier configurations by sequence.
 	configurations *lru.Cache[uint64, *genesis.Log]
 }
@@ -32,7 +32,7 @@ type service struct {
 func newService(config Config) *service {
 	return &service{
 		config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
-		calibrationSlot: semaphore.NewWeighted(1), calibrationPolicies: map[string]*justification.Policy{},
+		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(),
 	}
 }

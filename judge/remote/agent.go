@@ -20,13 +20,16 @@ import (
 // ErrUnavailable means that the agent is down or busy and has not assessed the case. The call may be repeated.
 var ErrUnavailable = errors.New("agent is unavailable")
 
+var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open", ErrUnavailable)
+
 // agent applies the limits, the circuit breaker and the version check to the calls of one client.
 type agent struct {
 	version string
 	client  *Client
 	options Options
 	logger  *slog.Logger
-	breaker breaker
+	// The breakers are separate so that calibration cases can neither open that of live proposals nor hold its probe.
+	liveBreaker, shadowBreaker breaker
 	// admitted counts live calls that run or wait. running counts all calls that run, and shadows those of calibration.
 	admitted, running, shadows *semaphore.Weighted
 	// nextWarningAt is in Unix nanoseconds.
@@ -57,11 +60,16 @@ func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Jud
 		return judge.Judgment{}, fmt.Errorf("%w: max_queued cases are waiting", ErrUnavailable)
 	}
 	defer a.admitted.Release(1)
-	if err := a.running.Acquire(ctx, 1); err != nil {
-		return judge.Judgment{}, err
+	if !a.running.TryAcquire(1) {
+		if a.liveBreaker.isOpen() {
+			return judge.Judgment{}, errBreakerOpen
+		}
+		if err := a.running.Acquire(ctx, 1); err != nil {
+			return judge.Judgment{}, err
+		}
 	}
 	defer a.running.Release(1)
-	return a.callAgent(ctx, c)
+	return a.callAgent(ctx, c, &a.liveBreaker)
 }
 
 // judgeShadow uses at most half of the calls, and starts none while a live case waits.
@@ -74,14 +82,17 @@ func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.J
 		return judge.Judgment{}, fmt.Errorf("%w: live proposals use all of max_concurrency", ErrUnavailable)
 	}
 	defer a.running.Release(1)
-	return a.callAgent(ctx, c)
+	return a.callAgent(ctx, c, &a.shadowBreaker)
 }
 
-func (a *agent) callAgent(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
 	startedAt := time.Now()
-	isAdmitted, isProbe := a.breaker.admitCall(startedAt)
+	isAdmitted, isProbe := circuit.admitCall(startedAt)
 	if !isAdmitted {
-		return judge.Judgment{}, fmt.Errorf("%w: its circuit breaker is open", ErrUnavailable)
+		return judge.Judgment{}, errBreakerOpen
+	}
+	if isProbe {
+		a.client.Close() // A connection to a host that went silent would otherwise last until TCP times out.
 	}
 	callCtx, cancel := context.WithTimeout(ctx, a.options.CallTimeout)
 	defer cancel()
@@ -109,8 +120,8 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case) (judge.Jud
 		result, err = resultInconclusive, nil
 		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)}
 	}
-	if a.breaker.recordResult(time.Now(), isProbe, result) {
-		a.logger.Warn("the agent's circuit breaker changed state", "open", a.breaker.isOpen(), "error", cause)
+	if circuit.recordResult(time.Now(), isProbe, result) {
+		a.logger.Warn("the agent's circuit breaker changed state", "open", circuit.isOpen(), "shadow", circuit == &a.shadowBreaker, "error", cause)
 	}
 	return judgment, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,7 +91,7 @@ func encodeKey(key signing.PrivateKey) string {
 	return base64.StdEncoding.EncodeToString(key.GetPublicKey())
 }
 
-func TestAgentReceivesTheCaseUnchanged(t *testing.T) {
+func TestAgentReplacesStaleSocketAndReceivesTheCase(t *testing.T) {
 	directory, err := os.MkdirTemp("", "agent") // The path of a Unix socket is too short for t.TempDir.
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
@@ -100,7 +101,15 @@ func TestAgentReceivesTheCaseUnchanged(t *testing.T) {
 	})
 	requireNoError(t, err)
 	received := make(chan *justification.Case, 1)
-	address := startAgent(t, "unix:"+filepath.Join(directory, "socket"), "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	path := filepath.Join(directory, "socket")
+	stale, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	requireNoError(t, err)
+	if _, err := Listen(unixPrefix+path, "", nil); err == nil {
+		t.Fatal("Listen replaced a socket that is in use")
+	}
+	stale.SetUnlinkOnClose(false)
+	requireNoError(t, stale.Close())
+	address := startAgent(t, unixPrefix+path, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 		received <- c
 		return newRejecter("v1")(ctx, c)
 	}))
@@ -219,7 +228,7 @@ func TestTimeoutsAbstainAndOpenTheBreaker(t *testing.T) {
 			t.Fatalf("vote is %v with error %v, expected a timeout", judgment.Vote, err)
 		}
 	}
-	if !router.agents["v1"].breaker.isOpen() {
+	if !router.agents["v1"].liveBreaker.isOpen() {
 		t.Error("the breaker is closed")
 	}
 }
@@ -239,7 +248,7 @@ func TestOnlyOutagesOpenTheBreaker(t *testing.T) {
 				t.Fatalf("cause %q: error is %v", cause, err)
 			}
 		}
-		if router.agents["v1"].breaker.isOpen() != isOutage {
+		if router.agents["v1"].liveBreaker.isOpen() != isOutage {
 			t.Fatalf("cause %q: the breaker's state is not %v", cause, isOutage)
 		}
 	}
@@ -284,6 +293,7 @@ func FuzzAssembleCase(f *testing.F) {
 		data = append(data, request.GetChunk()...)
 		return nil
 	}, buildCase(f, "v1")))
+	opener := judge.NewCaseOpener(maxCaseBytes)
 	f.Add(header, data)
 	f.Add(header, data[1:])
 	f.Add([]byte{}, data)
@@ -292,7 +302,7 @@ func FuzzAssembleCase(f *testing.F) {
 		if signing.Unmarshal(header, first) != nil {
 			return
 		}
-		c, err := assembleCase(slices.Values([]*pb.JudgeRequest{first, {Part: &pb.JudgeRequest_Chunk{Chunk: data}}}))
+		c, err := assembleCase(opener, slices.Values([]*pb.JudgeRequest{first, {Part: &pb.JudgeRequest_Chunk{Chunk: data}}}))
 		if err == nil && !bytes.Equal(slices.Concat(c.Bundle.Contents...), data) {
 			t.Error("the contents differ from the chunks")
 		}

@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"net"
 	"net/http"
+	"os"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,10 +44,25 @@ func Listen(address, validatorKey string, key signing.PrivateKey) (*Server, erro
 	if server.tlsConfig, err = local.buildTLSConfig(key, identity.NewServerConfig); err != nil {
 		return nil, err
 	}
+	if local.network == "unix" {
+		removeStaleSocket(local.address)
+	}
 	if server.listener, err = net.Listen(local.network, local.address); err != nil {
 		return nil, err
 	}
 	return server, nil
+}
+
+// removeStaleSocket removes the socket file that a killed agent left. If that fails, binding reports the conflict.
+func removeStaleSocket(path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != fs.ModeSocket {
+		return
+	}
+	if connection, err := net.DialTimeout("unix", path, dialTimeout); err == nil {
+		_ = connection.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		_ = os.Remove(path)
+	}
 }
 
 // GetAddress returns the bound address in the form of Config.Address.
@@ -58,7 +76,7 @@ func (s *Server) GetAddress() string {
 // Serve answers with agent until ctx ends, and then returns nil. The agent must set Judgment.Version,
 // and wrap ErrUnavailable in errors that do not depend on the case.
 func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
-	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
+	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes)}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
 	server := &http.Server{Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil), ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error
@@ -73,10 +91,13 @@ func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
 	return err
 }
 
-type service struct{ agent judge.Judge }
+type service struct {
+	agent  judge.Judge
+	opener *judge.CaseOpener
+}
 
 func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.JudgeRequest]) (*pb.JudgeResponse, error) {
-	judged, err := assembleCase(func(yield func(*pb.JudgeRequest) bool) {
+	judged, err := assembleCase(s.opener, func(yield func(*pb.JudgeRequest) bool) {
 		for stream.Receive() && yield(stream.Msg()) {
 		}
 	})
@@ -95,7 +116,7 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 }
 
 // assembleCase is the inverse of sendCase.
-func assembleCase(requests iter.Seq[*pb.JudgeRequest]) (*justification.Case, error) {
+func assembleCase(opener *judge.CaseOpener, requests iter.Seq[*pb.JudgeRequest]) (*justification.Case, error) {
 	var header *pb.CaseHeader
 	var data []byte
 	for request := range requests {
@@ -119,9 +140,5 @@ func assembleCase(requests iter.Seq[*pb.JudgeRequest]) (*justification.Case, err
 	if len(data) > 0 {
 		return nil, fmt.Errorf("stream has %d bytes after the last item", len(data))
 	}
-	policy, err := justification.CompilePolicy(header.GetPolicy())
-	if err != nil {
-		return nil, err
-	}
-	return judge.OpenCase(header.GetChange(), evidence, policy, header.GetExpiresAtMs(), maxCaseBytes)
+	return opener.OpenCase(header.GetChange(), evidence, header.GetPolicy(), header.GetExpiresAtMs())
 }
