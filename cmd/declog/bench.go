@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -17,10 +18,12 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/bench"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 )
+
+// benchGCPercent leaves more CPU time to validators that share the machine with the load generator.
+const benchGCPercent = 400
 
 type benchFlags struct {
 	validatorCount, clientCount                    int
@@ -92,7 +95,7 @@ func (f *benchFlags) resolve() (err error) {
 }
 
 func (app *application) runBench(ctx context.Context, flags *benchFlags) (*bench.Report, error) {
-	node.TuneGarbageCollector()
+	debug.SetGCPercent(benchGCPercent)
 	options := flags.options
 	options.Scenario, options.Duration = flags.load.Scenario, flags.load.Duration
 	options.Logger = slog.New(slog.NewTextHandler(app.stderr, nil))

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"encoding/pem"
 	"fmt"
@@ -114,6 +115,9 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		Policies:       domains.ListPolicies(),
 		Parameters:     genesis.NewDefaultParameters(),
 	}
+	parameters := configuration.Parameters
+	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
+	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)
 	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}, operators: map[string]signing.PrivateKey{}}
 	for _, validator := range validators {
 		key := signing.GenerateKey()
