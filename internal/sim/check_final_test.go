@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -39,6 +40,9 @@ func (s *simulation) runUntilAnswered() {
 
 // findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.
 func (s *simulation) findUnansweredRequest() error {
+	if s.operator.pending != nil {
+		return errors.New("the operator's action is not in the log")
+	}
 	for _, r := range s.requests {
 		index, isKeyDecided := s.checker.indexesByKey[r.proposal.GetIdempotencyKey()]
 		isDecided := isKeyDecided && s.checker.entries[index].ProposalID == r.proposalID
@@ -102,7 +106,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil {
 			lastErr = err
 		}
-		if !n.exceedsByzantineCount && !n.hasShard(p.store, decision.Entry.GetDecision().GetEncoding()) {
+		if record := decision.Entry.GetDecision(); record != nil && !n.exceedsByzantineCount && !n.hasShard(p.store, record.GetEncoding()) {
 			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
 		}
 	}
@@ -121,9 +125,13 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 
 // checkEvidenceIsRetrievable restores the bundle of every entry through a random honest node.
 func (s *simulation) checkEvidenceIsRetrievable() {
-	outstandingCount := len(s.checker.entries)
+	outstandingCount := 0
 	runningNodes := slices.DeleteFunc(s.listHonestNodes(), func(n *node) bool { return n.process == nil })
 	for _, decision := range s.checker.entries {
+		if decision.Entry.GetDecision() == nil {
+			continue
+		}
+		outstandingCount++
 		n, expected := drawElement(s, runningNodes), s.requestsByID[decision.ProposalID].source.Bundle
 		n.process.replica.RetrieveBundle(decision.Entry.GetDecision(), func(restored *bundle.Bundle, err error) {
 			if outstandingCount--; err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {

@@ -64,15 +64,15 @@ func (c *checker) checkReceipt(p *process, r *request, index uint64) error {
 	if view == nil {
 		return replica.ErrUnavailable
 	}
-	encoded, readErr := p.store.GetEntries(index, 1, math.MaxInt32)
+	entry, readErr := p.readEntry(index)
+	configuration, configurationErr := c.operator.loadConfiguration(p, entry.GetConfiguration())
 	proof, proofErr := p.store.ProveInclusion(index, view.Certificate.GetHeader().GetCheckpoint().GetLogSize())
-	if err := errors.Join(readErr, proofErr); err != nil {
+	if err := errors.Join(readErr, configurationErr, proofErr); err != nil {
 		c.checkReadError(p, view, err)
 		return err
 	}
-	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: c.log.ID[:], Entry: &pb.Entry{}, InclusionProof: proof, Checkpoint: view.Certificate}
-	requireNoError(signing.Unmarshal(encoded[0], receipt.Entry))
-	receipt.Profile = c.log.FindProfile(receipt.Entry.GetDecision().GetProfileDigest())
+	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: c.log.ID[:], Entry: entry, InclusionProof: proof, Checkpoint: view.Certificate}
+	configuration.AttachExcerpt(receipt)
 	decision, err := c.verifier.VerifyCertificate(receipt)
 	if err == nil {
 		err = decision.CheckProposal(r.proposal)
@@ -106,6 +106,10 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 		c.failf("the log has an invalid entry: %v", err)
 	}
 	c.entries = append(c.entries, decision)
+	if entry.GetGovernance() != nil {
+		c.operator.applyEntry(entry)
+		return
+	}
 	r := c.requestsByID[decision.ProposalID]
 	if r == nil {
 		c.failf("entry %d decides a proposal that no client made", entry.GetIndex())

@@ -60,7 +60,7 @@ type request struct {
 
 func (s *simulation) submit(options requestOptions) *request {
 	issuedAtMs := startTimeMs + s.now.Truncate(evidenceLifetime/2).Milliseconds()
-	source := mustSucceed(s.committee.getGenerator(issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
+	source := mustSucceed(s.committee.getGenerator(s.bundleShape, issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
 	key := options.reusedKey
 	if key == "" {
 		key = fmt.Sprint("request-", len(s.requests))

@@ -30,6 +30,7 @@ type committee struct {
 
 type generatorKey struct {
 	committee
+	shape      workload.Shape
 	issuedAtMs int64
 }
 
@@ -56,10 +57,10 @@ func (c committee) getFixture() *genesistest.Fixture {
 	})
 }
 
-func (c committee) getGenerator(issuedAtMs int64) *workload.Generator {
-	return loadOrBuild(&generators, generatorKey{c, issuedAtMs}, func() *workload.Generator {
+func (c committee) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
+	return loadOrBuild(&generators, generatorKey{c, shape, issuedAtMs}, func() *workload.Generator {
 		fixture := c.getFixture()
-		return mustSucceed(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: issuedAtMs}))
+		return mustSucceed(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
 	})
 }
 

@@ -105,7 +105,7 @@ func (s *simulation) tearWrites(before, after []byte) []byte {
 	return torn
 }
 
-// corruptFile inverts a bit, or a run of bytes, in a random file. It spares the last copy of the identity,
+// corruptFile removes a random file, or inverts bits in a run of its bytes. It spares the last copy of the identity,
 // without which the store refuses to open.
 func (n *node) corruptFile() {
 	names := slices.DeleteFunc(listFiles(n.disk.files, dataDirectory), func(name string) bool { return path.Base(name) == "identity.1" })
@@ -114,7 +114,9 @@ func (n *node) corruptFile() {
 	}
 	name := drawElement(n.simulation, names)
 	content := readFile(n.disk.files, name)
-	if len(content) == 0 {
+	if n.disk.hasDamage = true; len(content) == 0 || n.drawChance(0.15) {
+		n.tracef("%v: remove %s", n, name)
+		requireNoError(n.disk.files.Remove(name))
 		return
 	}
 	offset := n.random.IntN(len(content))
@@ -123,7 +125,6 @@ func (n *node) corruptFile() {
 		damaged[index] ^= 1 << n.random.IntN(8)
 	}
 	n.tracef("%v: corrupt %d bytes of %s at offset %d", n, len(damaged), name, offset)
-	n.disk.hasDamage = true
 	file := mustSucceed(n.disk.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
 	mustSucceed(file.WriteAt(damaged, int64(offset)))
 	requireNoError(errors.Join(file.Sync(), file.Close()))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/workload"
 )
 
 // committees lists the sizes from 4 to 64 with their relative frequencies. Where it is feasible, f exceeds the default.
@@ -41,6 +43,10 @@ func (s *simulation) drawCommittee() committee {
 func runRandomFaults(s *simulation) {
 	s.createCluster(s.drawCommittee())
 	s.network.baseLatency = drawElement(s, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
+	s.network.encodesMessages = s.drawChance(0.1)
+	if s.drawChance(0.03) {
+		s.bundleShape = workload.Typical
+	}
 	injector := s.assignRoles()
 	for _, n := range s.nodes {
 		n.blockDelay = s.drawDuration(0, drawElement(s, []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond}))
@@ -53,6 +59,9 @@ func runRandomFaults(s *simulation) {
 		duration, requestCount = 2*duration, 8*requestCount
 	}
 	s.startLoad(requestCount, duration)
+	for range drawElement(s, []int{0, 0, 0, 0, 0, 0, 1, 3}) {
+		s.runAfter(s.drawDuration(0, duration), s.operator.changeConfiguration)
+	}
 	kinds := injector.listKinds()
 	kinds = drawSubset(s, kinds, 1+s.random.IntN(len(kinds)))
 	for range 1 + s.random.IntN(12) {
@@ -93,6 +102,7 @@ func (s *simulation) assignRoles() faultInjector {
 		} else {
 			n.setBehaviors(behaviors...)
 		}
+		n.staysDown = s.drawChance(0.2)
 	}
 	return faultInjector{simulation: s, byzantine: faulty[:byzantineCount], expendable: faulty[byzantineCount:]}
 }

@@ -11,6 +11,8 @@ import (
 // network holds the conditions of all links. Without faults, each lane of a link delivers in order.
 type network struct {
 	baseLatency time.Duration
+	// encodesMessages gives each receiver a decoded copy. Otherwise all share the sender's message, which costs less.
+	encodesMessages bool
 	// links is indexed by the sending and the receiving node.
 	links [][]link
 
@@ -55,6 +57,12 @@ func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessa
 	route := &conditions.links[n.index][receiver.index]
 	if receiver.validator == n.validator || target == nil || route.blockCount > 0 || n.drawChance(conditions.lossRate) {
 		return
+	}
+	if conditions.encodesMessages {
+		encoded := signing.Marshal(message)
+		if message = (&pb.PeerMessage{}); signing.Unmarshal(encoded, message) != nil {
+			n.failf("%v sent a message that does not decode", n)
+		}
 	}
 	deliver := func() {
 		if n.tracesMessages {

@@ -38,6 +38,8 @@ type node struct {
 	// isByzantine nodes are exempt from all checks.
 	isByzantine bool
 	behaviors   []adversary.Behavior
+	// staysDown makes the heal cut the power of a Byzantine node instead of starting it.
+	staysDown bool
 
 	clockOffset   time.Duration
 	judgeLatency  time.Duration

@@ -32,11 +32,11 @@ func (r *request) checkOutcome(outcome pb.Outcome, reason pb.EscalationReason) {
 func (s *simulation) submitPending(count int, options requestOptions) []*request {
 	end := applyFault(s.nodes, func(n *node) { n.judgeLatency = 3 * time.Second }, func(n *node) { n.judgeLatency = 0 })
 	defer end()
+	var pending []*request
 	for range count {
-		s.submit(options)
+		pending = append(pending, s.submit(options))
 	}
 	s.runFor(500 * time.Millisecond)
-	pending := s.requests[len(s.requests)-count:]
 	for _, r := range pending {
 		if !r.isStored || r.receipt != nil {
 			s.failf("%v is not pending with stored evidence", r)

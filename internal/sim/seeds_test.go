@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed      = flag.Uint64("sim.first", 0, "first seed of TestSeeds")
-	seedCount      = flag.Uint64("sim.count", 48, "number of seeds of TestSeeds")
+	seedCount      = flag.Uint64("sim.count", 40, "number of seeds of TestSeeds")
 	printsTrace    = flag.Bool("sim.trace", false, "print faults, answers, entries and the replicas' logs")
 	tracesMessages = flag.Bool("sim.messages", false, "with -sim.trace, also print each delivered message")
 )

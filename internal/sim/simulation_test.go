@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -42,6 +43,8 @@ type simulation struct {
 	// Outcomes and evidence are then not checked.
 	exceedsByzantineCount bool
 
+	operator     *operator
+	bundleShape  workload.Shape
 	requests     []*request
 	requestsByID map[signing.Digest]*request
 
@@ -92,7 +95,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 func (s *simulation) createCluster(members committee) {
 	s.committee, s.fixture = members, members.getFixture()
 	s.log, s.nodesByValidator = s.fixture.Log, make([][]*node, members.validatorCount)
-	s.checker = newChecker(s)
+	s.checker, s.operator = newChecker(s), newOperator(s)
 	for validator := range members.validatorCount {
 		s.addNode(validator)
 	}
@@ -127,7 +130,10 @@ func (s *simulation) heal() {
 			n.kill()
 			n.behaviors = nil
 		}
-		if isTwin := n.index != n.validator; !isTwin || !s.exceedsByzantineCount {
+		switch isTwin := n.index != n.validator; {
+		case n.staysDown && !s.exceedsByzantineCount:
+			n.cutPower()
+		case !isTwin || !s.exceedsByzantineCount:
 			n.start()
 		}
 	}
