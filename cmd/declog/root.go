@@ -58,6 +58,7 @@ func newRootCommand(app *application) *cobra.Command {
 	}
 	root.PersistentFlags().BoolVar(&app.jsonOutput, "json", false, "print JSON")
 	root.AddCommand(
+		newPlanCommand(app),
 		newSubmitCommand(app),
 		newGetCommand(app),
 		newLogCommand(app),

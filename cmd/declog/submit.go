@@ -14,6 +14,7 @@ import (
 type submitCommand struct {
 	cluster        clusterFlags
 	certificate    certificateFlags
+	plan           planFlags
 	idempotencyKey string
 	detach         bool
 	printRequest   bool
@@ -22,31 +23,39 @@ type submitCommand struct {
 func newSubmitCommand(app *application) *cobra.Command {
 	var submit submitCommand
 	command := &cobra.Command{
-		Use:   "submit FILE --config C",
+		Use:   "submit (FILE | --terraform-plan FILE) --config C",
 		Short: "Submit a proposal and wait for its verified decision",
 		Long: `Submit the change and the evidence that a proposal file names, wait for the decision and verify its certificate.
 Repeating the command is safe: it returns the first decision.
+With --terraform-plan, submit each change of the plan with the evidence in its workspace, and store the certificates
+there. The exit code is 0 only if all changes commit.
 
 Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2 usage.`,
 		Example: "  declog submit D/examples/commit.json --config D/client.toml --certificate receipt.json",
-		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("idempotency-key") && submit.idempotencyKey == "" {
 				return newUsageError("--idempotency-key is empty")
 			}
 			return submit.cluster.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				if submit.plan.path != "" {
+					return submit.runPlan(ctx, app, cluster)
+				}
 				return submit.run(ctx, app, cluster, arguments[0])
 			})
 		},
 	}
 	submit.cluster.addFlags(command, defaultDecisionTimeout)
 	submit.certificate.addFlags(command)
+	submit.plan.addFlags(command)
 	command.Flags().StringVar(&submit.idempotencyKey, "idempotency-key", "", "use `KEY` instead of the file's key or the digest of the proposal")
 	command.Flags().BoolVar(&submit.detach, "detach", false, "print the proposal ID once a quorum has stored the evidence; exit 0 then does not mean committed")
 	command.Flags().BoolVar(&submit.printRequest, "print-request", false, "print the signed JSON body of a Submit call instead of sending it")
 	for _, certificateFlag := range []string{"certificate", "full"} {
 		command.MarkFlagsMutuallyExclusive("detach", certificateFlag)
 		command.MarkFlagsMutuallyExclusive("print-request", certificateFlag)
+	}
+	for _, proposalFlag := range []string{"certificate", "detach", "idempotency-key", "print-request"} {
+		command.MarkFlagsMutuallyExclusive("terraform-plan", proposalFlag)
 	}
 	return command
 }

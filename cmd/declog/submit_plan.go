@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// planConcurrency is the number of a plan's proposals that are pending at once.
+const planConcurrency = 16
+
+// runPlan submits every change of the plan, also after a refusal, so that one run shows all that blocks it.
+func (s *submitCommand) runPlan(ctx context.Context, app *application, cluster *client.Client) error {
+	workspace, err := s.plan.loadWorkspace(terraform.CreateWorkspace)
+	if err != nil {
+		return err
+	}
+	// Nothing is submitted unless all evidence is readable. The bundles are read again later, which bounds memory.
+	for _, change := range workspace.Changes {
+		if _, err := readPlanRequest(cluster, workspace, change); err != nil {
+			return fmt.Errorf("resource %s: %w", change.Address, err)
+		}
+	}
+	reports, failures := listChangeReports(workspace), make([]error, len(workspace.Changes))
+	var group errgroup.Group
+	group.SetLimit(planConcurrency)
+	for index, change := range workspace.Changes {
+		group.Go(func() error {
+			report := &reports[index]
+			decision, err := s.submitPlanChange(ctx, cluster, workspace, change)
+			if err != nil {
+				report.Status, report.Reason, failures[index] = "undecided", err.Error(), err
+				return nil
+			}
+			report.Status, report.Index, report.ProposalID = formatEnum(decision.Outcome), &decision.Index, decision.ProposalID.String()
+			report.Reason, failures[index] = strings.Join(append([]string{decision.Describe()}, change.Gaps...), "; "), convertOutcome(decision.Outcome)
+			return nil
+		})
+	}
+	_ = group.Wait() // Each result is in reports and failures.
+	committedCount, failure := combineFailures(failures)
+	summary := fmt.Sprintf("%d of %d changes committed", committedCount, len(reports))
+	if err := app.printPlanReport(planReport{Summary: summary, Changes: reports}); err != nil {
+		return err
+	}
+	return failure
+}
+
+func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (client.Request, error) {
+	evidence, err := client.ReadEvidenceDirectories(cluster.GetLog().Parameters.GetMaxBundleBytes(),
+		workspace.GetEvidenceDirectory(change), workspace.GetSharedEvidenceDirectory())
+	if err != nil {
+		return client.Request{}, err
+	}
+	// A refusal for lack of evidence would use up one of the change's few attempts.
+	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
+		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", workspace.GetEvidenceDirectory(change))
+	}
+	return client.Request{Change: change.Change, Bundle: evidence}, nil
+}
+
+func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (*verify.Decision, error) {
+	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
+	path := workspace.GetCertificatePath(change)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	request, err := readPlanRequest(cluster, workspace, change)
+	if err != nil {
+		return nil, err
+	}
+	decision, err := cluster.Submit(ctx, request)
+	if err == nil && s.certificate.full {
+		decision, err = cluster.GetFullCertificate(ctx, decision)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, &exitError{code: exitNoDecision, err: fmt.Errorf("no decision within %s; submit the plan again: %w", s.cluster.timeout, err)}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decision, writeCertificate(path, decision)
+}
+
+// combineFailures returns the number of nil elements, and an error with the most serious exit code of the others.
+func combineFailures(failures []error) (successCount int, combined error) {
+	var codes []int
+	for _, failure := range failures {
+		if exit, hasCode := errors.AsType[*exitError](failure); hasCode {
+			codes = append(codes, exit.code)
+		} else if failure != nil {
+			codes = append(codes, exitFailure)
+		}
+	}
+	if len(codes) > 0 {
+		combined = &exitError{code: slices.Min(codes)}
+	}
+	return len(failures) - len(codes), combined
+}

@@ -1,0 +1,39 @@
+# plan.json is the output of `tofu show -json` for this configuration and the state in terraform.tfstate.
+# The integration test of the package terraform regenerates it.
+
+terraform {
+  required_providers {
+    aws = {
+      source = "registry.terraform.io/hashicorp/aws"
+    }
+  }
+}
+
+variable "database_clients" {
+  description = "With 0.0.0.0/0, the validators refuse the plan."
+  default     = "10.20.0.0/16"
+}
+
+resource "aws_vpc_security_group_ingress_rule" "reporting" {
+  security_group_id = "sg-0123456789abcdef0"
+  ip_protocol       = "tcp"
+  cidr_ipv4         = var.database_clients
+  from_port         = 5432
+  to_port           = 5432
+}
+
+resource "aws_iam_role_policy" "read_reports" {
+  name = "read-reports"
+  role = "analyst"
+  policy = jsonencode({
+    Version = "2012-10-17"
+    Statement = [{
+      Effect    = "Allow"
+      Action    = ["s3:GetObject"]
+      Resource  = "arn:aws:s3:::example-reports/*"
+      Condition = { DateLessThan = { "aws:CurrentTime" = timeadd(plantimestamp(), "72h") } }
+    }]
+  })
+}
+
+# The state also holds aws_cloudwatch_log_group.legacy. It is absent here, so the plan deletes it.

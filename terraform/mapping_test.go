@@ -1,0 +1,203 @@
+package terraform_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+const (
+	sshRule     = `"security_group_id":"sg-1","type":"ingress","protocol":"tcp","from_port":22,"to_port":22`
+	readGrant   = `{"Effect":"Allow","Action":"s3:GetObject","Resource":"arn:aws:s3:::logs/2026/*"}`
+	denial      = `{"Effect":"Deny","Action":"s3:*","Resource":"*"}`
+	readSummary = `access.grant arn:aws:s3:::logs/2026 role/ci ["s3:GetObject"] ["arn:aws:s3:::logs/2026/*"] `
+)
+
+func formatPlan(resourceType, change string) string {
+	return fmt.Sprintf(`{"format_version":"1.2","timestamp":"2026-03-01T00:00:00Z","resource_changes":[
+		{"address":"%s.a","type":"%[1]s","name":"a","provider_name":"registry.opentofu.org/hashicorp/aws","change":{%s}}]}`, resourceType, change)
+}
+
+func formatRolePolicy(statements ...string) string {
+	return fmt.Sprintf(`{"role":"ci","policy":%q}`, `{"Version":"2012-10-17","Statement":[`+strings.Join(statements, ",")+`]}`)
+}
+
+func listChangesWithKey(t *testing.T, text, digestKey string) []terraform.Change {
+	t.Helper()
+	plan, err := terraform.ParsePlan(strings.NewReader(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	changes, err := plan.ListChanges([]byte(digestKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return changes
+}
+
+func listChanges(t *testing.T, text string) []terraform.Change {
+	t.Helper()
+	return listChangesWithKey(t, text, "key")
+}
+
+// summarizeChanges returns one line for each change, without the members that depend on the time of the plan.
+func summarizeChanges(changes []terraform.Change) []string {
+	var summaries []string
+	for _, change := range changes {
+		fields := []string{change.GetAction(), change.GetResource()}
+		for _, member := range gjson.GetMany(change.GetContent(), "direction", "protocol", "cidr", "from_port", "to_port", "principal", "actions", "resources", "duration_hours") {
+			if member.Exists() {
+				fields = append(fields, member.String())
+			}
+		}
+		if change.GetAction() == terraform.ActionUnmapped {
+			fields = []string{"unmapped:", strings.Join(change.Gaps, "; ")}
+		}
+		summaries = append(summaries, strings.Join(fields, " "))
+	}
+	return summaries
+}
+
+func checkSummaries(t *testing.T, changes []terraform.Change, expected []string) {
+	t.Helper()
+	if actual := summarizeChanges(changes); !slices.Equal(actual, expected) {
+		t.Errorf("changes are\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+	}
+}
+
+var mappingCases = map[string]struct {
+	resourceType, change string
+	expected             []string
+}{
+	"no-op": {"aws_instance", `"actions":["no-op"],"before":{},"after":{}`, nil},
+	"read":  {"aws_ami", `"actions":["read"],"after":{}`, nil},
+	"forget": {"aws_s3_bucket", `"actions":["forget"],"before":{"arn":"arn:aws:s3:::logs"}`,
+		[]string{`unmapped: actions "forget" have no mapping`}},
+	"deletion": {"aws_db_instance", `"actions":["delete"],"before":{"arn":"arn:db","password":"secret"},"before_sensitive":{"password":true}`,
+		[]string{"data.delete arn:db"}},
+	"deletion without values": {"aws_db_instance", `"actions":["delete"]`, []string{`unmapped: actions "delete" have no mapping`}},
+	"replacement": {"aws_s3_bucket", `"actions":["create","delete"],"before":{"arn":"arn:aws:s3:::logs"},"after":{},"after_unknown":{"arn":true}`,
+		[]string{"data.delete arn:aws:s3:::logs", "unmapped: no domain covers the creation or update of a data store"}},
+	"rule with a repeated range": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8","10.0.0.0/8"],"ipv6_cidr_blocks":["::/0"]}`,
+		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "firewall.add_rule security-group/sg-1 ingress tcp ::/0 22 22"}},
+	"rule with an unknown range": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["0.0.0.0/0",null]},"after_unknown":{"cidr_blocks":[false,true]}`,
+		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 0.0.0.0/0 22 22", "unmapped: attribute cidr_blocks is unknown"}},
+	"rule with an unknown port": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_unknown":{"to_port":true}`,
+		[]string{"unmapped: attribute to_port is unknown"}},
+	"rule that is marked on one side": {"aws_security_group_rule", `"actions":["delete","create"],"before":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_sensitive":{"cidr_blocks":true}`,
+		[]string{"unmapped: attribute cidr_blocks is sensitive"}},
+	"rule for a group": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"self":true}`,
+		[]string{"unmapped: a rule's peer is a security group or a prefix list, not a CIDR"}},
+	"rule with a future attribute": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"],"invert":true}`,
+		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "unmapped: attribute invert has no mapping"}},
+	"icmp": {"aws_vpc_security_group_ingress_rule", `"actions":["delete"],"before":{"security_group_id":"sg-1","ip_protocol":"icmp","cidr_ipv4":"10.0.0.0/8"}`,
+		[]string{"unmapped: a rule's protocol is not tcp, udp or all"}},
+	"all protocols ignore the ports": {"aws_vpc_security_group_ingress_rule", `"actions":["create"],"after":{"security_group_id":"sg-1","ip_protocol":"-1","from_port":443,"to_port":443,"cidr_ipv4":"0.0.0.0/0"}`,
+		[]string{"firewall.add_rule security-group/sg-1 ingress all 0.0.0.0/0 0 65535"}},
+	"tag update": {"aws_security_group", `"actions":["update"],"before":{"id":"sg-1"},"after":{"id":"sg-1","tags":{"a":"b"}}`,
+		[]string{"unmapped: attribute tags has no mapping"}},
+	"group without rules": {"aws_security_group", `"actions":["delete"],"before":{"id":"sg-1"}`, []string{"unmapped: no domain covers the changed attributes"}},
+	"added statement": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial) + `,"after":` + formatRolePolicy(denial, readGrant),
+		[]string{readSummary + "876000"}},
+	"expiring grant": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Condition":{"DateLessThan":{"aws:CurrentTime":"2026-03-01T07:30:00Z"}},`, 1)),
+		[]string{readSummary + "8"}},
+	"removed condition": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Condition":{"Bool":{"aws:SecureTransport":"true"}},`, 1)) + `,"after":` + formatRolePolicy(readGrant),
+		[]string{readSummary + "876000"}},
+	"removed denial": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial, readGrant) + `,"after":` + formatRolePolicy(readGrant),
+		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes"}},
+	"NotAction": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","NotAction":"s3:*","Resource":"*"}`),
+		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes"}},
+	"all tables keep the wildcard": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","Action":["dynamodb:Scan"],"Resource":["arn:aws:dynamodb:r:1:table/*"]}`),
+		[]string{`access.grant arn:aws:dynamodb:r:1:table/* role/ci ["dynamodb:Scan"] ["arn:aws:dynamodb:r:1:table/*"] 876000`}},
+	"duplicate member in a statement": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Action":"*",`, 1)),
+		[]string{"unmapped: attribute policy is not an IAM policy document"}},
+	"revocation": {"aws_iam_role_policy", `"actions":["delete"],"before":` + formatRolePolicy(readGrant), []string{"unmapped: no domain covers the revocation of access"}},
+}
+
+func TestResourcesMapToChanges(t *testing.T) {
+	for name, test := range mappingCases {
+		t.Run(name, func(t *testing.T) {
+			checkSummaries(t, listChanges(t, formatPlan(test.resourceType, test.change)), test.expected)
+		})
+	}
+}
+
+func TestDeletionNeedsTimestampAndAWSProvider(t *testing.T) {
+	plan := formatPlan("aws_s3_bucket", `"actions":["delete"],"before":{"arn":"arn:aws:s3:::logs"}`)
+	checkSummaries(t, listChanges(t, strings.Replace(plan, `"timestamp"`, `"other"`, 1)),
+		[]string{"unmapped: the plan has no timestamp, which a deletion needs"})
+	checkSummaries(t, listChanges(t, strings.Replace(plan, "/hashicorp/", "/other/", 1)),
+		[]string{"unmapped: resource type aws_s3_bucket of provider registry.opentofu.org/other/aws has no mapping"})
+}
+
+func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
+	getContent := func(marked, unmarked, digestKey string) string {
+		change := fmt.Sprintf(`"actions":["create"],"after":{"password":%q,"user_data":%q},"after_sensitive":{"password":true}`, marked, unmarked)
+		return listChangesWithKey(t, formatPlan("aws_instance", change), digestKey)[0].GetContent()
+	}
+	content := getContent("secret-1", "secret-2", "key")
+	if strings.Contains(content, "secret") {
+		t.Errorf("content %s reveals a value", content)
+	}
+	if getContent("secret-3", "secret-2", "key") != content {
+		t.Error("a sensitive value reaches the digest")
+	}
+	if getContent("secret-1", "secret-3", "key") == content || getContent("secret-1", "secret-2", "other key") == content {
+		t.Error("the digest ignores an unmarked value or the key")
+	}
+}
+
+func TestTextEncodingsGiveSameChanges(t *testing.T) {
+	test := mappingCases["deletion"]
+	plan := strings.ReplaceAll(formatPlan(test.resourceType, test.change), "\n", "\r\n")
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkSummaries(t, listChanges(t, wide), test.expected)
+	checkSummaries(t, listChanges(t, "\ufeff"+plan), test.expected)
+}
+
+func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                "invalid JSON",
+		"PK\x03\x04":      "invalid JSON",
+		`{}`:              "format_version",
+		`{"@level":1} {}`: "invalid JSON",
+		`{"format_version":"2.0","planned_values":{}}`:                           "format_version",
+		`{"format_version":"1.0","values":{}}`:                                   "may be a state",
+		`{"format_version":"1.2","planned_values":{},"errored":true}`:            "planning failed",
+		`{"format_version":"1.2","planned_values":{},"action_invocations":[{}]}`: "action_invocations",
+		`{"format_version":"1.2","resource_changes":[{"address":"a"}]}`:          "no change.actions",
+		`{"format_version":"1.2","resource_changes":{}}`:                         `"/resource_changes"`,
+		`{"format_version":"1.2","resource_changes":[],"resource_changes":[]}`:   "duplicate key",
+	} {
+		if _, err := terraform.ParsePlan(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %q is %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+// FuzzListChanges checks that a resource with an effect always gives a change.
+func FuzzListChanges(f *testing.F) {
+	for _, test := range mappingCases {
+		f.Add(formatPlan(test.resourceType, test.change))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		plan, err := terraform.ParsePlan(strings.NewReader(text))
+		if err != nil {
+			return
+		}
+		changes, err := plan.ListChanges(nil)
+		action := gjson.Get(text, "resource_changes.0.change.actions.0").Str
+		if err == nil && len(changes) == 0 && slices.Contains([]string{"create", "update", "delete"}, action) {
+			t.Errorf("a resource with the action %q gives no change", action)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+//go:build integration
+
+package terraform_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidwall/pretty"
+)
+
+var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
+
+// providerConfiguration disables each request that the provider makes on its own, and points it at a local server.
+const providerConfiguration = `provider "aws" {
+  region                      = "eu-west-1"
+  access_key                  = "example"
+  secret_key                  = "example"
+  skip_credentials_validation = true
+  skip_metadata_api_check     = true
+  skip_requesting_account_id  = true
+}`
+
+// createPlan runs OpenTofu on a copy of sourceDirectory. The AWS provider is in the directory plugins beside
+// the bin directory of tofu, where conda-forge installs it.
+func createPlan(t *testing.T, sourceDirectory string) []byte {
+	t.Helper()
+	executable, err := exec.LookPath("tofu")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		t.Errorf("planning made the request %s %s, expected none", request.Method, request.URL)
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer server.Close()
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, os.DirFS(sourceDirectory)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(directory, "provider.tf"), []byte(providerConfiguration), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var output []byte
+	for _, arguments := range [][]string{
+		{"init", "-plugin-dir", filepath.Join(filepath.Dir(executable), "..", "plugins")},
+		{"plan", "-refresh=false", "-out", "plan"},
+		{"show", "-json", "plan"},
+	} {
+		var stderr bytes.Buffer
+		command := exec.CommandContext(t.Context(), executable, arguments...)
+		command.Dir, command.Stderr = directory, &stderr
+		command.Env = []string{"HOME=" + directory, "AWS_EC2_METADATA_DISABLED=true", "AWS_ENDPOINT_URL=" + server.URL}
+		if output, err = command.Output(); err != nil {
+			t.Fatalf("tofu %s: %v\n%s", arguments[0], err, &stderr)
+		}
+	}
+	return output
+}
+
+func TestOpenTofuReproducesExamplePlan(t *testing.T) {
+	t.Parallel()
+	const examplePath = "../examples/terraform/plan.json"
+	plan := createPlan(t, filepath.Dir(examplePath))
+	if *updateExample {
+		if err := os.WriteFile(examplePath, pretty.PrettyOptions(plan, &pretty.Options{Width: 120, Indent: "  "}), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	example, err := os.ReadFile(examplePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual, expected := summarizeChanges(listChanges(t, string(plan))), summarizeChanges(listChanges(t, string(example)))
+	if len(actual) != 3 || !slices.Equal(actual, expected) {
+		t.Errorf("changes are %q, expected the three changes %q", actual, expected)
+	}
+}
+
+func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
+	t.Parallel()
+	plan := createPlan(t, "testdata/mixed")
+	changes := listChanges(t, string(plan))
+	checkSummaries(t, changes, []string{
+		"data.delete arn:aws:logs:eu-west-1:111122223333:log-group:old",
+		"unmapped: no domain covers the creation or update of a data store",
+		`access.grant arn:aws:s3:::logs user/bob ["s3:GetObject"] ["arn:aws:s3:::logs/*"] 876000`,
+		"firewall.add_rule terraform/aws_security_group.new ingress tcp 0.0.0.0/0 22 22",
+		"firewall.add_rule terraform/aws_security_group.new ingress tcp ::/0 22 22",
+		"firewall.add_rule terraform/aws_security_group.new egress all 10.0.0.0/8 0 65535",
+		"firewall.remove_rule security-group/sg-2 ingress tcp 10.2.0.0/16 443 443",
+		"firewall.add_rule security-group/sg-2 ingress tcp 10.3.0.0/16 443 443",
+		"firewall.add_rule security-group/sg-1 egress udp 10.0.0.2/32 53 53",
+		"unmapped: attribute security_group_id is unknown",
+		"unmapped: resource type aws_ssm_parameter of provider registry.terraform.io/hashicorp/aws has no mapping",
+		"firewall.add_rule security-group/sg-1 egress all fd00::/8 0 65535",
+		"unmapped: a provisioner runs commands",
+		"unmapped: attribute cidr_ipv4 is sensitive",
+	})
+	for _, secret := range []string{"marked-secret", "198.51.100.77"} {
+		if !bytes.Contains(plan, []byte(secret)) || bytes.Contains(fmt.Append(nil, changes), []byte(secret)) {
+			t.Errorf("%q must be in the plan and in none of the changes", secret)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package terraform
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	digestKeyFile     = "digest.key"
+	digestKeyBytes    = 32
+	evidenceDirectory = "evidence"
+)
+
+var unsafeNameCharacters = regexp.MustCompile(`[^A-Za-z0-9_.]+`)
+
+// Workspace is the directory in which a pipeline collects the evidence and the certificates of one plan.
+type Workspace struct {
+	Directory string
+	Changes   []Change
+}
+
+// GetDefaultDirectory returns the workspace beside a plan file: plan.declog for plan.json.
+func GetDefaultDirectory(planPath string) string {
+	return strings.TrimSuffix(planPath, ".json") + ".declog"
+}
+
+// CreateWorkspace creates or completes directory, with a subdirectory and a change.json for each change of plan.
+func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
+	if err := os.MkdirAll(filepath.Join(directory, evidenceDirectory), 0o700); err != nil {
+		return nil, err
+	}
+	keyPath := filepath.Join(directory, digestKeyFile)
+	if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) {
+		key := make([]byte, digestKeyBytes)
+		_, _ = rand.Read(key) // Never fails.
+		if err := os.WriteFile(keyPath, key, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	workspace, err := OpenWorkspace(directory, plan)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range workspace.Changes {
+		if err := workspace.writeChange(change); err != nil {
+			return nil, err
+		}
+	}
+	return workspace, nil
+}
+
+// OpenWorkspace writes nothing. The changes come from plan, never from the files in directory.
+func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
+	keyPath := filepath.Join(directory, digestKeyFile)
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the workspace of a plan: %w", directory, err)
+	}
+	if len(key) != digestKeyBytes {
+		return nil, fmt.Errorf("%s has %d bytes, expected %d", keyPath, len(key), digestKeyBytes)
+	}
+	changes, err := plan.ListChanges(key)
+	if err != nil {
+		return nil, err
+	}
+	return &Workspace{Directory: directory, Changes: changes}, nil
+}
+
+func (w *Workspace) writeChange(change Change) error {
+	if err := os.MkdirAll(w.GetEvidenceDirectory(change), 0o700); err != nil {
+		return err
+	}
+	text, err := json.Marshal(
+		attributes{"action": change.GetAction(), "resource": change.GetResource(), "content": jsontext.Value(change.GetContent())},
+		json.Deterministic(true), jsontext.WithIndent("  "))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(w.GetChangeDirectory(change), "change.json"), append(text, '\n'), 0o600)
+}
+
+// GetChangeDirectory returns the subdirectory of a change. Its name depends on nothing but the change.
+func (w *Workspace) GetChangeDirectory(change Change) string {
+	name := unsafeNameCharacters.ReplaceAllString(change.Address, "_")
+	return filepath.Join(w.Directory, fmt.Sprintf("%.100s-%.16s", name, change.GetDigest().String()))
+}
+
+// GetEvidenceDirectory returns the directory whose files are submitted with one change.
+func (w *Workspace) GetEvidenceDirectory(change Change) string {
+	return filepath.Join(w.GetChangeDirectory(change), evidenceDirectory)
+}
+
+// GetSharedEvidenceDirectory returns the directory whose files are submitted with every change.
+func (w *Workspace) GetSharedEvidenceDirectory() string {
+	return filepath.Join(w.Directory, evidenceDirectory)
+}
+
+// GetCertificatePath returns the file that holds the certificate of a change.
+func (w *Workspace) GetCertificatePath(change Change) string {
+	return filepath.Join(w.GetChangeDirectory(change), "certificate.json")
+}
