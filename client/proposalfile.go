@@ -46,20 +46,31 @@ func ReadProposalFile(path string) (Request, error) {
 // ReadProposalFileWithLimit reads a proposal file, the evidence files that it names, and their attestations.
 // It refuses evidence of more than maxBundleBytes before it reads any.
 func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, error) {
-	text, err := readJSONFile(path)
+	file, err := readProposalFile(path)
 	if err != nil {
-		return Request{}, fmt.Errorf("read proposal: %w", err)
+		return Request{}, err
 	}
-	file, err := parseProposalFile(text)
-	if err != nil {
-		return Request{}, fmt.Errorf("%s: %w", path, err)
-	}
-	change := &pb.Change{Action: file.Change.Action, Resource: file.Change.Resource, Content: string(file.Change.Content)}
 	evidence, err := readBundle(path, file.Evidence, maxBundleBytes)
 	if err != nil {
 		return Request{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Request{IdempotencyKey: file.IdempotencyKey, Change: change, Bundle: evidence}, nil
+	return Request{IdempotencyKey: file.IdempotencyKey, Change: file.getChange(), Bundle: evidence}, nil
+}
+
+func readProposalFile(path string) (*proposalFile, error) {
+	text, err := readJSONFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read proposal: %w", err)
+	}
+	file, err := parseProposalFile(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+func (f *proposalFile) getChange() *pb.Change {
+	return &pb.Change{Action: f.Change.Action, Resource: f.Change.Resource, Content: string(f.Change.Content)}
 }
 
 // parseProposalFile also makes the change's content canonical.

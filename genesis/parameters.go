@@ -29,6 +29,7 @@ func NewDefaultParameters() *pb.Parameters {
 		SnapshotIntervalBlocks: 512,
 		BlockIntervalMs:        20,
 		LeaderTimeoutMs:        700,
+		ExecutionWindowMs:      3_600_000,
 	}
 }
 
@@ -49,6 +50,7 @@ func validateParameters(p *pb.Parameters) error {
 		{"snapshot_interval_blocks", int64(p.GetSnapshotIntervalBlocks()), math.MaxInt32},
 		{"block_interval_ms", p.GetBlockIntervalMs(), maxDurationMs},
 		{"leader_timeout_ms", p.GetLeaderTimeoutMs(), maxDurationMs},
+		{"execution_window_ms", p.GetExecutionWindowMs(), maxDurationMs},
 	} {
 		if field.value < 1 || field.value > field.max {
 			return fmt.Errorf("parameter %s is %d, expected 1 to %d", field.name, field.value, field.max)

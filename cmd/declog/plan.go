@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,63 +46,6 @@ func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform
 	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
 }
 
-// planChangeReport is one change in the output of plan, submit and gate.
-type planChangeReport struct {
-	Address   string          `json:"address"`
-	Action    string          `json:"action"`
-	Resource  string          `json:"resource"`
-	Content   json.RawMessage `json:"content"`
-	Directory string          `json:"directory"`
-	// Status is an outcome or "undecided" after submit, and "passed" or "blocked" after gate.
-	Status     string  `json:"status,omitempty"`
-	Index      *uint64 `json:"index,omitempty"`
-	ProposalID string  `json:"proposal_id,omitempty"`
-	Reason     string  `json:"reason,omitempty"`
-}
-
-// planReport is the output of plan, submit and gate.
-type planReport struct {
-	Summary string             `json:"summary"`
-	Changes []planChangeReport `json:"changes"`
-}
-
-func listChangeReports(workspace *terraform.Workspace) []planChangeReport {
-	reports := make([]planChangeReport, len(workspace.Changes))
-	for index, change := range workspace.Changes {
-		reports[index] = planChangeReport{
-			Address: change.Address, Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent()),
-			Directory: workspace.GetChangeDirectory(change), Reason: strings.Join(change.Gaps, "; "),
-		}
-	}
-	return reports
-}
-
-func (app *application) printPlanReport(report planReport) error {
-	if app.jsonOutput {
-		return app.printJSON(report)
-	}
-	var text strings.Builder
-	for _, change := range report.Changes {
-		heading := change.Action + " " + change.Resource
-		if change.Status != "" {
-			heading = change.Status + ": " + heading
-		}
-		if change.Index != nil {
-			heading += fmt.Sprintf(" (entry %d)", *change.Index)
-		}
-		fmt.Fprintln(&text, escapeText(heading))
-		if change.Action != terraform.ActionUnmapped {
-			fmt.Fprintln(&text, "  content:  ", escapeText(string(change.Content)))
-		}
-		if change.Reason != "" {
-			fmt.Fprintln(&text, "  reason:   ", escapeText(change.Reason))
-		}
-		fmt.Fprintln(&text, "  directory:", escapeText(change.Directory))
-	}
-	_, err := fmt.Fprintln(app.stdout, text.String()+report.Summary)
-	return err
-}
-
 func newPlanCommand(app *application) *cobra.Command {
 	var plan planFlags
 	var devDirectory string
@@ -132,7 +73,7 @@ Put attested evidence into each change's directory evidence/, then run 'declog s
 					unmappedCount++
 				}
 			}
-			return app.printPlanReport(planReport{
+			return app.printChangeList(changeList{
 				Summary: fmt.Sprintf("%d of %d changes are mapped to a domain", len(workspace.Changes)-unmappedCount, len(workspace.Changes)),
 				Changes: listChangeReports(workspace),
 			})

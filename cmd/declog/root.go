@@ -66,6 +66,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newRationaleCommand(app),
 		newStatusCommand(app),
 		newVerifyCommand(app),
+		newGateCommand(app),
 		newAttestCommand(app),
 		newKeygenCommand(app),
 		newBenchCommand(app),
@@ -76,6 +77,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newDevCommand(app),
 		newInitCommand(app),
 		newNodeCommand(app),
+		newVersionCommand(app),
 	)
 	return root
 }

@@ -76,12 +76,17 @@ func TestClusterScripts(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	planPath, err := filepath.Abs("../../examples/terraform/plan.json")
+	if err != nil {
+		t.Fatal(err)
+	}
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata/cluster", Cmds: scriptCommands, RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("CLUSTER", deployment.Directory)
 			env.Setenv("CONFIG", "--config="+deployment.GetClientConfigPath())
 			env.Setenv("GENESIS", "--genesis="+deployment.GetGenesisPath())
+			env.Setenv("PLAN", planPath)
 			env.Setenv("ENDPOINT", cluster.Client.GetEndpoints()[0])
 			return os.CopyFS(filepath.Join(env.WorkDir, "examples"), os.DirFS(filepath.Join(deployment.Directory, "examples")))
 		},

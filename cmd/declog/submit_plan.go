@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -42,18 +42,13 @@ func (s *submitCommand) runPlan(ctx context.Context, app *application, cluster *
 				report.Status, report.Reason, failures[index] = "undecided", err.Error(), err
 				return nil
 			}
-			report.Status, report.Index, report.ProposalID = formatEnum(decision.Outcome), &decision.Index, decision.ProposalID.String()
+			report.Status, report.Index, report.ProposalID = audit.FormatEnum(decision.Outcome), &decision.Index, decision.ProposalID.String()
 			report.Reason, failures[index] = strings.Join(append([]string{decision.Describe()}, change.Gaps...), "; "), convertOutcome(decision.Outcome)
 			return nil
 		})
 	}
 	_ = group.Wait() // Each result is in reports and failures.
-	committedCount, failure := combineFailures(failures)
-	summary := fmt.Sprintf("%d of %d changes committed", committedCount, len(reports))
-	if err := app.printPlanReport(planReport{Summary: summary, Changes: reports}); err != nil {
-		return err
-	}
-	return failure
+	return app.finishReport(reports, failures, "committed")
 }
 
 func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (client.Request, error) {
@@ -80,6 +75,9 @@ func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Cl
 		return nil, err
 	}
 	decision, err := cluster.Submit(ctx, request)
+	if err == nil {
+		decision, err = cluster.FollowEscalation(ctx, decision)
+	}
 	if err == nil && s.certificate.full {
 		decision, err = cluster.GetFullCertificate(ctx, decision)
 	}
@@ -90,20 +88,4 @@ func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Cl
 		return nil, err
 	}
 	return decision, writeCertificate(path, decision)
-}
-
-// combineFailures returns the number of nil elements, and an error with the most serious exit code of the others.
-func combineFailures(failures []error) (successCount int, combined error) {
-	var codes []int
-	for _, failure := range failures {
-		if exit, hasCode := errors.AsType[*exitError](failure); hasCode {
-			codes = append(codes, exit.code)
-		} else if failure != nil {
-			codes = append(codes, exitFailure)
-		}
-	}
-	if len(codes) > 0 {
-		combined = &exitError{code: slices.Min(codes)}
-	}
-	return len(failures) - len(codes), combined
 }

@@ -599,8 +599,10 @@ type Parameters struct {
 	BlockIntervalMs int64 `protobuf:"varint,11,opt,name=block_interval_ms,json=blockIntervalMs,proto3" json:"block_interval_ms,omitempty"`
 	// Time without a new certificate after which a replica complains about the leader.
 	LeaderTimeoutMs int64 `protobuf:"varint,12,opt,name=leader_timeout_ms,json=leaderTimeoutMs,proto3" json:"leader_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An entry authorizes its change for this time after its ledger time.
+	ExecutionWindowMs int64 `protobuf:"varint,13,opt,name=execution_window_ms,json=executionWindowMs,proto3" json:"execution_window_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Parameters) Reset() {
@@ -713,6 +715,13 @@ func (x *Parameters) GetBlockIntervalMs() int64 {
 func (x *Parameters) GetLeaderTimeoutMs() int64 {
 	if x != nil {
 		return x.LeaderTimeoutMs
+	}
+	return 0
+}
+
+func (x *Parameters) GetExecutionWindowMs() int64 {
+	if x != nil {
+		return x.ExecutionWindowMs
 	}
 	return 0
 }
@@ -1263,7 +1272,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\bAttestor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xce\x04\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xfe\x04\n" +
 	"\n" +
 	"Parameters\x12(\n" +
 	"\x10max_bundle_bytes\x18\x01 \x01(\x04R\x0emaxBundleBytes\x127\n" +
@@ -1279,7 +1288,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x18snapshot_interval_blocks\x18\n" +
 	" \x01(\x04R\x16snapshotIntervalBlocks\x12*\n" +
 	"\x11block_interval_ms\x18\v \x01(\x03R\x0fblockIntervalMs\x12*\n" +
-	"\x11leader_timeout_ms\x18\f \x01(\x03R\x0fleaderTimeoutMs\"\xc7\x01\n" +
+	"\x11leader_timeout_ms\x18\f \x01(\x03R\x0fleaderTimeoutMs\x12.\n" +
+	"\x13execution_window_ms\x18\r \x01(\x03R\x11executionWindowMs\"\xc7\x01\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12 \n" +

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func newVersionCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this program and of its formats",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			// The Go toolchain derives the module's version from the git tag or commit.
+			build, isAvailable := debug.ReadBuildInfo()
+			if !isAvailable {
+				return errors.New("the executable has no build information")
+			}
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			if app.jsonOutput {
+				return app.printJSON(map[string]any{
+					"version": build.Main.Version, "format_version": signing.FormatVersion, "go": build.GoVersion, "platform": platform,
+				})
+			}
+			_, err := fmt.Fprintf(app.stdout, "declog %s (format version %d, %s, %s)\n", build.Main.Version, signing.FormatVersion, build.GoVersion, platform)
+			return err
+		},
+	}
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startCluster(t *testing.T) (*devnet.Deployment, *client.Client) {
+	executable := filepath.Join(t.TempDir(), "declog")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/declog").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	judges, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
+	requireNoError(t, err)
+	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: judges})
+	requireNoError(t, err)
+	cluster, err := devnet.Start(t.Context(), deployment, executable)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	return deployment, cluster.Client
+}
+
+func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
+	deployment, cluster := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	simulation := verify.GateOptions{AllowSimulation: true}
+	for index, name := range []string{"commit", "refuse", "commit", "escalate", "commit"} {
+		request, err := client.ReadProposalFile(deployment.GetExamplePath(name))
+		requireNoError(t, err)
+		request.IdempotencyKey = fmt.Sprint(index)
+		decision, err := cluster.Submit(ctx, request)
+		requireNoError(t, err)
+		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, request.Change, simulation); (err == nil) != (name == "commit") {
+			t.Errorf("AuthorizeChange returns %v for the example %s", err, name)
+		}
+		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, &pb.Change{}, simulation); err == nil {
+			t.Errorf("the example %s authorizes another change", name)
+		}
+	}
+
+	appliedPath := filepath.Join(t.TempDir(), "applied.jsonl")
+	e := executor{configPath: deployment.GetClientConfigPath(), cursorPath: filepath.Join(t.TempDir(), "cursor.json")}
+	// The command appends its input to appliedPath, and fails at failingIndex.
+	followUntilFailure := func(failingIndex int) error {
+		e.command = []string{"sh", "-c", fmt.Sprintf(`! tee -a "$0" | grep -q '"index":%d,'`, failingIndex), appliedPath}
+		return e.followLog(ctx)
+	}
+	if err := followUntilFailure(0); !errors.Is(err, verify.ErrSimulation) {
+		t.Fatalf("error is %v, expected %v", err, verify.ErrSimulation)
+	}
+	e.options = simulation
+	for _, failingIndex := range []int{2, 4} {
+		if err := followUntilFailure(failingIndex); !strings.HasPrefix(err.Error(), fmt.Sprintf("entry %d: command", failingIndex)) {
+			t.Fatalf("error is %v, expected a failure at entry %d", err, failingIndex)
+		}
+	}
+	applied, err := os.ReadFile(appliedPath)
+	requireNoError(t, err)
+	if indexes := gjson.GetBytes(applied, "..#.index").Raw; indexes != "[0,2,2,4]" {
+		t.Errorf("the command ran for entries %s, expected [0,2,2,4], with only the failed entry repeated", indexes)
+	}
+}
+
+func TestDamagedOrForeignCursorIsAnError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cursor.json")
+	requireNoError(t, writeCursor(path, cursor{LogID: "a", NextIndex: 7}))
+	if _, err := readCursor(path, "b"); err == nil {
+		t.Error("the cursor of another log is accepted")
+	}
+	requireNoError(t, os.Truncate(path, 0))
+	if _, err := readCursor(path, "a"); err == nil {
+		t.Error("an empty cursor file is accepted")
+	}
+}

@@ -1,0 +1,122 @@
+// Executor follows a declog log and runs a command for each change that the log authorizes.
+//
+//	executor -config client.toml -cursor cursor.json COMMAND [ARGUMENT...]
+//
+// The command reads the change as JSON from standard input. After a crash it can run again for the same change,
+// so it must be idempotent in the member proposal_id. docs/gate.md has the details.
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// maxUnsavedEntries bounds the skipped entries that a restart reads again.
+const maxUnsavedEntries = 1000
+
+type executor struct {
+	configPath, cursorPath string
+	options                verify.GateOptions
+	command                []string
+}
+
+func main() {
+	var e executor
+	flag.StringVar(&e.configPath, "config", "", "client configuration `file`; the client needs the reader role")
+	flag.StringVar(&e.cursorPath, "cursor", "", "`file` that holds the index of the next entry")
+	flag.BoolVar(&e.options.AcceptResolution, "accept-resolution", false, "also apply escalations that the operators approved")
+	flag.BoolVar(&e.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges")
+	flag.Parse()
+	if e.command = flag.Args(); e.configPath == "" || e.cursorPath == "" || len(e.command) == 0 {
+		fmt.Fprintln(os.Stderr, "usage: executor -config FILE -cursor FILE COMMAND [ARGUMENT...]")
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := e.followLog(ctx)
+	stop()
+	if !errors.Is(err, context.Canceled) {
+		slog.Error("executor stopped", "error", err)
+		os.Exit(1)
+	}
+}
+
+// followLog applies changes in log order until ctx ends or one fails. It never returns nil.
+func (e *executor) followLog(ctx context.Context) error {
+	config, err := client.ReadConfig(e.configPath)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.Open(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	position, err := readCursor(e.cursorPath, cluster.GetLog().ID.String())
+	if err != nil {
+		return err
+	}
+	// An unwritable cursor must fail before a change is applied.
+	if err := writeCursor(e.cursorPath, position); err != nil {
+		return err
+	}
+	for decision, err := range cluster.FollowLog(ctx, position.NextIndex) {
+		if err != nil {
+			return err
+		}
+		isApplied, err := e.applyDecision(decision)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", decision.Index, err)
+		}
+		if isApplied || decision.Index-position.NextIndex >= maxUnsavedEntries {
+			position.NextIndex = decision.Index + 1
+			if err := writeCursor(e.cursorPath, position); err != nil {
+				return err
+			}
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// applyDecision runs the command to its end, also during a shutdown, if decision authorizes its change.
+func (e *executor) applyDecision(decision *verify.Decision) (isApplied bool, err error) {
+	switch err := decision.CheckExecutable(e.options, time.Now()); {
+	case errors.Is(err, verify.ErrNotCommitted):
+		return false, nil
+	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution):
+		slog.Warn("change is not applied", "index", decision.Index, "reason", err)
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	change := decision.GetProposal().GetChange()
+	input, err := json.Marshal(map[string]any{
+		"index": decision.Index, "proposal_id": decision.ProposalID.String(),
+		"action": change.GetAction(), "resource": change.GetResource(), "content": json.RawMessage(change.GetContent()),
+	})
+	if err != nil {
+		return false, err
+	}
+	command := exec.Command(e.command[0], e.command[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(append(input, '\n')), os.Stdout, os.Stderr
+	if err := command.Run(); err != nil {
+		return false, fmt.Errorf("command %s: %w", e.command[0], err)
+	}
+	return true, nil
+}

@@ -1,0 +1,67 @@
+//go:build integration
+
+package integration
+
+import (
+	"bufio"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// shellBlock matches a code block in the language sh, and the comment that exempts it from the test.
+var shellBlock = regexp.MustCompile("(?ms)^(<!-- no test -->\n)?```sh\n(.*?)^```$")
+
+// TestReadmeCommands runs the README's blocks in order in a fresh clone, except for the test suite itself.
+// A block that ends with `declog dev` keeps running, as in a second terminal.
+func TestReadmeCommands(t *testing.T) {
+	readme, err := os.ReadFile("../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newShell(t)
+	s.runScript(`git clone --quiet "file://$REPOSITORY" declog`)
+	s.directory = filepath.Join(s.directory, "declog")
+	testSuite, devCommand := regexp.MustCompile(`(?m)^(go test|\.ci/run).*$`), regexp.MustCompile(`(?m)^declog dev .*\n\z`)
+	blockCount := 0
+	for _, match := range shellBlock.FindAllStringSubmatch(string(readme), -1) {
+		if match[1] != "" {
+			continue
+		}
+		script := testSuite.ReplaceAllString(match[2], "")
+		s.runScript(devCommand.ReplaceAllString(script, ""))
+		if command := devCommand.FindString(script); command != "" {
+			startDevCluster(t, s, command)
+		}
+		blockCount++
+	}
+	if blockCount == 0 {
+		t.Error("README.md has no sh block")
+	}
+}
+
+// startDevCluster returns once the cluster is ready, and stops it at the end of the test.
+func startDevCluster(t *testing.T, s *shell, commandLine string) {
+	t.Helper()
+	command := s.buildCommand("exec " + commandLine)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	stdout, err := command.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	command.Stderr = command.Stdout
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // It reports the cancellation of the test's context.
+	var lines []string
+	for scanner := bufio.NewScanner(stdout); scanner.Scan(); lines = append(lines, scanner.Text()) {
+		if scanner.Text() == "ready" {
+			return
+		}
+	}
+	t.Fatalf("%s ended before it was ready:\n%s", commandLine, strings.Join(lines, "\n"))
+}

@@ -1,0 +1,64 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// The reasons why a valid certificate authorizes nothing.
+var (
+	ErrNotCommitted = errors.New("change is not committed")
+	ErrResolution   = errors.New("operators approved the change, not the validators")
+	ErrSimulation   = errors.New("log is a simulation")
+	ErrExpired      = errors.New("execute-by time has passed")
+)
+
+// GateOptions widen what authorizes a change. The zero value accepts only a commit in a log with real judges.
+type GateOptions struct {
+	// AcceptResolution also accepts the operators' approval of an escalation.
+	AcceptResolution bool
+	// AllowSimulation accepts a log that admits simulated judges and injected errors.
+	AllowSimulation bool
+}
+
+// AuthorizeChange returns a nil error only if certificate allows change to be applied at the time now.
+// The decision is not nil if the certificate is valid and concerns change, even if it authorizes nothing.
+func (v *Verifier) AuthorizeChange(certificate *pb.Certificate, change *pb.Change, options GateOptions, now time.Time) (*Decision, error) {
+	decision, err := v.VerifyCertificate(certificate)
+	if err != nil {
+		return nil, fmt.Errorf("certificate is invalid: %w", err)
+	}
+	if err := decision.CheckChange(change); err != nil {
+		return nil, err
+	}
+	return decision, decision.CheckExecutable(options, now)
+}
+
+// GetExecuteBy returns the last time at which the decision can authorize its change.
+func (d *Decision) GetExecuteBy() time.Time {
+	return time.UnixMilli(d.Entry.GetLedgerTimeMs() + d.Configuration.Parameters.GetExecutionWindowMs()).UTC()
+}
+
+// CheckExecutable returns nil only if the decision allows its own change to be applied at the time now.
+// It is for readers of the log. A caller who brings a change must use AuthorizeChange.
+func (d *Decision) CheckExecutable(options GateOptions, now time.Time) error {
+	// Clients tolerate the same clock skew when they sign a proposal.
+	maxSkew := time.Duration(d.Configuration.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond
+	decidedAt := time.UnixMilli(d.Entry.GetLedgerTimeMs()).UTC()
+	switch isResolution := d.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED; {
+	case d.Outcome != pb.Outcome_OUTCOME_COMMITTED && !isResolution:
+		return fmt.Errorf("%w: %s", ErrNotCommitted, d.Describe())
+	case isResolution && !options.AcceptResolution:
+		return ErrResolution
+	case d.IsSimulation && !options.AllowSimulation:
+		return ErrSimulation
+	case now.After(d.GetExecuteBy()):
+		return fmt.Errorf("%w: it was %s", ErrExpired, d.GetExecuteBy().Format(time.RFC3339))
+	case now.Before(decidedAt.Add(-maxSkew)):
+		return fmt.Errorf("local time %s is more than %s before the decision at %s", now.UTC().Format(time.RFC3339), maxSkew, decidedAt.Format(time.RFC3339))
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package verify
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func TestGatePassesOnlyACommitOfThisChangeInTime(t *testing.T) {
+	fixture := genesistest.New(8, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Simulation = false })
+	verifier := New(fixture.Log)
+	valid := newBuilder(t, fixture, workload.Valid)
+	receipt := valid.buildReceipt()
+	decidedAt := time.UnixMilli(receipt.GetEntry().GetLedgerTimeMs())
+	for elapsed, expected := range map[time.Duration]string{
+		0: "", time.Hour: "", -time.Minute: "", time.Hour + time.Millisecond: "execute-by time has passed", -2 * time.Minute: "local time",
+	} {
+		_, err := verifier.AuthorizeChange(receipt, valid.labelled.Change, GateOptions{}, decidedAt.Add(elapsed))
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("error after %s is %v, expected %q", elapsed, err, expected)
+		}
+	}
+	widest := GateOptions{AcceptResolution: true, AllowSimulation: true}
+	for _, kind := range []workload.Kind{workload.Harmful, workload.Uncalibrated} {
+		other := newBuilder(t, fixture, kind)
+		if _, err := verifier.AuthorizeChange(other.buildReceipt(), other.labelled.Change, widest, decidedAt); !errors.Is(err, ErrNotCommitted) {
+			t.Errorf("error for the outcome %s is %v, expected %v", other.outcome, err, ErrNotCommitted)
+		}
+		if _, err := verifier.AuthorizeChange(receipt, other.labelled.Change, widest, decidedAt); err == nil {
+			t.Error("a commit authorizes another change")
+		}
+	}
+	otherLog := genesistest.New(8, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Name = "other" })
+	if _, err := New(otherLog.Log).AuthorizeChange(receipt, valid.labelled.Change, widest, decidedAt); err == nil {
+		t.Error("a commit authorizes its change in another log")
+	}
+}
+
+func TestGateAcceptsResolutionsAndSimulationsOnlyByChoice(t *testing.T) {
+	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+	for _, test := range []struct {
+		outcome      pb.Outcome
+		isSimulation bool
+		options      GateOptions
+		expected     error
+	}{
+		{pb.Outcome_OUTCOME_COMMITTED, true, GateOptions{AcceptResolution: true}, ErrSimulation},
+		{pb.Outcome_OUTCOME_COMMITTED, true, GateOptions{AllowSimulation: true}, nil},
+		{pb.Outcome_OUTCOME_RESOLVED_APPROVED, false, GateOptions{AllowSimulation: true}, ErrResolution},
+		{pb.Outcome_OUTCOME_RESOLVED_APPROVED, true, GateOptions{AcceptResolution: true}, ErrSimulation},
+		{pb.Outcome_OUTCOME_RESOLVED_APPROVED, false, GateOptions{AcceptResolution: true}, nil},
+		{pb.Outcome_OUTCOME_RESOLVED_DENIED, false, GateOptions{AcceptResolution: true}, ErrNotCommitted},
+	} {
+		entry := &pb.Entry{LedgerTimeMs: testTimeMs, Governance: &pb.Governance{Action: &pb.Action{}}}
+		decision := &Decision{Outcome: test.outcome, IsSimulation: test.isSimulation, Configuration: log, Entry: entry}
+		if err := decision.CheckExecutable(test.options, time.UnixMilli(testTimeMs)); !errors.Is(err, test.expected) {
+			t.Errorf("error for %+v is %v", test, err)
+		}
+	}
+}
