@@ -25,6 +25,7 @@ const (
 	maxChunkBytes    = 1 << 20
 	maxResponseBytes = 1 << 20
 	dialTimeout      = 2 * time.Second
+	writeTimeout     = 5 * time.Second
 )
 
 // Client calls one agent, without limits or retries. It is safe for concurrent use.
@@ -49,6 +50,9 @@ func NewClient(address, agentKey string, key signing.PrivateKey) (*Client, error
 		},
 		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: dialTimeout, DisableCompression: true,
 		Protocols: selectProtocols(tlsConfig != nil),
+		// A frozen agent acknowledges no cancellation, so without the strict limit, connections could accumulate.
+		// There are no keepalive pings, because gRPC servers disconnect a client that sends them often.
+		HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true, WriteByteTimeout: writeTimeout},
 	}
 	url := "http://localhost"
 	if tlsConfig != nil {

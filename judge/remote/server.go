@@ -77,7 +77,10 @@ func (s *Server) GetAddress() string {
 // and wrap ErrUnavailable in errors that do not depend on the case.
 func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
 	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes)}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
-	server := &http.Server{Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{
+		Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil),
+		HTTP2: rpc.NewHTTP2Config(), ReadHeaderTimeout: 10 * time.Second,
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error
 	if s.tlsConfig != nil {
