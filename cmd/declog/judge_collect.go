@@ -14,6 +14,8 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/internal/collection"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -27,7 +29,7 @@ type collectFlags struct {
 	clusterFlags
 	outputPath                 string
 	generateCount, concurrency int
-	domains                    []string
+	domains, policyPaths       []string
 	judgeVersions              map[string]string
 	delta, epsilon             float64
 	isDryRun                   bool
@@ -62,6 +64,7 @@ CASES is a directory with proposal files in valid/ and invalid/, or a JSON Lines
 	set.IntVar(&flags.generateCount, "generate", 0, "in a simulation log, generate `N` valid and N harmful cases per domain")
 	set.StringSliceVar(&flags.domains, "domain", nil, "domains of --generate (default all)")
 	set.StringToStringVar(&flags.judgeVersions, "judge-version", nil, "`LINEAGE=VERSION`: ask this lineage's shadow agents instead of those in force")
+	set.StringArrayVar(&flags.policyPaths, "policy", nil, "judge under the candidate policy in this `FILE` instead of its domain's policy in force; repeatable")
 	set.IntVar(&flags.concurrency, "concurrency", 16, "number of cases in progress")
 	set.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` for which to state the required harmful cases")
 	set.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` for which to state the required valid cases")
@@ -99,6 +102,26 @@ func replaceJudgeVersions(validators []*pb.Validator, versions map[string]string
 	return replaced, nil
 }
 
+// readPolicies returns, by domain, the candidate policy or else the one in force.
+func (f *collectFlags) readPolicies(log *genesis.Log) (map[string]*justification.Policy, error) {
+	policies := map[string]*justification.Policy{}
+	for _, domain := range log.ListDomains() {
+		policies[domain.Name] = domain.Policy
+	}
+	for _, path := range f.policyPaths {
+		source := &pb.Policy{}
+		if err := textfile.ReadMessage(path, source); err != nil {
+			return nil, err
+		}
+		candidate, err := justification.CompilePolicy(source)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		policies[source.GetDomain()] = candidate
+	}
+	return policies, nil
+}
+
 func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config collection.Config, err error) {
 	config.OutputPath = f.outputPath
 	if config.Validators, err = replaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
@@ -106,12 +129,14 @@ func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config
 	}
 	// A quarantined validator may be down, and its votes do not count.
 	config.Validators = slices.DeleteFunc(config.Validators, (*pb.Validator).GetQuarantined)
+	policies, err := f.readPolicies(log)
+	if err != nil {
+		return config, err
+	}
+	config.Policies = slices.Collect(maps.Values(policies))
 	domains := f.domains
-	for _, domain := range log.ListDomains() {
-		config.Policies = append(config.Policies, domain.Policy)
-		if f.domains == nil {
-			domains = append(domains, domain.Name)
-		}
+	if domains == nil {
+		domains = slices.Sorted(maps.Keys(policies))
 	}
 	if len(arguments) == 1 {
 		config.Cases, err = collection.ListCases(arguments[0], log.Parameters.GetMaxBundleBytes())
