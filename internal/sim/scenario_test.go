@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -84,8 +86,14 @@ func TestSlowEvidenceDoesNotChangeTheLeader(t *testing.T) {
 		s.startCluster(committee{validatorCount: 8, byzantineCount: 1})
 		term := s.getTerm()
 		end := applyFault(s.nodes[:4], func(n *node) { n.evidenceDelay = 6 * time.Second }, func(n *node) { n.evidenceDelay = 0 })
-		s.startLoad(20, 8*time.Second)
-		s.runFor(12 * time.Second)
+		s.startLoad(60, 4*time.Second)
+		s.runUntil(4*time.Second, retryDelay, func() error {
+			if !slices.ContainsFunc(s.requests, func(r *request) bool { return errors.Is(r.lastError, replica.ErrOverloaded) }) {
+				return errors.New("no validator has refused a request as overloaded")
+			}
+			return nil
+		})
+		s.runFor(10 * time.Second)
 		if end(); s.getTerm() != term {
 			s.failf("the term went from %d to %d", term, s.getTerm())
 		}
