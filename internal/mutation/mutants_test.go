@@ -65,7 +65,7 @@ var mutants = []mutant{
 	{
 		"start-up recovery",
 		[]patch{{"internal/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
-		simPackage, "TestSeeds", "before it has caught up",
+		simPackage, "TestCatchUpUnderLoad", "before it has caught up",
 	},
 	{
 		"views skipped after a restart",
@@ -95,7 +95,7 @@ var mutants = []mutant{
 	{
 		"storage quorum",
 		[]patch{{"internal/ledger/statements.go", "attempt.StoredBy.Count() >= l.log.Committee.GetQuorumSize()", "attempt.StoredBy.Count() > 0"}},
-		simPackage, "TestSeeds", "validators stored the evidence",
+		simPackage, "TestSlowEvidenceDoesNotChangeTheLeader", "validators stored the evidence",
 	},
 	{
 		"first verdict is final",

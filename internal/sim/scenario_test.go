@@ -195,8 +195,11 @@ func TestEveryVoteAndAcknowledgementIsDurable(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.durabilityCheckRate = 1
 				s.startCluster(committee{validatorCount: 4})
-				s.nodes[0].diskLatency, s.nodes[3].diskLatency = latency, latency
-				s.startLoad(40, time.Second)
+				// Shards arrive after their attempts are ordered, many of them during a sync.
+				for _, n := range s.nodes {
+					n.diskLatency, n.evidenceDelay = latency, 150*time.Millisecond
+				}
+				s.startSteadyLoad(15 * time.Millisecond)
 				s.runFor(time.Second)
 			})
 		})

@@ -1,0 +1,48 @@
+# Deterministic simulation
+
+## Problem
+
+Consensus, the ledger, evidence and storage each had tests against a mock of the others. The replica that joins them had none, and its risks are
+interleavings: a snapshot during a block fetch, a crash between two writes, a ballot during a change of leader. Real processes reach each of those
+rarely and never twice. The goal was 100,000 fault schedules at no more than 0.15 CPU-s for a typical one.
+
+## Choices
+
+| Question | Choice | Instead of |
+|---|---|---|
+| Is a vote durable when it is signed? | Open the real store on a copy of the disk without its unsynced writes, for 1% of votes and 5% of acknowledging ballots | Searching the synced bytes, which ties the checker to the record format and misses a broken recovery. Not built |
+| Which votes exist? | The signer reports each digest, and the checker maps it to a proposed block | Watching the network, which never carries the leader's own vote |
+| Torn writes | Merge random 512-byte sectors into the durable copy, in sorted file order | `MemFS.CrashClone` with a percentage, which draws in map order and so breaks replay |
+| Mix of faults | A random subset of the kinds per run | All kinds in every run, which dilutes each. Not measured |
+| Messages | Shared pointers, and encoded copies in 10% of runs | Always encoding. Not measured; decoding blocks and entries already takes 11% of the time |
+| 24 h partitions | Advance all clocks, with a few seconds of execution in between | Executing it: 10 min of 4 validators cost 0.5 s, so 24 h would cost about 70 s |
+
+The first version cost 0.11 CPU-s per seed over all sizes (2,500 seeds, `GOGC=400`), with a flat profile: proposals 17%, finalization 11%, allocation 18%.
+
+## What it found
+
+I expected many bugs in an untested replica. The first 2,500 seeds found none. The first 100,800 had 10 failures.
+
+| Failures | Cause | Fix |
+|---|---|---|
+| 9 seeds | **Product.** Installing a peer's snapshot moves the store ahead first and replaces the ledger after the save. In between, the old ledger executed fetched blocks and took a periodic snapshot at a log size that the store had skipped. Saving it failed the store, and the validator restarted. No data was lost | The installation marks all lower snapshots as not to be saved. `TestExecutionDuringSnapshotInstallation` |
+| 1 seed | Simulator: it asked a node for evidence while that node waited to reopen its store | Ask running nodes |
+
+Two checks were wrong in other runs. After a 24 h partition the judges rightly refuse attestations that have become stale (5 of 2,500 seeds), so the
+expected outcome now depends on the evidence's age. The memory comparison failed for 6 of 72 seeds, since blocks and ballots in flight varied by up
+to 18 KB against a limit of 3.2 KB. Ten rounds showed no trend (190 to 198 KB). It now takes the minimum of 20 samples, with the same limit.
+
+## What the mutants found
+
+So few failures made the simulator itself the suspect. Of the first 19 mutants, 5 survived, each because a scenario or a check did less than its name said.
+
+| Survivor | Why | Change |
+|---|---|---|
+| No lookup of a key during repair | Execution takes no simulated time, so fetched blocks outran the snapshot and left no gap. Snapshot installation was rare in all runs for that reason | A delay for fetched blocks, also in random runs |
+| One vote per view | The twins held the first terms, which start-up recovery skips, so they never led | Replace leaders until a twin leads, and assert it |
+| Record checksum | The final check compared block IDs, which a flipped bit in a payload does not change | Compare payloads, and verify each shard against its root |
+| The first verdict is final | Restarting two of four nodes at once left the second verdicts unordered | Restart one at a time |
+| Deadlines pause in an outage | A 45 s outage did not reach the 30 s deadline: an idle ledger's timeout clock gains at most 500 ms per heartbeat, and heartbeats come every 750 ms | A 70 s outage |
+
+The mutant without the fsync before a storage acknowledgement was detected at first and survived after an unrelated change, because it needs a shard
+to arrive during a sync. With evidence delayed past its block, 8 of 8 seeds detect it.
