@@ -88,7 +88,9 @@ func Check(h *history.History) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.loadLog()
+	if err := c.loadLog(); err != nil {
+		return nil, err
+	}
 	c.checkCheckpoints()
 	c.checkFinalReads()
 	c.checkSubmissions()

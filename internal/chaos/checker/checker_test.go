@@ -165,7 +165,10 @@ func TestUncheckableHistoriesAreErrors(t *testing.T) {
 		"no run record":           func(h *history.History) { h.Runs = nil },
 		"different genesis files": func(h *history.History) { h.Runs = append(h.Runs, &history.Run{}) },
 		"6 Byzantine validators":  func(h *history.History) { h.Runs[0].Byzantine = append(h.Runs[0].Byzantine, 9) },
-		"validator -1":            func(h *history.History) { h.Runs[0].Byzantine = []int{-1} },
+		"governance action": func(h *history.History) {
+			h.Entries[1].Encoded = EncodeMessage(&pb.Entry{Index: 1, Governance: &pb.Governance{}})
+		},
+		"validator -1": func(h *history.History) { h.Runs[0].Byzantine = []int{-1} },
 	} {
 		h := buildHistory(buildEntries())
 		edit(h)

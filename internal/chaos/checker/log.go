@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -24,10 +25,11 @@ type logEntry struct {
 	key                  idempotencyKey
 	outcome              pb.Outcome
 	ledgerTimeMs         int64
+	isGovernance         bool
 }
 
 // loadLog merges the recorders' copies of the final log, and checks each entry by itself.
-func (c *checker) loadLog() {
+func (c *checker) loadLog() error {
 	encodedEntries := map[uint64][]byte{}
 	for _, entry := range c.history.Entries {
 		if other, isKnown := encodedEntries[entry.Index]; isKnown {
@@ -38,7 +40,7 @@ func (c *checker) loadLog() {
 	c.log = make([]logEntry, len(encodedEntries))
 	runInParallel(len(c.log), func(index int) {
 		encoded, entry := encodedEntries[uint64(index)], &pb.Entry{}
-		isPresent := proto.Unmarshal(encoded, entry) == nil && entry.GetDecision() != nil && entry.GetIndex() == uint64(index)
+		isPresent := proto.Unmarshal(encoded, entry) == nil && len(encoded) > 0 && entry.GetIndex() == uint64(index)
 		if !c.assertTrue(OrderedReads, isPresent, "the final log has no entry with index %d at that position", index) {
 			return
 		}
@@ -46,15 +48,19 @@ func (c *checker) loadLog() {
 		c.log[index] = logEntry{
 			leafHash: HashLeaf(encoded), proposalID: HashProposal(proposal), manifestDigest: proposal.GetManifestDigest(),
 			key:     idempotencyKey{proposal.GetClient(), proposal.GetIdempotencyKey()},
-			outcome: entry.GetDecision().GetOutcome(), ledgerTimeMs: entry.GetLedgerTimeMs(),
+			outcome: entry.GetDecision().GetOutcome(), ledgerTimeMs: entry.GetLedgerTimeMs(), isGovernance: entry.GetGovernance() != nil,
 		}
 		c.checkDecision(entry, c.labels[c.log[index].proposalID])
 	})
+	if index := slices.IndexFunc(c.log, func(entry logEntry) bool { return entry.isGovernance }); index >= 0 {
+		return fmt.Errorf("entry %d is a governance action, and the checker knows only the configuration of genesis", index)
+	}
 	for _, entry := range c.log {
 		outcome := strings.ToLower(strings.TrimPrefix(entry.outcome.String(), "OUTCOME_"))
 		c.report.Outcomes[string(cmp.Or(c.labels[entry.proposalID], otherLabel))+" "+outcome]++
 	}
 	c.report.LogSize = len(c.log)
+	return nil
 }
 
 func (c *checker) checkDecision(entry *pb.Entry, label history.Label) {
