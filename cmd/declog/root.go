@@ -62,6 +62,8 @@ func newRootCommand(app *application) *cobra.Command {
 		newSubmitCommand(app),
 		newGetCommand(app),
 		newLogCommand(app),
+		newExplainCommand(app),
+		newRecountCommand(app),
 		newEvidenceCommand(app),
 		newRationaleCommand(app),
 		newStatusCommand(app),
