@@ -13,6 +13,16 @@ type Committee struct {
 	Scope
 	Keys     []*PublicKey
 	Verifier Verifier
+	// Origin is the last checkpoint of the previous epoch, or nil in the first epoch.
+	Origin *pb.Checkpoint
+}
+
+// GetOriginID returns the parent ID of the epoch's first block.
+func (c *Committee) GetOriginID() Digest {
+	if c.Origin == nil {
+		return c.LogID
+	}
+	return Digest(c.Origin.GetEpochEnd().GetBlockId())
 }
 
 // GetSize returns N.

@@ -54,7 +54,7 @@ func New(config Config, host Host, base Base) *Core {
 		committee: config.Committee,
 		host:      host,
 		timers:    deriveTimers(config),
-		highest:   certifiedBlock{id: config.Committee.LogID},
+		highest:   certifiedBlock{id: config.Committee.GetOriginID()},
 		peers:     newPeerTable(config),
 	}
 	c.setBase(base)
@@ -136,7 +136,7 @@ func (c *Core) GetStatus() Status {
 }
 
 func (c *Core) isCaughtUp() bool {
-	return c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
+	return !c.isBeforeOrigin() && c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
 }
 
 func (c *Core) getLeader(term uint64) int {
@@ -152,6 +152,7 @@ func (c *Core) persistState() uint64 {
 		Version:      signing.FormatVersion,
 		Certificates: c.getCertificates(),
 		VotedView:    c.voter.votedView.encode(),
+		Epoch:        c.committee.Epoch,
 	}, c.lastToken)
 	return c.lastToken
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,8 +51,14 @@ type fetchedBlock struct {
 func (c *Core) isMissingBlocks() bool { return c.highest.getView().isAfter(c.tree.tip.getView()) }
 
 func (c *Core) advanceFetch() {
-	c.storeFetchedBlocks()
 	f := &c.fetcher
+	if c.isBeforeOrigin() {
+		if c.checkPeriod(&f.snapshotAt, c.timers.retransmit) {
+			c.host.RequestSnapshot(cmp.Or(c.highest.certificate.GetHeader().GetCheckpoint(), c.committee.Origin))
+		}
+		return
+	}
+	c.storeFetchedBlocks()
 	if !c.isMissingBlocks() && c.now >= f.pollUntil {
 		f.queue, f.nextHeight, f.fruitlessCount, f.isAwaitingResponse = nil, 0, 0, false
 		return
@@ -79,7 +86,7 @@ func (c *Core) requestSnapshot() {
 	}
 	isFarBehind := snapshotHeight-finalizedHeight >= snapshotLagIntervals*c.config.SnapshotInterval
 	if (isFarBehind || c.fetcher.fruitlessCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
-		c.host.RequestSnapshot(c.highest.certificate)
+		c.host.RequestSnapshot(c.highest.certificate.GetHeader().GetCheckpoint())
 	}
 }
 

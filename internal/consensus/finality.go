@@ -23,13 +23,23 @@ type executor struct {
 
 // setBase replaces the tree with the block that the host executed last.
 func (c *Core) setBase(base Base) {
-	root := &blockNode{id: c.committee.LogID, block: &pb.Block{Header: &pb.BlockHeader{Checkpoint: base.Checkpoint}}}
+	root := &blockNode{id: c.committee.LogID, block: &pb.Block{Header: base.Header}}
 	if base.Header != nil {
-		root = &blockNode{id: signing.HashBlockHeader(base.Header), block: &pb.Block{Header: base.Header}}
+		root.id = signing.HashBlockHeader(base.Header)
+	}
+	if base.Header.GetEpoch() != c.committee.Epoch { // Views restart in each epoch.
+		root.block.Header = &pb.BlockHeader{Height: base.Header.GetHeight(), Checkpoint: base.Checkpoint}
 	}
 	c.tree = blockTree{root: root, tip: root}
 	c.executor = executor{checkpoint: base.Checkpoint, certifiedHeight: c.executor.certifiedHeight}
 }
+
+// isBeforeOrigin reports that the host lacks the state from which the epoch starts. Only a snapshot can provide it.
+func (c *Core) isBeforeOrigin() bool { return c.tree.root.getHeight() < c.committee.Origin.GetHeight() }
+
+// hasEpochEnded reports that the root is the epoch's last block. Its descendants serve only to certify its checkpoint.
+// They stay in the tree, from which a lagging voter can fetch them.
+func (c *Core) hasEpochEnded() bool { return c.executor.checkpoint.GetEpochEnd() != nil }
 
 // storeBlock adds a verified block to the tree and to the host's store, unless the tree has it.
 func (c *Core) storeBlock(id signing.Digest, block *pb.Block, parent *blockNode) *blockNode {
@@ -55,10 +65,14 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 	c.tree.updateTip(node)
 	c.publishCheckpoint(node.certificate)
 	if node.parent != nil && node.parent != c.tree.root && node.parent.getView().term == node.getView().term {
+		root := c.tree.root
 		for _, final := range node.parent.listPath() {
-			c.executor.checkpoint = c.host.Finalize(final.id, final.block)
+			if c.hasEpochEnded() {
+				break
+			}
+			c.executor.checkpoint, root = c.host.Finalize(final.id, final.block), final
 		}
-		c.tree.setRoot(node.parent)
+		c.tree.setRoot(root)
 	}
 }
 
@@ -84,7 +98,7 @@ func (c *Core) findCheckpoint(parent *blockNode, round uint64) *pb.Checkpoint {
 	switch {
 	case round < firstCheckpointRound:
 		return parent.block.GetHeader().GetCheckpoint()
-	case parent.parent == c.tree.root:
+	case parent.parent == c.tree.root, parent.parent != nil && c.hasEpochEnded():
 		return c.executor.checkpoint
 	default:
 		return nil

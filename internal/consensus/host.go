@@ -31,15 +31,16 @@ type Host interface {
 	// BuildPayload returns the next payload, of at most MaxPayloadBytes.
 	BuildPayload() []byte
 	// Finalize executes the next block and returns the resulting checkpoint.
+	// After a checkpoint that ends the epoch, no further block is finalized.
 	Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint
 	// Certify delivers a verified certificate whose checkpoint the host has executed.
 	// Checkpoint heights never decrease.
 	Certify(certificate *pb.QuorumCertificate)
 	// EnterTerm announces the initial term and each later one. Terms may be skipped.
 	EnterTerm(term uint64, leader int)
-	// RequestSnapshot asks the host to fetch the snapshot that the verified certificate names, and to call
+	// RequestSnapshot asks the host to fetch the snapshot that the certified checkpoint names, and to call
 	// Core.InstallSnapshot. It is repeated while the snapshot is needed. Blocks may be finalized in the meantime.
-	RequestSnapshot(certificate *pb.QuorumCertificate)
+	RequestSnapshot(checkpoint *pb.Checkpoint)
 }
 
 // Config holds the parameters of a Core. All but Self, Signer, Nonce and Logger are equal on all replicas.
@@ -60,7 +61,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Base is the last block that the host has executed.
+// Base is the last block that the host has executed. If it is below the committee's origin, the Core asks for a snapshot.
 type Base struct {
 	// Header is nil at genesis.
 	Header     *pb.BlockHeader

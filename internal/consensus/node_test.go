@@ -232,12 +232,12 @@ func (n *simulatedNode) EnterTerm(term uint64, leader int) {
 	}
 }
 
-func (n *simulatedNode) RequestSnapshot(certificate *pb.QuorumCertificate) {
+func (n *simulatedNode) RequestSnapshot(checkpoint *pb.Checkpoint) {
 	if n.isInstalling {
 		return
 	}
 	n.isInstalling = true
-	height := certificate.GetHeader().GetCheckpoint().GetSnapshotHeight()
+	height := checkpoint.GetSnapshotHeight()
 	n.runAt(n.cluster.now+100*time.Millisecond, func() {
 		if n.isInstalling = false; height > n.executed.Checkpoint.GetHeight() {
 			final := n.cluster.checker.finalized[height-1]

@@ -24,9 +24,15 @@ type recovery struct {
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
 // blocks are in append order and may include orphans, duplicates and holes. state may be old or nil.
 // The signatures were verified before they were stored, and are not verified again.
+// Blocks and state of another epoch are ignored.
 func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {
 	for _, block := range blocks {
-		c.restoreBlock(block)
+		if block.GetHeader().GetEpoch() == c.committee.Epoch {
+			c.restoreBlock(block)
+		}
+	}
+	if state.GetEpoch() != c.committee.Epoch {
+		return
 	}
 	certificates := state.GetCertificates()
 	c.adoptQuorumCertificate(identifyCertificate(c.committee, certificates.GetHighestCertificate()))

@@ -47,7 +47,7 @@ func (r *scriptedReplica) Persist(state *pb.SafetyState, token uint64) {
 func (r *scriptedReplica) HasWork() bool                         { return true }
 func (r *scriptedReplica) BuildPayload() []byte                  { return nil }
 func (r *scriptedReplica) EnterTerm(uint64, int)                 {}
-func (r *scriptedReplica) RequestSnapshot(*pb.QuorumCertificate) {}
+func (r *scriptedReplica) RequestSnapshot(*pb.Checkpoint) {}
 func (r *scriptedReplica) Certify(certificate *pb.QuorumCertificate) {
 	r.certified = append(r.certified, certificate)
 }

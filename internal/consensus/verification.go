@@ -11,7 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// certifiedBlock is a block ID with its verified certificate. Genesis has the log ID and a nil certificate.
+// certifiedBlock is a block ID with its verified certificate. The epoch's origin has a nil certificate and height 0.
 type certifiedBlock struct {
 	id          signing.Digest
 	certificate *pb.QuorumCertificate
@@ -23,12 +23,12 @@ func (b certifiedBlock) getHeight() uint64 { return b.certificate.GetHeader().Ge
 // identifyCertificate returns the block that a certificate names, without verifying it.
 func identifyCertificate(committee *signing.Committee, certificate *pb.QuorumCertificate) certifiedBlock {
 	if certificate == nil {
-		return certifiedBlock{id: committee.LogID}
+		return certifiedBlock{id: committee.GetOriginID()}
 	}
 	return certifiedBlock{id: signing.HashBlockHeader(certificate.GetHeader()), certificate: certificate}
 }
 
-// verifyCertificate returns the block that a certificate certifies; nil stands for genesis. If the replica already
+// verifyCertificate returns the block that a certificate certifies; nil stands for the origin. If the replica already
 // has a certificate for that block, the result holds that one, and the signatures of the argument are not examined.
 func (c *Core) verifyCertificate(certificate *pb.QuorumCertificate) (certifiedBlock, error) {
 	claimed := identifyCertificate(c.committee, certificate)
@@ -66,6 +66,9 @@ func VerifyBlock(committee *signing.Committee, block *pb.Block) error {
 // validateBlockForm checks all that needs neither a signature nor the chain.
 func validateBlockForm(committee *signing.Committee, block *pb.Block) error {
 	header, parent := block.GetHeader(), block.GetParentCertificate().GetHeader()
+	if block.GetParentCertificate() == nil {
+		parent = &pb.BlockHeader{Height: committee.Origin.GetHeight()}
+	}
 	switch {
 	case header.GetVersion() != signing.FormatVersion || header.GetEpoch() != committee.Epoch:
 		return fmt.Errorf("block has version %d and epoch %d, expected %d and %d",

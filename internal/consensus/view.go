@@ -2,7 +2,7 @@ package consensus
 
 import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 
-// view identifies a proposal slot. Rounds count from 1 in each term; genesis has the zero view.
+// view identifies a proposal slot. Rounds count from 1 in each term; the epoch's origin has the zero view.
 type view struct {
 	term  uint64
 	round uint64

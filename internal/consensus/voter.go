@@ -100,7 +100,7 @@ func (c *Core) storeWaitingProposals() {
 		header := proposal.block.GetHeader()
 		parent := c.tree.find(proposal.parent.id)
 		if parent == nil {
-			return proposal.parent.getHeight() <= c.tree.root.getHeight()
+			return header.GetHeight()-1 <= c.tree.root.getHeight()
 		}
 		c.certifyNode(proposal.parent)
 		expected := c.findCheckpoint(parent, header.GetRound())

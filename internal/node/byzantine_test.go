@@ -141,7 +141,7 @@ func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHand
 	loop := runloop.Start()
 	t.Cleanup(loop.Stop)
 	slow, err := transport.New(transport.Config{
-		LogID: log.ID, Peers: peers, Self: self, Key: key, MaxBundleBytes: int(log.Parameters.GetMaxBundleBytes()),
+		Scope: log.Committee.Scope, Peers: peers, Self: self, Key: key, MaxBundleBytes: int(log.Parameters.GetMaxBundleBytes()),
 		Loop: loop, SentBytes: new(atomic.Uint64), Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(t, err)

@@ -65,7 +65,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		}
 	}()
 	peerTransport, err := transport.New(transport.Config{
-		LogID: n.log.ID, Peers: n.peers, Self: n.self, Key: n.key, MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()),
+		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()),
 		Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
 	})
 	if err != nil {

@@ -176,6 +176,4 @@ func (c *chain) EnterTerm(term uint64, leader int) {
 	c.outbox.restart()
 }
 
-func (c *chain) RequestSnapshot(certificate *pb.QuorumCertificate) {
-	c.snapshots.download(certificate.GetHeader().GetCheckpoint())
-}
+func (c *chain) RequestSnapshot(checkpoint *pb.Checkpoint) { c.snapshots.download(checkpoint) }

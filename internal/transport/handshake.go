@@ -16,7 +16,7 @@ import (
 
 const handshakeTimeout = 3 * time.Second
 
-// handshaker authenticates connections. The ALPN protocol names the format version, the log and the lane.
+// handshaker authenticates connections. The ALPN protocol names the format version, the log, the epoch and the lane.
 type handshaker struct {
 	config        Config
 	protocols     []string
@@ -27,11 +27,11 @@ type handshaker struct {
 func newHandshaker(config Config) (*handshaker, error) {
 	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
 	for _, laneName := range laneNames {
-		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%s", signing.FormatVersion, config.LogID, laneName))
+		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%d/%s", signing.FormatVersion, config.Scope.LogID, config.Scope.Epoch, laneName))
 	}
 	serverConfig, err := identity.NewServerConfig(config.Key, func(publicKey []byte) error {
 		if h.findDialingPeer(publicKey) < 0 {
-			return fmt.Errorf("key %x is not that of a validator with an index below %d", publicKey, config.Self)
+			return fmt.Errorf("key %x is not that of a validator that dials validator %d", publicKey, config.Self)
 		}
 		return nil
 	})
@@ -39,8 +39,10 @@ func newHandshaker(config Config) (*handshaker, error) {
 		return nil, err
 	}
 	h.serverConfig = cloneWithProtocols(serverConfig, h.protocols...)
-	for index := config.Self + 1; index < len(config.Peers); index++ {
-		peer := config.Peers[index]
+	for index, peer := range config.Peers {
+		if !config.shouldDial(config.Self, index) {
+			continue
+		}
 		clientConfig, err := identity.NewClientConfig(config.Key, func(publicKey []byte) error {
 			if !bytes.Equal(publicKey, peer.PublicKey) {
 				return fmt.Errorf("%s presented key %x, expected the key of %s", peer.Address, publicKey, peer.Name)
@@ -65,7 +67,11 @@ func cloneWithProtocols(base *tls.Config, protocols ...string) *tls.Config {
 
 // findDialingPeer returns the index of the validator with publicKey among those that dial this one, or -1.
 func (h *handshaker) findDialingPeer(publicKey []byte) int {
-	return slices.IndexFunc(h.config.Peers[:h.config.Self], func(peer Peer) bool { return bytes.Equal(peer.PublicKey, publicKey) })
+	index := slices.IndexFunc(h.config.Peers, func(peer Peer) bool { return bytes.Equal(peer.PublicKey, publicKey) })
+	if index < 0 || !h.config.shouldDial(index, h.config.Self) {
+		return -1
+	}
+	return index
 }
 
 // connect authenticates an outbound connection. It closes conn on error.

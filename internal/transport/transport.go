@@ -45,12 +45,14 @@ type Peer struct {
 	Name      string
 	PublicKey []byte
 	Address   string
+	// HasDeparted marks a validator of the previous epoch only. It connects on the bulk lane and receives no broadcast.
+	HasDeparted bool
 }
 
 // Config configures a Transport.
 type Config struct {
-	LogID signing.Digest
-	// Peers lists all validators by index, including Self.
+	Scope signing.Scope
+	// Peers lists all validators by index and then the departed ones. It includes Self.
 	Peers []Peer
 	Self  int
 	Key   signing.PrivateKey
@@ -60,6 +62,12 @@ type Config struct {
 	// SentBytes is incremented by the bytes written, including TLS overhead.
 	SentBytes *atomic.Uint64
 	Logger    *slog.Logger
+}
+
+// shouldDial reports whether the first validator connects to the second. The lower index dials, except that a
+// departed validator is never dialed, because it may be shut down at any time.
+func (c *Config) shouldDial(from, to int) bool {
+	return !c.Peers[to].HasDeparted && (from < to || c.Peers[from].HasDeparted)
 }
 
 // Transport keeps one validator connected to all others.
@@ -89,7 +97,7 @@ func New(config Config) (*Transport, error) {
 	}, nil
 }
 
-// Run dials the validators with a higher index and accepts those with a lower one, until ctx ends.
+// Run dials and accepts peers until ctx ends.
 // It closes listener and all connections before it returns.
 func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler Handler) (err error) {
 	defer listener.Close()
@@ -106,9 +114,11 @@ func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler 
 		}
 	})
 	t.goroutines.Go(func() { t.acceptConnections(ctx, listener) })
-	for peer := t.config.Self + 1; peer < len(t.config.Peers); peer++ {
+	for peer := range t.config.Peers {
 		for lane := range laneCount {
-			t.goroutines.Go(func() { t.maintainConnection(ctx, peer, lane) })
+			if t.config.shouldDial(t.config.Self, peer) && (lane == runloop.LaneBulk || !t.config.Peers[t.config.Self].HasDeparted) {
+				t.goroutines.Go(func() { t.maintainConnection(ctx, peer, lane) })
+			}
 		}
 	}
 	t.checkConnections(ctx)
@@ -137,7 +147,7 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	}
 	now := t.config.Loop.GetElapsed()
 	for peer := range t.connections {
-		if c := t.connections[peer][lane].Load(); c != nil {
+		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
 			c.send(f, now)
 		}
 	}

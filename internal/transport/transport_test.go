@@ -174,7 +174,8 @@ func TestHandshakeRefusesOtherKeysAndLogs(t *testing.T) {
 	for name, edit := range map[string]func(*Config){
 		"unknown client key":    func(config *Config) { config.Key = deriveTestKey(99) },
 		"the server's own key":  func(config *Config) { config.Key = deriveTestKey(1) },
-		"another log":           func(config *Config) { config.LogID = signing.Digest{1} },
+		"another log":           func(config *Config) { config.Scope.LogID = signing.Digest{1} },
+		"another epoch":         func(config *Config) { config.Scope.Epoch++ },
 		"unexpected server key": func(config *Config) { config.Peers = []Peer{config.Peers[0], {Address: config.Peers[1].Address}} },
 	} {
 		nodes := newTestNodes(t, 2)

@@ -952,6 +952,7 @@ type SafetyState struct {
 	Certificates *CertificateSet        `protobuf:"bytes,2,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	// The replica neither votes nor proposes in this view or an earlier one.
 	VotedView     *ConsensusView `protobuf:"bytes,3,opt,name=voted_view,json=votedView,proto3" json:"voted_view,omitempty"`
+	Epoch         uint64         `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *SafetyState) GetVotedView() *ConsensusView {
 		return x.VotedView
 	}
 	return nil
+}
+
+func (x *SafetyState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 var File_declog_v1_consensus_proto protoreflect.FileDescriptor
@@ -1069,12 +1077,13 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +
 	"\rBlockResponse\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12>\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\x9f\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\"\xb5\x01\n" +
 	"\vSafetyState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12=\n" +
 	"\fcertificates\x18\x02 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x127\n" +
 	"\n" +
-	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedViewB\x9e\x01\n" +
+	"voted_view\x18\x03 \x01(\v2\x18.declog.v1.ConsensusViewR\tvotedView\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eConsensusProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

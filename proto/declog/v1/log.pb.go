@@ -425,8 +425,10 @@ type Checkpoint struct {
 	// Height and digest of the latest ledger snapshot.
 	SnapshotHeight uint64 `protobuf:"varint,4,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	SnapshotDigest []byte `protobuf:"bytes,5,opt,name=snapshot_digest,json=snapshotDigest,proto3" json:"snapshot_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the block at height is the last of its epoch.
+	EpochEnd      *EpochEnd `protobuf:"bytes,6,opt,name=epoch_end,json=epochEnd,proto3" json:"epoch_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -494,6 +496,67 @@ func (x *Checkpoint) GetSnapshotDigest() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetEpochEnd() *EpochEnd {
+	if x != nil {
+		return x.EpochEnd
+	}
+	return nil
+}
+
+type EpochEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parent of the next epoch's first block.
+	BlockId []byte `protobuf:"bytes,1,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	// Digest of the next epoch's Membership.
+	MembershipDigest []byte `protobuf:"bytes,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EpochEnd) Reset() {
+	*x = EpochEnd{}
+	mi := &file_declog_v1_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochEnd) ProtoMessage() {}
+
+func (x *EpochEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
+func (*EpochEnd) Descriptor() ([]byte, []int) {
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochEnd) GetBlockId() []byte {
+	if x != nil {
+		return x.BlockId
+	}
+	return nil
+}
+
+func (x *EpochEnd) GetMembershipDigest() []byte {
+	if x != nil {
+		return x.MembershipDigest
+	}
+	return nil
+}
+
 // BlockHeader is what a block vote signs. Its digest is the block ID.
 type BlockHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +574,7 @@ type BlockHeader struct {
 
 func (x *BlockHeader) Reset() {
 	*x = BlockHeader{}
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +586,7 @@ func (x *BlockHeader) String() string {
 func (*BlockHeader) ProtoMessage() {}
 
 func (x *BlockHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[5]
+	mi := &file_declog_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +599,7 @@ func (x *BlockHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockHeader.ProtoReflect.Descriptor instead.
 func (*BlockHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockHeader) GetVersion() uint32 {
@@ -609,7 +672,7 @@ type QuorumCertificate struct {
 
 func (x *QuorumCertificate) Reset() {
 	*x = QuorumCertificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +684,7 @@ func (x *QuorumCertificate) String() string {
 func (*QuorumCertificate) ProtoMessage() {}
 
 func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[6]
+	mi := &file_declog_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +697,7 @@ func (x *QuorumCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumCertificate.ProtoReflect.Descriptor instead.
 func (*QuorumCertificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuorumCertificate) GetHeader() *BlockHeader {
@@ -670,7 +733,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +745,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[7]
+	mi := &file_declog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +758,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Block) GetHeader() *BlockHeader {
@@ -740,7 +803,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +815,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +828,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetVersion() uint32 {
@@ -851,7 +914,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +926,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +939,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetSignedProposal() *SignedProposal {
@@ -976,7 +1039,7 @@ type VoteTable struct {
 
 func (x *VoteTable) Reset() {
 	*x = VoteTable{}
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1051,7 @@ func (x *VoteTable) String() string {
 func (*VoteTable) ProtoMessage() {}
 
 func (x *VoteTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1064,7 @@ func (x *VoteTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteTable.ProtoReflect.Descriptor instead.
 func (*VoteTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoteTable) GetEndorsedBy() []byte {
@@ -1043,7 +1106,7 @@ type AbstentionRow struct {
 
 func (x *AbstentionRow) Reset() {
 	*x = AbstentionRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1118,7 @@ func (x *AbstentionRow) String() string {
 func (*AbstentionRow) ProtoMessage() {}
 
 func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1131,7 @@ func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbstentionRow.ProtoReflect.Descriptor instead.
 func (*AbstentionRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbstentionRow) GetReason() AbstentionReason {
@@ -1105,7 +1168,7 @@ type CitationRow struct {
 
 func (x *CitationRow) Reset() {
 	*x = CitationRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1180,7 @@ func (x *CitationRow) String() string {
 func (*CitationRow) ProtoMessage() {}
 
 func (x *CitationRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1193,7 @@ func (x *CitationRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CitationRow.ProtoReflect.Descriptor instead.
 func (*CitationRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CitationRow) GetVerdict() Verdict {
@@ -1183,7 +1246,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1258,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1271,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Certificate) GetVersion() uint32 {
@@ -1292,7 +1355,7 @@ type BallotProof struct {
 
 func (x *BallotProof) Reset() {
 	*x = BallotProof{}
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1367,7 @@ func (x *BallotProof) String() string {
 func (*BallotProof) ProtoMessage() {}
 
 func (x *BallotProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1380,7 @@ func (x *BallotProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
 func (*BallotProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BallotProof) GetBallot() *SignedBallot {
@@ -1362,14 +1425,18 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\aPayload\x121\n" +
-	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\xac\x01\n" +
+	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\xde\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x19\n" +
 	"\blog_root\x18\x03 \x01(\fR\alogRoot\x12'\n" +
 	"\x0fsnapshot_height\x18\x04 \x01(\x04R\x0esnapshotHeight\x12'\n" +
-	"\x0fsnapshot_digest\x18\x05 \x01(\fR\x0esnapshotDigest\"\xfa\x01\n" +
+	"\x0fsnapshot_digest\x18\x05 \x01(\fR\x0esnapshotDigest\x120\n" +
+	"\tepoch_end\x18\x06 \x01(\v2\x13.declog.v1.EpochEndR\bepochEnd\"R\n" +
+	"\bEpochEnd\x12\x19\n" +
+	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12+\n" +
+	"\x11membership_digest\x18\x02 \x01(\fR\x10membershipDigest\"\xfa\x01\n" +
 	"\vBlockHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1487,7 +1554,7 @@ func file_declog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: declog.v1.Outcome
 	(EscalationReason)(0),          // 1: declog.v1.EscalationReason
@@ -1496,66 +1563,68 @@ var file_declog_v1_log_proto_goTypes = []any{
 	(*SignedBallot)(nil),           // 4: declog.v1.SignedBallot
 	(*Payload)(nil),                // 5: declog.v1.Payload
 	(*Checkpoint)(nil),             // 6: declog.v1.Checkpoint
-	(*BlockHeader)(nil),            // 7: declog.v1.BlockHeader
-	(*QuorumCertificate)(nil),      // 8: declog.v1.QuorumCertificate
-	(*Block)(nil),                  // 9: declog.v1.Block
-	(*Entry)(nil),                  // 10: declog.v1.Entry
-	(*Decision)(nil),               // 11: declog.v1.Decision
-	(*VoteTable)(nil),              // 12: declog.v1.VoteTable
-	(*AbstentionRow)(nil),          // 13: declog.v1.AbstentionRow
-	(*CitationRow)(nil),            // 14: declog.v1.CitationRow
-	(*Certificate)(nil),            // 15: declog.v1.Certificate
-	(*BallotProof)(nil),            // 16: declog.v1.BallotProof
-	(*Attempt)(nil),                // 17: declog.v1.Attempt
-	(*Action)(nil),                 // 18: declog.v1.Action
-	(*OperatorSignature)(nil),      // 19: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 20: declog.v1.Governance
-	(*ConfigurationReference)(nil), // 21: declog.v1.ConfigurationReference
-	(*SignedProposal)(nil),         // 22: declog.v1.SignedProposal
-	(*Encoding)(nil),               // 23: declog.v1.Encoding
-	(AbstentionReason)(0),          // 24: declog.v1.AbstentionReason
-	(Verdict)(0),                   // 25: declog.v1.Verdict
-	(*Citation)(nil),               // 26: declog.v1.Citation
-	(*Profile)(nil),                // 27: declog.v1.Profile
-	(*Evidence)(nil),               // 28: declog.v1.Evidence
-	(*ConfigurationExcerpt)(nil),   // 29: declog.v1.ConfigurationExcerpt
+	(*EpochEnd)(nil),               // 7: declog.v1.EpochEnd
+	(*BlockHeader)(nil),            // 8: declog.v1.BlockHeader
+	(*QuorumCertificate)(nil),      // 9: declog.v1.QuorumCertificate
+	(*Block)(nil),                  // 10: declog.v1.Block
+	(*Entry)(nil),                  // 11: declog.v1.Entry
+	(*Decision)(nil),               // 12: declog.v1.Decision
+	(*VoteTable)(nil),              // 13: declog.v1.VoteTable
+	(*AbstentionRow)(nil),          // 14: declog.v1.AbstentionRow
+	(*CitationRow)(nil),            // 15: declog.v1.CitationRow
+	(*Certificate)(nil),            // 16: declog.v1.Certificate
+	(*BallotProof)(nil),            // 17: declog.v1.BallotProof
+	(*Attempt)(nil),                // 18: declog.v1.Attempt
+	(*Action)(nil),                 // 19: declog.v1.Action
+	(*OperatorSignature)(nil),      // 20: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 21: declog.v1.Governance
+	(*ConfigurationReference)(nil), // 22: declog.v1.ConfigurationReference
+	(*SignedProposal)(nil),         // 23: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 24: declog.v1.Encoding
+	(AbstentionReason)(0),          // 25: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 26: declog.v1.Verdict
+	(*Citation)(nil),               // 27: declog.v1.Citation
+	(*Profile)(nil),                // 28: declog.v1.Profile
+	(*Evidence)(nil),               // 29: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 30: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
-	17, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
-	18, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
-	19, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
+	18, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
+	19, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
+	20, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
+	16, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
 	4,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
-	6,  // 5: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
-	7,  // 6: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
-	7,  // 7: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
-	8,  // 8: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
-	11, // 9: declog.v1.Entry.decision:type_name -> declog.v1.Decision
-	20, // 10: declog.v1.Entry.governance:type_name -> declog.v1.Governance
-	21, // 11: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
-	22, // 12: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
-	0,  // 13: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
-	1,  // 14: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	23, // 15: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	12, // 16: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	13, // 17: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	14, // 18: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	24, // 19: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	25, // 20: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	26, // 21: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	10, // 22: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	8,  // 23: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	27, // 24: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	28, // 25: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	16, // 26: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	17, // 27: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	29, // 28: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	4,  // 29: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
+	6,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
+	8,  // 7: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
+	8,  // 8: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
+	9,  // 9: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
+	12, // 10: declog.v1.Entry.decision:type_name -> declog.v1.Decision
+	21, // 11: declog.v1.Entry.governance:type_name -> declog.v1.Governance
+	22, // 12: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
+	23, // 13: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	0,  // 14: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
+	1,  // 15: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
+	24, // 16: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	13, // 17: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	14, // 18: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	15, // 19: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	25, // 20: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	26, // 21: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	27, // 22: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	11, // 23: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	9,  // 24: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	28, // 25: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	29, // 26: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	17, // 27: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	18, // 28: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	30, // 29: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	4,  // 30: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }
@@ -1572,7 +1641,7 @@ func file_declog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_log_proto_rawDesc), len(file_declog_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
