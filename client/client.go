@@ -8,7 +8,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -53,11 +52,12 @@ func Open(config Config) (*Client, error) {
 // New returns a client with the given name and key, which genesis or governance must have registered.
 // Each endpoint is the host:port of a validator's API.
 func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []string) (*Client, error) {
-	pool, err := newPool(log, key, endpoints)
+	verifier := verify.New(log)
+	pool, err := newPool(verifier, key, endpoints)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{name: name, key: key, log: log, verifier: verify.New(log), pool: pool}, nil
+	return &Client{name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool}, nil
 }
 
 // WithIdentity returns a client that signs proposals as another registered client. It shares the connections of c,
@@ -69,13 +69,23 @@ func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
 }
 
 // Close closes the connections that no call uses.
-func (c *Client) Close() { c.pool.transport.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.roster.Load().transport.CloseIdleConnections() }
 
 // GetLog returns the pinned genesis.
 func (c *Client) GetLog() *genesis.Log { return c.log }
 
-// GetEndpoints returns the endpoints in the order of the configuration.
-func (c *Client) GetEndpoints() []string { return slices.Clone(c.pool.addresses) }
+// GetLatestEpoch returns the start of the latest epoch that the client has learned of in its calls.
+func (c *Client) GetLatestEpoch() *genesis.Log { return c.verifier.GetLatestEpoch() }
+
+// GetEndpoints returns the configured endpoints. After a membership change it returns those of the latest
+// validators, in their order, and then the configured ones that no validator has had.
+func (c *Client) GetEndpoints() []string {
+	var addresses []string
+	for _, target := range c.pool.listEndpoints() {
+		addresses = append(addresses, target.address)
+	}
+	return addresses
+}
 
 // GetCounters returns the current counters.
 func (c *Client) GetCounters() Counters {

@@ -83,7 +83,7 @@ type execution[T any] struct {
 // final error, or when every endpoint has made such a claim or failed verification.
 func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error) {
 	if op.claimQuorum == 0 {
-		op.claimQuorum = pool.claimQuorum
+		op.claimQuorum = pool.getClaimQuorum()
 	}
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
@@ -232,7 +232,7 @@ func (e *execution[T]) findFinalError() error {
 		}
 	}
 	switch {
-	case len(e.verdicts) < len(e.pool.endpoints):
+	case slices.ContainsFunc(e.pool.listEndpoints(), func(target *endpoint) bool { return e.verdicts[target] == nil }):
 		return nil
 	case verificationFailure != nil:
 		return verificationFailure

@@ -23,14 +23,14 @@ func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
 		if err != nil {
 			return account{}, err
 		}
-		log, err := c.log.OpenVersion(response.GetVersion())
+		log, err := c.GetLatestEpoch().OpenVersion(response.GetVersion())
 		if err != nil {
 			return account{}, newVerificationError("%w", err)
 		}
 		return account{governance.State{Log: log, Suspensions: response.GetSuspensions()}, target}, nil
 	}
 	latest := governance.State{Log: c.log}
-	for witnesses := []*endpoint(nil); len(witnesses) < c.pool.claimQuorum; {
+	for witnesses := []*endpoint(nil); len(witnesses) < c.pool.getClaimQuorum(); {
 		received, err := execute(ctx, c.pool, operation[account]{send: send, hedgeDelay: baseHedgeDelay, avoided: witnesses})
 		if err != nil {
 			return governance.State{}, err

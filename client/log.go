@@ -32,7 +32,7 @@ func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*veri
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		var witnesses []*endpoint
-		for len(witnesses) < c.pool.claimQuorum {
+		for len(witnesses) < c.pool.getClaimQuorum() {
 			reader.source = nil
 			if !reader.readPage(ctx, 0, witnesses) {
 				return

@@ -285,7 +285,7 @@ func startValidators(t *testing.T, validators ...*mockValidator) *Client {
 		endpoints = append(endpoints, validator.address)
 	}
 	created := must(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
-	created.pool.rotation = created.pool.endpoints
+	created.pool.roster.Load().rotation = created.pool.listEndpoints()
 	t.Cleanup(created.Close)
 	return created
 }

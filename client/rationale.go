@@ -61,5 +61,5 @@ func (c *Client) GetRationale(ctx context.Context, reference RationaleReference)
 		return response.GetText(), err
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
-	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.endpoints)})
+	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.listEndpoints())})
 }

@@ -38,11 +38,11 @@ func hashAttestors(attestors []*pb.Attestor) signing.Digest {
 }
 
 func (l *Log) buildCommitment() *commitment {
-	return l.root.commitToConfiguration(l.Sequence, l.Configuration)
+	return commitToConfiguration(l.Sequence, l.Membership, l.Configuration)
 }
 
-// commitToConfiguration is called on genesis. The configuration need not be valid, but has as many validators.
-func (l *Log) commitToConfiguration(sequence uint64, configuration *pb.Configuration) *commitment {
+// commitToConfiguration accepts a configuration that is invalid, but not one with more validators than the membership.
+func commitToConfiguration(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) *commitment {
 	c := &commitment{
 		clients: newRecordTree(configuration.GetClients(), (*pb.Client).GetName),
 		routes:  newRecordTree(listRoutes(configuration), (*pb.Route).GetAction),
@@ -54,9 +54,10 @@ func (l *Log) commitToConfiguration(sequence uint64, configuration *pb.Configura
 		AttestorsDigest: attestorsDigest[:], DomainsDigest: domainsDigest[:],
 		ClientCount: uint64(len(c.clients.records)), ClientRoot: c.clients.root,
 		RouteCount: uint64(len(c.routes.records)), RouteRoot: c.routes.root,
+		MembershipDigest: IdentifyMembership(membership),
 	}
 	for index, validator := range configuration.GetValidators() {
-		if validator.GetJudgeVersion() != l.Validators[index].GetJudgeVersion() && findJudgeVersion(c.header, validator.GetLineage()) == nil {
+		if validator.GetJudgeVersion() != membership.GetValidators()[index].GetJudgeVersion() && findJudgeVersion(c.header, validator.GetLineage()) == nil {
 			c.header.JudgeVersions = append(c.header.JudgeVersions, &pb.JudgeVersion{Lineage: validator.GetLineage(), Version: validator.GetJudgeVersion()})
 		}
 	}
@@ -72,14 +73,17 @@ func findJudgeVersion(header *pb.ConfigurationHeader, lineage string) *pb.JudgeV
 	return nil
 }
 
-// expandHeader is called on genesis. It returns the header's configuration without clients, attestors and domains.
-func (l *Log) expandHeader(header *pb.ConfigurationHeader, operators *pb.OperatorSet) (*pb.Configuration, error) {
-	quarantined, err := validatorset.Decode(header.GetQuarantined(), len(l.Validators))
+// expandHeader returns the header's configuration without clients, attestors and domains.
+func (l *Log) expandHeader(header *pb.ConfigurationHeader, membership *pb.Membership, operators *pb.OperatorSet) (*pb.Configuration, error) {
+	if !bytes.Equal(header.GetMembershipDigest(), IdentifyMembership(membership)) {
+		return nil, fmt.Errorf("membership_digest is not that of epoch %d", membership.GetEpoch())
+	}
+	quarantined, err := validatorset.Decode(header.GetQuarantined(), len(membership.GetValidators()))
 	if err != nil {
 		return nil, fmt.Errorf("quarantined: %w", err)
 	}
-	configuration := &pb.Configuration{ByzantineCount: uint32(l.ByzantineCount), Parameters: l.Parameters, Operators: operators}
-	for index, original := range l.Validators {
+	configuration := &pb.Configuration{ByzantineCount: membership.GetByzantineCount(), Parameters: l.Parameters, Operators: operators}
+	for index, original := range membership.GetValidators() {
 		validator := proto.CloneOf(original)
 		validator.Quarantined = quarantined.Contains(index)
 		if version := findJudgeVersion(header, validator.GetLineage()); version != nil {

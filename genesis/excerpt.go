@@ -49,7 +49,11 @@ func (l *Log) OpenExcerpt(certificate *pb.Certificate) (*Log, error) {
 		}
 		return l.root, nil
 	}
-	opened, err := l.root.openExcerpt(certificate)
+	start := l.FindEpoch(certificate.GetEntry().GetEpoch())
+	if start == nil {
+		return nil, fmt.Errorf("entry is of epoch %d, which no proof has established", certificate.GetEntry().GetEpoch())
+	}
+	opened, err := start.openExcerpt(certificate)
 	if err != nil {
 		return nil, fmt.Errorf("excerpt of configuration %d: %w", reference.GetSequence(), err)
 	}
@@ -67,19 +71,19 @@ func (l *Log) openExcerpt(certificate *pb.Certificate) (*Log, error) {
 	if digest := hashConfiguration(headerDigest[:], operators); !bytes.Equal(digest[:], reference.GetDigest()) || header.GetSequence() != reference.GetSequence() {
 		return nil, fmt.Errorf("has sequence %d and digest %s, but the entry names digest %.32x", header.GetSequence(), digest, reference.GetDigest())
 	}
-	configuration, err := l.expandHeader(header, operators)
+	configuration, err := l.expandHeader(header, l.Membership, operators)
 	if err != nil {
 		return nil, err
 	}
 	if certificate.GetEntry().GetDecision() != nil {
-		err = errors.Join(addExcerptMembers(configuration, certificate), l.addExcerptDomains(configuration, certificate))
+		err = errors.Join(addExcerptMembers(configuration, certificate), l.root.addExcerptDomains(configuration, certificate))
 	} else if !proto.Equal(excerpt, &pb.ConfigurationExcerpt{Header: header, Approvals: excerpt.GetApprovals()}) {
 		err = errors.New("has records, but the entry is not a decision")
 	}
 	if err != nil {
 		return nil, err
 	}
-	return l.compileVersion(header.GetSequence(), configuration)
+	return l.compileVersion(header.GetSequence(), l.Membership, configuration)
 }
 
 func addExcerptMembers(configuration *pb.Configuration, certificate *pb.Certificate) error {

@@ -33,6 +33,8 @@ type Log struct {
 	Version   *pb.ConfigurationVersion
 	Reference *pb.ConfigurationReference
 
+	// Membership is the committee at the start of the configuration's epoch.
+	Membership     *pb.Membership
 	Committee      *signing.Committee
 	Validators     []*pb.Validator
 	ByzantineCount int
@@ -43,6 +45,7 @@ type Log struct {
 	Quarantined validatorset.Set
 
 	root            *Log
+	chain           *epochChain
 	cache           *compileCache
 	getCommitment   func() *commitment
 	operatorKeys    map[string]*signing.PublicKey
@@ -82,7 +85,8 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 		return nil, fmt.Errorf("genesis is not encodable: %w", err)
 	}
 	log := &Log{ID: signing.HashGenesis(source), Genesis: source, Configuration: source.GetConfiguration(), cache: newCompileCache()}
-	log.root = log
+	log.root, log.chain = log, &epochChain{starts: []*Log{log}}
+	log.Membership = &pb.Membership{Epoch: Epoch, Validators: log.Configuration.GetValidators(), ByzantineCount: log.Configuration.GetByzantineCount()}
 	if err := log.compileConfiguration(verifier); err != nil {
 		return nil, err
 	}
@@ -102,7 +106,7 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	configuration := l.Configuration
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
-	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: Epoch}, Verifier: verifier}
+	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: l.Membership.GetEpoch()}, Verifier: verifier}
 	l.getCommitment = sync.OnceValue(l.buildCommitment)
 	if err := validateParameters(l.Parameters); err != nil {
 		return err

@@ -129,6 +129,9 @@ func (l *Log) addValidators(registry keyRegistry) error {
 		if err := validateName("lineage", validator.GetLineage()); err != nil {
 			return fmt.Errorf("validator %q: %w", validator.GetName(), err)
 		}
+		if err := validateAddresses(validator, l.GetEpoch()); err != nil {
+			return fmt.Errorf("validator %q: %w", validator.GetName(), err)
+		}
 		l.Committee.Keys = append(l.Committee.Keys, key)
 		l.validatorsByKey[string(key.Bytes)] = index
 	}

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // MaxConfigurationBytes bounds a configuration after genesis, because one entry holds all of it.
@@ -26,14 +27,17 @@ func (l *Log) GetDigest() signing.Digest {
 
 // Derive validates the configuration that would follow l. The caller must not modify it afterwards.
 func (l *Log) Derive(configuration *pb.Configuration) (*Log, error) {
+	return l.compileVersion(l.Sequence+1, l.Membership, configuration)
+}
+
+func (l *Log) compileVersion(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) (*Log, error) {
 	if size := proto.Size(configuration); size > MaxConfigurationBytes {
 		return nil, fmt.Errorf("configuration has %d bytes, limit is %d", size, MaxConfigurationBytes)
 	}
-	return l.compileVersion(l.Sequence+1, configuration)
-}
-
-func (l *Log) compileVersion(sequence uint64, configuration *pb.Configuration) (*Log, error) {
-	compiled := &Log{ID: l.ID, Genesis: l.Genesis, Sequence: sequence, Configuration: configuration, root: l.root, cache: l.cache}
+	compiled := &Log{
+		ID: l.ID, Genesis: l.Genesis, Sequence: sequence, Configuration: configuration, Membership: membership,
+		root: l.root, chain: l.chain, cache: l.cache,
+	}
 	if err := compiled.compileConfiguration(l.Committee.Verifier); err != nil {
 		return nil, err
 	}
@@ -49,9 +53,13 @@ func (l *Log) Install(next *Log, actionID signing.Digest, signatures []*pb.Opera
 		approval.Operators = operators
 	}
 	rotations := slices.DeleteFunc(slices.Clone(l.Version.GetApprovals()), func(earlier *pb.Approval) bool { return earlier.GetOperators() == nil })
-	return next.attachVersion(&pb.ConfigurationVersion{
+	version := &pb.ConfigurationVersion{
 		Sequence: next.Sequence, EntryIndex: entryIndex, Configuration: next.Configuration, Approvals: append(rotations, approval),
-	})
+	}
+	if next.GetEpoch() != Epoch {
+		version.Membership = next.Membership
+	}
+	return next.attachVersion(version)
 }
 
 func (l *Log) attachVersion(version *pb.ConfigurationVersion) *Log {
@@ -75,18 +83,24 @@ func (l *Log) OpenVersion(version *pb.ConfigurationVersion) (*Log, error) {
 }
 
 func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
-	configuration := version.GetConfiguration()
-	if size := proto.Size(configuration); size > MaxConfigurationBytes || len(configuration.GetValidators()) != len(l.root.Validators) {
+	configuration, membership := version.GetConfiguration(), l.root.Membership
+	if version.GetMembership() != nil {
+		if membership = version.GetMembership(); membership.GetEpoch() <= Epoch {
+			return nil, fmt.Errorf("has a membership of epoch %d, expected a later epoch", membership.GetEpoch())
+		}
+	}
+	validatorCount := min(len(membership.GetValidators()), validatorset.MaxValidators)
+	if size := proto.Size(configuration); size > MaxConfigurationBytes || len(configuration.GetValidators()) != validatorCount {
 		return nil, fmt.Errorf("has %d bytes and %d validators, expected at most %d and exactly %d",
-			size, len(configuration.GetValidators()), MaxConfigurationBytes, len(l.root.Validators))
+			size, len(configuration.GetValidators()), MaxConfigurationBytes, validatorCount)
 	}
 	// Nothing is compiled before the signatures are verified.
-	header := l.root.commitToConfiguration(version.GetSequence(), configuration).header
+	header := commitToConfiguration(version.GetSequence(), membership, configuration).header
 	operators, err := l.verifyApprovals(version.GetApprovals(), header)
 	if err != nil {
 		return nil, err
 	}
-	approved, err := l.root.expandHeader(header, operators)
+	approved, err := l.expandHeader(header, membership, operators)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +109,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	if !bytes.Equal(signing.Marshal(approved), signing.Marshal(configuration)) {
 		return nil, errors.New("validators, parameters or operators differ from those that operators approved")
 	}
-	compiled, err := l.compileVersion(version.GetSequence(), configuration)
+	compiled, err := l.compileVersion(version.GetSequence(), membership, configuration)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,7 +44,7 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 	if !slices.ContainsFunc(e.Clients, func(client *pb.Client) bool { return slices.Contains(client.GetRoles(), pb.Role_ROLE_OPERATOR) }) {
 		return s, errors.New("no client with ROLE_OPERATOR would remain to submit governance actions")
 	}
-	log, err := s.Log.Derive(e.Configuration)
+	log, err := e.deriveLog(s.Log)
 	if err != nil {
 		return s, err
 	}
@@ -69,6 +70,15 @@ func checkResult(log *genesis.Log, operation *pb.Operation) error {
 type editor struct {
 	*pb.Configuration
 	suspensions []*pb.SuspensionRecord
+	// members is the next committee, or nil if the epoch continues.
+	members *pb.MembershipChange
+}
+
+func (e *editor) deriveLog(current *genesis.Log) (*genesis.Log, error) {
+	if e.members == nil {
+		return current.Derive(e.Configuration)
+	}
+	return current.DeriveEpoch(e.Configuration, e.members.GetMembers())
 }
 
 // keepOneProfilePerDomain prefers the profile in use. Genesis may also list outdated ones.
@@ -120,6 +130,14 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 			return errors.New("set_operators is empty")
 		}
 		e.Operators = body.SetOperators
+	case *pb.Operation_SetMembership:
+		if len(body.SetMembership.GetMembers()) == 0 {
+			return errors.New("set_membership has no validator")
+		}
+		e.members, e.Validators, e.ByzantineCount = body.SetMembership, nil, body.SetMembership.GetByzantineCount()
+		for _, member := range e.members.GetMembers() {
+			e.Validators = append(e.Validators, proto.CloneOf(cmp.Or(member.GetValidator(), &pb.Validator{})))
+		}
 	default:
 		err = errors.New("operation is empty or of an unknown kind")
 	}

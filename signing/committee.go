@@ -29,7 +29,10 @@ func (c *Committee) GetOriginID() Digest {
 func (c *Committee) GetSize() int { return len(c.Keys) }
 
 // GetFaultTolerance returns t, the number of faulty validators that ordering and storage survive.
-func (c *Committee) GetFaultTolerance() int { return (len(c.Keys) - 1) / 3 }
+func (c *Committee) GetFaultTolerance() int { return GetFaultTolerance(len(c.Keys)) }
+
+// GetFaultTolerance returns t for a committee of the given size.
+func GetFaultTolerance(validatorCount int) int { return (validatorCount - 1) / 3 }
 
 // GetQuorumSize returns the size of an ordering quorum. Any two share more than t validators.
 func (c *Committee) GetQuorumSize() int { return (len(c.Keys)+c.GetFaultTolerance())/2 + 1 }

@@ -58,7 +58,8 @@ func (d *Decision) GetProposal() *pb.Proposal {
 // IsDecidedByVotes reports whether the outcome follows from the vote table.
 func (d *Decision) IsDecidedByVotes() bool {
 	switch d.Entry.GetDecision().GetEscalationReason() {
-	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED, pb.EscalationReason_ESCALATION_REASON_REVOKED:
+	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
+		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return false
 	default:
 		return d.Rule != nil
@@ -118,6 +119,8 @@ func (d *Decision) Describe() string {
 		return "attempt limit: too many proposals of this change are pending or drew a dissent within the cooldown"
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
 		return fmt.Sprintf("suspended: domain %q commits nothing until operators resume it", record.GetDomain())
+	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
+		return "epoch ended: the validators changed before the proposal was decided; submit it again with a new idempotency key"
 	case pb.EscalationReason_ESCALATION_REASON_REVOKED:
 		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending"
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:

@@ -23,14 +23,16 @@ func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
 }
 
 func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision *Decision, err error) {
+	// A configuration change names no configuration, so verifyChange checks its epoch.
+	isChange := entry.GetGovernance().GetInstalled() != nil
 	switch {
-	case entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != log.Committee.Epoch:
+	case entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != log.Committee.Epoch && !isChange:
 		err = fmt.Errorf("version is %d and epoch is %d, expected %d and %d", entry.GetVersion(), entry.GetEpoch(), signing.FormatVersion, log.Committee.Epoch)
 	case entry.GetGovernance() != nil:
 		decision, err = v.verifyGovernance(log, entry)
 	default:
 		if decision, err = decodeDecision(log, entry); err == nil {
-			err = v.verifyOutcome(decision)
+			err = verifyOutcome(decision)
 		}
 	}
 	if err != nil {
@@ -101,11 +103,12 @@ func bindDomain(decision *Decision) error {
 	return nil
 }
 
-func (v *Verifier) verifyOutcome(decision *Decision) error {
+func verifyOutcome(decision *Decision) error {
+	log := decision.Configuration
 	storedCount, checkedCount := decision.votes.storedBy.Count(), decision.votes.checkedBy.Count()
-	if quorumSize := v.log.Committee.GetQuorumSize(); storedCount < quorumSize || checkedCount <= v.log.ByzantineCount {
+	if quorumSize := log.Committee.GetQuorumSize(); storedCount < quorumSize || checkedCount <= log.ByzantineCount {
 		return fmt.Errorf("%d validators stored the evidence and %d checked it, expected at least %d and %d",
-			storedCount, checkedCount, quorumSize, v.log.ByzantineCount+1)
+			storedCount, checkedCount, quorumSize, log.ByzantineCount+1)
 	}
 	record := decision.Entry.GetDecision()
 	expected := policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED}

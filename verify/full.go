@@ -46,7 +46,7 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 		return fmt.Errorf("%d ballots and %d attempts are present, expected the %d and %d that back the entry, in canonical order",
 			len(certificate.GetBallots()), len(certificate.GetAttempts()), len(ballots), len(attempts))
 	}
-	if err := v.verifyBallotSignatures(backing.ballots); err != nil {
+	if err := verifyBallotSignatures(decision.Configuration.Committee, backing.ballots); err != nil {
 		return err
 	}
 	expiries := []int64{decision.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs()}
@@ -60,15 +60,15 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	return v.verifyCitations(decision, opened, slices.Compact(expiries))
 }
 
-func (v *Verifier) verifyBallotSignatures(ballots []*backingBallot) error {
+func verifyBallotSignatures(committee *signing.Committee, ballots []*backingBallot) error {
 	claims := make([]signing.Claim, len(ballots))
 	for index, backing := range ballots {
 		var err error
-		if claims[index], err = ballot.BuildClaim(v.log.Committee, backing.proof.GetBallot(), backing.body); err != nil {
+		if claims[index], err = ballot.BuildClaim(committee, backing.proof.GetBallot(), backing.body); err != nil {
 			return fmt.Errorf("ballot %d: %w", index, err)
 		}
 	}
-	if index := slices.Index(v.log.Committee.Verifier.Verify(claims...), false); index >= 0 {
+	if index := slices.Index(committee.Verifier.Verify(claims...), false); index >= 0 {
 		return fmt.Errorf("ballot %d has an invalid signature of validator %d", index, ballots[index].body.GetValidator())
 	}
 	return nil
@@ -79,7 +79,7 @@ func (v *Verifier) verifyBallotSignatures(ballots []*backingBallot) error {
 func (v *Verifier) verifyCitations(decision *Decision, opened *bundle.Bundle, expiries []int64) error {
 	var unverified []*pb.CitationRow
 	for index, row := range decision.Entry.GetDecision().GetVotes().GetCitations() {
-		if decision.votes.citations[index].IsConfirmed(v.log.ByzantineCount) {
+		if decision.votes.citations[index].IsConfirmed(decision.Configuration.ByzantineCount) {
 			unverified = append(unverified, row)
 		}
 	}

@@ -39,14 +39,14 @@ func (v *Verifier) findConfiguration(reference *pb.ConfigurationReference) (*gen
 func (v *Verifier) openExcerpt(certificate *pb.Certificate) (*genesis.Log, error) {
 	entry := certificate.GetEntry()
 	if entry.GetConfiguration() == nil || entry.GetDecision() == nil || certificate.GetEvidence() != nil {
-		return v.log.OpenExcerpt(certificate)
+		return v.GetLatestEpoch().OpenExcerpt(certificate)
 	}
 	key := signing.Hash("excerpt-cache", signing.Marshal(entry.GetConfiguration()), signing.Marshal(certificate.GetConfiguration()),
 		signing.Marshal(certificate.GetProfile()), []byte(entry.GetDecision().GetSignedProposal().GetProposal().GetChange().GetAction()))
 	if log, isCached := v.excerpts.Get(key); isCached {
 		return log, nil
 	}
-	log, err := v.log.OpenExcerpt(certificate)
+	log, err := v.GetLatestEpoch().OpenExcerpt(certificate)
 	if err == nil {
 		v.excerpts.Add(key, log)
 	}
@@ -87,7 +87,7 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 // verifyChange relies on the last approval, which is the operators' signatures on the action and its result.
 func (v *Verifier) verifyChange(decision *Decision) error {
 	record := decision.Entry.GetGovernance()
-	installed, err := v.log.OpenVersion(record.GetInstalled())
+	installed, err := v.GetLatestEpoch().OpenVersion(record.GetInstalled())
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,13 @@ func (v *Verifier) verifyChange(decision *Decision) error {
 	if decision.Entry.GetConfiguration() != nil || !proto.Equal(installed.Reference, reference) || !bytes.Equal(approval.GetActionId(), decision.ProposalID[:]) ||
 		!slices.EqualFunc(approval.GetSignatures(), record.GetSignatures(), isSameSignature) {
 		return fmt.Errorf("configuration %d is not the result of action %s at this index", installed.Sequence, decision.ProposalID)
+	}
+	epoch := installed.GetEpoch()
+	if decision.EndsEpoch() {
+		epoch--
+	}
+	if decision.Entry.GetEpoch() != epoch {
+		return fmt.Errorf("epoch is %d, expected %d", decision.Entry.GetEpoch(), epoch)
 	}
 	decision.Configuration = installed
 	v.configurations.Add(string(reference.GetDigest()), installed)
@@ -122,6 +129,9 @@ func (d *Decision) describeAction() string {
 	switch d.Outcome {
 	case pb.Outcome_OUTCOME_CONFIGURED:
 		text = fmt.Sprintf("%s installed configuration %d", signers, action.GetChange().GetSequence())
+		if d.EndsEpoch() {
+			text += fmt.Sprintf(", which begins epoch %d with %d validators", d.Configuration.GetEpoch(), len(d.Configuration.Validators))
+		}
 	case pb.Outcome_OUTCOME_SUSPENDED:
 		text = fmt.Sprintf("%s suspended domain %q", signers, action.GetSuspension().GetDomain())
 	case pb.Outcome_OUTCOME_RESOLVED_APPROVED:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -28,6 +29,8 @@ const (
 // Verifier verifies the certificates of one log. It is safe for concurrent use.
 type Verifier struct {
 	log *genesis.Log
+	// latest is the start of the latest epoch that a proof has established.
+	latest atomic.Pointer[genesis.Log]
 	// checkpoints maps the digest of a whole quorum certificate, signatures included, to its verification.
 	checkpoints *lru.Cache[signing.Digest, func() error]
 	// configurations holds complete configurations by digest, and excerpts the results of OpenExcerpt.
@@ -35,9 +38,10 @@ type Verifier struct {
 	excerpts       *lru.Cache[signing.Digest, *genesis.Log]
 }
 
-// New returns a verifier that trusts the genesis of log.
+// New returns a verifier that trusts the genesis of log, and knows the epochs that log knows.
 func New(log *genesis.Log) *Verifier {
 	v := &Verifier{log: log.GetRoot()}
+	v.latest.Store(log.GetLatestEpoch())
 	// lru.New fails only for a size below 1.
 	v.checkpoints, _ = lru.New[signing.Digest, func() error](checkpointCacheSize)
 	v.configurations, _ = lru.New[string, *genesis.Log](configurationCacheSize)
@@ -54,6 +58,9 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	}
 	if !bytes.Equal(certificate.GetLogId(), v.log.ID[:]) {
 		return nil, fmt.Errorf("certificate is for log %.32x, expected log %s", certificate.GetLogId(), v.log.ID)
+	}
+	if err := v.verifyEpochs(certificate); err != nil {
+		return nil, err
 	}
 	if err := v.VerifyCheckpoint(certificate.GetCheckpoint()); err != nil {
 		return nil, err
@@ -99,10 +106,14 @@ func (v *Verifier) verifyCertifiedEntry(certificate *pb.Certificate) (*Decision,
 // VerifyCheckpoint checks that an ordering quorum signed the checkpoint in the certificate's header.
 // Repeated and concurrent calls with an equal certificate verify its signatures once.
 func (v *Verifier) VerifyCheckpoint(certificate *pb.QuorumCertificate) error {
+	committee, err := v.findCommittee(certificate.GetHeader())
+	if err != nil {
+		return err
+	}
 	key := signing.Hash("checkpoint-cache", signing.Marshal(certificate))
 	getResult, isCached := v.checkpoints.Get(key)
 	if !isCached {
-		getResult = sync.OnceValue(func() error { return v.log.Committee.VerifyCertificate(certificate) })
+		getResult = sync.OnceValue(func() error { return committee.VerifyCertificate(certificate) })
 		if concurrent, isPresent, _ := v.checkpoints.PeekOrAdd(key, getResult); isPresent {
 			getResult = concurrent
 		}

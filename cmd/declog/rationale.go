@@ -60,7 +60,7 @@ func (app *application) printRationales(ctx context.Context, cluster *client.Cli
 	var group sync.WaitGroup
 	for index, reference := range references {
 		group.Go(func() {
-			validator := cluster.GetLog().Validators[reference.Validator]
+			validator := decision.Configuration.Validators[reference.Validator]
 			text, err := cluster.GetRationale(ctx, reference)
 			reports[index] = rationaleReport{
 				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict), Text: string(text),

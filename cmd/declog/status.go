@@ -14,6 +14,7 @@ import (
 )
 
 type statusReport struct {
+	Epoch          uint64 `json:"epoch"`
 	LogID          string `json:"log_id"`
 	Simulation     bool   `json:"simulation"`
 	ValidatorCount int    `json:"validator_count"`
@@ -24,6 +25,9 @@ type statusReport struct {
 }
 
 type validatorStatus struct {
+	Epoch                  uint64   `json:"epoch"`
+	EpochEnding            bool     `json:"epoch_ending"`
+	MissingShards          uint64   `json:"missing_shards"`
 	Endpoint               string   `json:"endpoint"`
 	Error                  string   `json:"error,omitempty"`
 	Name                   string   `json:"name"`
@@ -62,9 +66,9 @@ func newStatusCommand(app *application) *cobra.Command {
 }
 
 func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
-	log, endpoints := cluster.GetLog(), cluster.GetEndpoints()
+	log, endpoints := cluster.GetLatestEpoch(), cluster.GetEndpoints()
 	report := statusReport{
-		LogID: log.ID.String(), Simulation: log.Genesis.GetSimulation(),
+		LogID: log.ID.String(), Simulation: log.Genesis.GetSimulation(), Epoch: log.GetEpoch(),
 		ValidatorCount: log.Committee.GetSize(), QuorumSize: log.Committee.GetQuorumSize(),
 		Validators: make([]validatorStatus, len(endpoints)),
 	}
@@ -77,7 +81,8 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 				Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
 				LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
 				UnresponsiveValidators: status.GetUnresponsiveValidators(),
-				StoredBytes:            status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+				Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
+				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
 			}
 			if err != nil {
 				report.Validators[index].Error = err.Error()
@@ -85,6 +90,9 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 		})
 	}
 	group.Wait()
+	if cluster.GetLatestEpoch() != log { // The endpoints have changed.
+		return collectStatus(ctx, cluster)
+	}
 	for _, validator := range report.Validators {
 		if validator.Ready {
 			report.ReadyCount++
@@ -98,8 +106,8 @@ func (app *application) printStatus(report statusReport) error {
 		return app.printJSON(report)
 	}
 	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Log %s, simulation: %t\n%d of %d endpoints ready; ordering needs %d of %d validators\n\n",
-		report.LogID, report.Simulation, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
+	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n\n",
+		report.LogID, report.Simulation, report.Epoch, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
 	fmt.Fprintln(table, "ENDPOINT\tVALIDATOR\tTERM\tLEADER\tHEIGHT\tENTRIES\tPENDING\tSTATE")
 	for _, validator := range report.Validators {
 		state := "ready"
@@ -107,8 +115,12 @@ func (app *application) printStatus(report statusReport) error {
 		case validator.Error != "":
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tunreachable: %s\n", escapeText(validator.Endpoint), escapeText(validator.Error))
 			continue
+		case validator.EpochEnding:
+			state = "changing membership"
 		case !validator.Ready:
 			state = "recovering"
+		case validator.MissingShards > 0:
+			state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
 		case !validator.HistoryComplete:
 			state = "ready, restoring history"
 		}

@@ -1,16 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -64,6 +67,9 @@ func newAdmission(config Config, next http.Handler, errorWriter *connect.ErrorWr
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if epoch := a.config.Log.GetEpoch(); epoch > genesis.Epoch {
+		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
+	}
 	if err := a.serveAdmitted(response, request); err != nil {
 		_ = a.errorWriter.Write(response, request, convertError(err)) // It fails only if the client is gone.
 	}
@@ -74,6 +80,8 @@ func (a *admission) authorizeRequest(publicKey []byte, procedure string) (*genes
 	client, isCurrent := findCaller(a.config, publicKey)
 	roles, isKnown := allowedRoles[procedure]
 	switch {
+	case procedure == declogv1connect.DecisionServiceGetEpochsProcedure: // Validators call it too.
+		return cmp.Or(client, &genesis.Client{}), nil
 	case !isKnown:
 		return nil, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
 	case slices.ContainsFunc(roles, client.HasRole):

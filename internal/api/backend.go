@@ -22,6 +22,9 @@ var (
 func getView(config Config) (*Backend, *replica.View, error) {
 	backend := config.GetBackend()
 	if backend == nil {
+		if _, isMember := config.Log.FindValidatorByName(config.Name); !isMember {
+			return nil, nil, fmt.Errorf("this node is not a validator of epoch %d", config.Log.GetEpoch())
+		}
 		return nil, nil, errStorageDown
 	}
 	view := backend.Replica.GetView()

@@ -34,7 +34,7 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
 		return err
 	}
-	if err := collectBallots(ctx, backend.Log, backend.Store.GetBlock, certificate); err != nil {
+	if err := collectBallots(ctx, log, backend.Store.GetBlock, certificate); err != nil {
 		return err
 	}
 	return verify.New(backend.Log).PruneCertificate(certificate)

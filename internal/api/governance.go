@@ -28,16 +28,20 @@ func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
 func findCaller(config Config, publicKey []byte) (client *genesis.Client, isCurrent bool) {
 	backend := config.GetBackend()
 	if backend == nil {
-		return config.Log.FindClientByKey(publicKey), false
+		return config.Log.GetRoot().FindClientByKey(publicKey), false
 	}
 	isCurrent = backend.Replica.GetView() != nil
-	return backend.Replica.GetGovernance().Log.FindClientByKey(publicKey), isCurrent
+	log := backend.Replica.GetGovernance().Log
+	if log.Version == nil { // After the first epoch, the replica awaits a snapshot.
+		log = log.GetRoot()
+	}
+	return log.FindClientByKey(publicKey), isCurrent
 }
 
 // loadConfiguration returns the configuration that an entry of this log names.
 func (s *service) loadConfiguration(backend *Backend, reference *pb.ConfigurationReference) (*genesis.Log, error) {
 	if reference == nil {
-		return backend.Log, nil
+		return backend.Log.GetRoot(), nil
 	}
 	if current := backend.Replica.GetGovernance().Log; current.Sequence == reference.GetSequence() {
 		return current, nil

@@ -93,7 +93,7 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 	}
 	defer lease.releaseBytes()
 	restored, err := callOnLoop(ctx, backend, func(done func(*bundle.Bundle, error)) {
-		backend.Replica.RetrieveBundle(entry.GetDecision(), done)
+		backend.Replica.RetrieveBundle(entry, done)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore the evidence of entry %d: %w", entry.GetIndex(), err)

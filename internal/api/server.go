@@ -49,10 +49,12 @@ type Backend struct {
 
 // Config connects a Server to its validator. All functions must be safe for concurrent use.
 type Config struct {
-	Log  *genesis.Log
-	Self int
+	// Log is the start of the latest epoch that the validator knows.
+	Log *genesis.Log
+	// Name is empty if the key has never been a validator's.
+	Name string
 	Key  signing.PrivateKey
-	// GetBackend returns nil while storage is down.
+	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
 	GetUsage func() *pb.ResourceUsage
@@ -78,7 +80,7 @@ func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
 	_, handler := declogv1connect.NewDecisionServiceHandler(newService(config), options)
@@ -100,7 +102,7 @@ func NewServer(config Config) *Server {
 // Serve adds TLS to listener and handles requests. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	tlsConfig, err := identity.NewServerConfig(s.config.Key, func(publicKey []byte) error {
-		if client, isCurrent := findCaller(s.config, publicKey); client == nil && isCurrent {
+		if client, isCurrent := findCaller(s.config, publicKey); client == nil && isCurrent && s.config.Log.FindFormerOrCurrentValidator(publicKey) == nil {
 			return fmt.Errorf("key %x is not the key of a registered client", publicKey)
 		}
 		return nil

@@ -91,7 +91,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 }
 
 func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	status := &pb.GetStatusResponse{Validator: s.config.Log.Validators[s.config.Self].GetName()}
+	status := &pb.GetStatusResponse{Validator: s.config.Name, Epoch: s.config.Log.GetEpoch()}
 	if backend := s.config.GetBackend(); backend != nil {
 		replicaStatus, err := callOnLoop(ctx, backend, func(done func(*pb.GetStatusResponse, error)) {
 			done(backend.Replica.GetStatus(), nil)

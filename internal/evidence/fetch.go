@@ -83,7 +83,7 @@ func (f *fetchRound) runSteps(steps ...func(next func())) {
 
 func (f *fetchRound) readOwnShard(next func()) {
 	s, r := f.service, f.record
-	s.readOwnShard(r.attempt.GetEncoding(), func(shard *pb.Shard) {
+	s.readOwnShard(s.getCurrentEncoding(r.attempt), func(shard *pb.Shard) {
 		f.ownShard = shard
 		s.applyResult(r, s.fetchAccount, result{shard: shard, isShardStored: true})
 		next()
@@ -117,8 +117,8 @@ func (f *fetchRound) pullShards(next func()) {
 		next()
 		return
 	}
-	encoding := r.attempt.GetEncoding()
-	r.fetch.requestID = s.pullShards(encoding, f.ownShard, r.fetch.holders, func(shards []*pb.Shard) {
+	encoding := s.getCurrentEncoding(r.attempt)
+	r.fetch.requestID = s.pullShards(encoding, f.ownShard, s.orderSources(r.fetch.holders), func(shards []*pb.Shard) {
 		if shards == nil {
 			next()
 			return

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -184,7 +185,7 @@ func TestCheckerRecoversFromAnotherPacking(t *testing.T) {
 // retrieveBundle runs Retrieve to its end.
 func (n *node) retrieveBundle(encoding *pb.Encoding, digest signing.Digest) (retrieved *bundle.Bundle, err error) {
 	callCount := 0
-	n.Retrieve(encoding, digest[:], func(b *bundle.Bundle, failure error) { retrieved, err, callCount = b, failure, callCount+1 })
+	n.Retrieve(genesis.Epoch, encoding, digest[:], func(b *bundle.Bundle, failure error) { retrieved, err, callCount = b, failure, callCount+1 })
 	if callCount != 0 {
 		n.cluster.t.Fatal("Retrieve called done before it returned")
 	}
@@ -240,7 +241,7 @@ func TestRepairShardAppendsOnlyWhatIsMissing(t *testing.T) {
 	c.nodes[2].shards[root].Data[0] ^= 1
 	for index, expectedCount := range []int{1, 2, 2, 1} {
 		n, err := c.nodes[index], errors.New("done was not called")
-		n.RepairShard(s.encoded.Encoding, func(failure error) { err = failure })
+		n.RepairShard(genesis.Epoch, s.encoded.Encoding, func(failure error) { err = failure })
 		c.runFor(time.Second)
 		n.expectShard(s)
 		if err != nil || n.appendCount != expectedCount {

@@ -143,17 +143,38 @@ func (s *Service) pullBundle(r *record, account int, sources []int, done func())
 }
 
 // pullShards collects verified shards, in addition to ownShard if that is not nil, and returns the request ID.
-// It passes done enough shards to decode, or nil.
-func (s *Service) pullShards(encoding *pb.Encoding, ownShard *pb.Shard, holders validatorset.Set, done func([]*pb.Shard)) uint64 {
+// It passes done enough shards to decode, or nil. After a membership change, a source may hold any shard.
+func (s *Service) pullShards(encoding codedBundle, ownShard *pb.Shard, sources []int, done func([]*pb.Shard)) uint64 {
 	var shards []*pb.Shard
 	if ownShard != nil {
 		shards = append(shards, ownShard)
 	}
-	shardSize := s.coder.GetShardSize(encoding.GetPackedSize())
-	p := &pull{
+	addShard := func(shard *pb.Shard) bool {
+		isNew := !slices.ContainsFunc(shards, func(other *pb.Shard) bool { return other.GetIndex() == shard.GetIndex() })
+		if isNew {
+			shards = append(shards, shard)
+		}
+		return isNew
+	}
+	p := s.newShardPull(encoding, sources, addShard)
+	p.missingCount, p.timeout = encoding.GetDataShardCount()-len(shards), shardPullTimeout
+	p.done = func(isComplete bool) {
+		if isComplete {
+			done(slices.Clone(shards)) // Late responses still append to shards.
+		} else {
+			done(nil)
+		}
+	}
+	s.startPull(p)
+	return p.request.GetRequestId()
+}
+
+// newShardPull returns a pull that passes each valid shard to accept. The caller sets missingCount, timeout and done.
+func (s *Service) newShardPull(encoding codedBundle, sources []int, accept func(*pb.Shard) bool) *pull {
+	shardSize := encoding.GetShardSize(encoding.GetPackedSize())
+	return &pull{
 		request: &pb.PullRequest{Target: &pb.PullRequest_ShardRoot{ShardRoot: encoding.GetShardRoot()}},
-		sources: s.orderSources(holders), missingCount: s.coder.GetDataShardCount() - len(shards),
-		responseSize: encoding.GetPackedSize(), timeout: shardPullTimeout,
+		sources: sources, responseSize: encoding.GetPackedSize(),
 		verifyResponse: func(peer int, response *pb.PullResponse, report func(bool)) {
 			shard := response.GetShard()
 			size := s.estimateMemory(input{shard: shard})
@@ -165,24 +186,12 @@ func (s *Service) pullShards(encoding *pb.Encoding, ownShard *pb.Shard, holders 
 			s.memory.held.chargeBytes(peer, size)
 			s.computeJobs.submitJob(peer, &job{
 				cost: shardSize,
-				work: func() { err = s.coder.VerifyShard(encoding, shard, peer) },
+				work: func() { err = encoding.VerifyShard(encoding.Encoding, shard, int(shard.GetIndex())) },
 				done: func() {
 					s.memory.held.refundBytes(peer, size)
-					if err == nil {
-						shards = append(shards, shard)
-					}
-					report(err == nil)
+					report(err == nil && accept(shard))
 				},
 			})
 		},
-		done: func(isComplete bool) {
-			if isComplete {
-				done(slices.Clone(shards)) // Late responses still append to shards.
-			} else {
-				done(nil)
-			}
-		},
 	}
-	s.startPull(p)
-	return p.request.GetRequestId()
 }

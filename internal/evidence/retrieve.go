@@ -7,7 +7,6 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 var (
@@ -17,9 +16,10 @@ var (
 	ErrOverloaded = errors.New("too many evidence retrievals are in progress")
 )
 
-// Retrieve rebuilds a bundle from t+1 verified shards and checks it against manifestDigest.
+// Retrieve rebuilds a bundle that was stored in epoch from verified shards, and checks it against manifestDigest.
 // It calls done once, in a later turn of the loop.
-func (s *Service) Retrieve(encoding *pb.Encoding, manifestDigest []byte, done func(*bundle.Bundle, error)) {
+func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []byte, done func(*bundle.Bundle, error)) {
+	encoding := s.getStoredEncoding(epoch, stored)
 	fail := func(err error) { done(nil, err) }
 	s.startRetrieval(encoding, fail, func(ownShard *pb.Shard, finish func()) {
 		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
@@ -45,31 +45,39 @@ func (s *Service) Retrieve(encoding *pb.Encoding, manifestDigest []byte, done fu
 	})
 }
 
-// RepairShard rebuilds and appends this validator's shard, unless the stored one is valid.
+// RepairShard obtains and appends this validator's shard of a bundle of epoch, unless the stored one is valid.
 // It calls done once, in a later turn of the loop.
-func (s *Service) RepairShard(encoding *pb.Encoding, done func(error)) {
+func (s *Service) RepairShard(epoch uint64, stored *pb.Encoding, done func(error)) {
+	encoding := s.getStoredEncoding(epoch, stored)
 	s.startRetrieval(encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()
 			done(nil)
 			return
 		}
-		s.rebuildPacked(encoding, nil, func(_ []byte, shard *pb.Shard, err error) {
+		storeShard := func(_ []byte, shard *pb.Shard, err error) {
 			if err == nil {
 				s.config.Store.AppendShard(shard)
 			}
 			finish()
 			done(err)
+		}
+		s.pullFromPredecessor(encoding, func(shard *pb.Shard) {
+			if shard != nil {
+				storeShard(nil, shard, nil)
+			} else {
+				s.rebuildPacked(encoding, nil, storeShard)
+			}
 		})
 	})
 }
 
 // startRetrieval waits for a retrieval slot, reads the own shard and calls either run or fail.
 // run must lead to exactly one call of finish, which frees the slot.
-func (s *Service) startRetrieval(encoding *pb.Encoding, fail func(error), run func(ownShard *pb.Shard, finish func())) {
+func (s *Service) startRetrieval(encoding codedBundle, fail func(error), run func(ownShard *pb.Shard, finish func())) {
 	scheduler := s.config.Scheduler
 	failLater := func(err error) { scheduler.RunAfter(0, func() { fail(err) }) }
-	if err := s.validateEncoding(encoding); err != nil {
+	if err := s.validateEncoding(encoding.Encoding); err != nil {
 		failLater(err)
 		return
 	}
@@ -88,12 +96,12 @@ func (s *Service) startRetrieval(encoding *pb.Encoding, fail func(error), run fu
 }
 
 // readOwnShard passes done the stored shard, or nil if it is absent or invalid.
-func (s *Service) readOwnShard(encoding *pb.Encoding, done func(*pb.Shard)) {
+func (s *Service) readOwnShard(encoding codedBundle, done func(*pb.Shard)) {
 	var validShard *pb.Shard
 	s.diskJobs.submitJob(s.config.Self, &job{
 		work: func() {
 			shard, err := s.config.Store.GetShard(signing.Digest(encoding.GetShardRoot()))
-			if err == nil && s.coder.VerifyShard(encoding, shard, s.config.Self) == nil {
+			if err == nil && encoding.VerifyShard(encoding.Encoding, shard, encoding.ownIndex) == nil {
 				validShard = shard
 			}
 		},
@@ -102,11 +110,11 @@ func (s *Service) readOwnShard(encoding *pb.Encoding, done func(*pb.Shard)) {
 }
 
 // rebuildPacked pulls shards from all peers and decodes them.
-func (s *Service) rebuildPacked(encoding *pb.Encoding, ownShard *pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
-	s.pullShards(encoding, ownShard, validatorset.Set{}, func(shards []*pb.Shard) {
+func (s *Service) rebuildPacked(encoding codedBundle, ownShard *pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
+	s.pullShards(encoding, ownShard, s.listHolders(encoding), func(shards []*pb.Shard) {
 		if shards == nil {
 			done(nil, nil, fmt.Errorf("%w: fewer than %d validators returned a valid shard of root %x",
-				ErrUnavailable, s.coder.GetDataShardCount(), encoding.GetShardRoot()))
+				ErrUnavailable, encoding.GetDataShardCount(), encoding.GetShardRoot()))
 			return
 		}
 		s.decodeShards(encoding, shards, done)
@@ -114,13 +122,13 @@ func (s *Service) rebuildPacked(encoding *pb.Encoding, ownShard *pb.Shard, done 
 }
 
 // decodeShards passes done the packed bundle and this validator's shard, or the proof that the root is invalid.
-func (s *Service) decodeShards(encoding *pb.Encoding, shards []*pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
+func (s *Service) decodeShards(encoding codedBundle, shards []*pb.Shard, done func(packed []byte, shard *pb.Shard, err error)) {
 	var packed []byte
 	var shard *pb.Shard
 	var err error
 	s.computeJobs.submitJob(s.config.Self, &job{
 		cost: encoding.GetPackedSize(),
-		work: func() { packed, shard, err = s.coder.Decode(encoding, shards, s.config.Self) },
+		work: func() { packed, shard, err = encoding.Decode(encoding.Encoding, shards, encoding.ownIndex) },
 		done: func() { done(packed, shard, err) },
 	})
 }

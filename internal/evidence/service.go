@@ -69,8 +69,10 @@ type Service struct {
 	// fetchAccount is charged for what Require obtains, so that no holder pays for an ingress that withheld its push.
 	fetchAccount int
 	coder        *erasure.Coder
-	codec        codec
-	verifier     *cachingVerifier
+	// layouts holds the code of each committee size in the log's history. coder is that of the current one.
+	layouts  map[int]layout
+	codec    codec
+	verifier *cachingVerifier
 
 	records map[signing.Digest]*record
 	// unretained lists the records that are not in the ledger, in order of expiry.
@@ -88,6 +90,9 @@ type Service struct {
 	lastRequestID uint64
 	// slowPeers missed a hedge delay and have sent nothing since. They are asked last.
 	slowPeers validatorset.Set
+	// departed lists the peers that left with the last epoch, and predecessors the one whose index this validator has.
+	departed     []int
+	predecessors validatorset.Set
 }
 
 // peerState is what one peer currently uses of its limits.
@@ -100,36 +105,47 @@ type peerState struct {
 // NewService returns a running Service. It is called on the loop.
 func NewService(config Config) *Service {
 	committee, parameters := config.Log.Committee, config.Log.Parameters
-	peerCount := committee.GetSize()
+	peerCount, accountCount := committee.GetSize(), len(config.Log.ListPeers())+1
+	layouts := newLayouts(config.Log, config.Self)
 	minCapacity := minBudgetBundleCount * parameters.GetMaxBundleBytes()
 	s := &Service{
 		config:          config,
 		evidenceTimeout: time.Duration(parameters.GetEvidenceTimeoutMs()) * time.Millisecond,
-		fetchAccount:    peerCount,
-		coder:           mustCreate(erasure.NewCoder(peerCount, committee.GetFaultTolerance()+1)),
+		fetchAccount:    accountCount - 1,
+		coder:           layouts[peerCount].Coder,
+		layouts:         layouts,
 		codec:           codec{maxBundleBytes: parameters.GetMaxBundleBytes(), cache: newItemCache(itemCacheCapacity)},
 		verifier:        newCachingVerifier(committee.Verifier),
 		records:         make(map[signing.Digest]*record),
 		tombstones:      newTombstones(),
 		peers:           make([]peerState, peerCount),
 		memory: memory{
-			held:      newBudget(max(heldCapacity, minCapacity), peerCount+1),
-			unordered: newBudget(max(unorderedCapacity, minCapacity), peerCount+1),
+			held:      newBudget(max(heldCapacity, minCapacity), accountCount),
+			unordered: newBudget(max(unorderedCapacity, minCapacity), accountCount),
 		},
-		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, peerCount+1),
-		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, peerCount),
+		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
+		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),
 		fetches:            limiter{maxActiveCount: maxActiveFetches},
 		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
 		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
 		pulls:              make(map[uint64]*pull),
 	}
+	for peer := peerCount; peer < accountCount-1; peer++ {
+		s.departed = append(s.departed, peer)
+	}
+	if predecessor, isFound := config.Log.FindPredecessor(config.Self); isFound {
+		s.predecessors.Add(predecessor)
+	}
 	config.Scheduler.RunAfter(sweepInterval, s.sweepState)
 	return s
 }
 
-// HandleMessage processes a message from another validator.
+// HandleMessage processes a message from another validator. A departed one can only answer requests.
 func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 	s.slowPeers.Remove(peer)
+	if peer >= len(s.peers) && message.GetPullResponse() == nil {
+		return
+	}
 	switch body := message.GetBody().(type) {
 	case *pb.EvidenceMessage_Push:
 		s.handlePush(peer, body.Push)

@@ -43,6 +43,9 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if err := l.checkKey(signed.GetProposal(), proposalID, signing.HashIdempotencyKey(signed.GetProposal())); err != nil {
 		return err
 	}
+	if l.IsEpochEnding() {
+		return ErrEpochEnding
+	}
 	if l.isDegraded {
 		change, err := genesis.ValidateProposal(signed.GetProposal())
 		if err != nil {
@@ -108,6 +111,9 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	if err := l.checkExpiry(signed); err != nil {
 		return err
+	}
+	if l.IsEpochEnding() {
+		return ErrEpochEnding
 	}
 	if attempt := l.attempts[ordered.ID]; attempt != nil && attempt.ingresses.Contains(ingress) {
 		return nil

@@ -29,7 +29,8 @@ func (c *configuration) findDomain(source *genesis.Domain) *domain {
 	return c.domains[slices.IndexFunc(c.domains, func(d *domain) bool { return d.Name == source.Name })]
 }
 
-// RejectedAction is an ordered governance action that made no entry.
+// RejectedAction is an ordered governance action that made no entry. For a membership change, ErrEpochEnding
+// means that its entry, or that of an earlier one, is yet to come.
 type RejectedAction struct {
 	ActionID signing.Digest
 	Ingress  int
@@ -104,9 +105,16 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if resolution != nil && l.resolutions.getCount(keyID) > 0 {
 		return fmt.Errorf("%w: escalation %d is already resolved", governance.ErrSuperseded, resolution.GetEscalationIndex())
 	}
+	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
+		return ErrEpochEnding
+	}
 	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs)
 	if err != nil {
 		return err
+	}
+	if next.Log.GetEpoch() != l.log.GetEpoch() {
+		l.drain = &pb.SnapshotDrain{SignedAction: signed, OrderedAtLedgerTimeMs: l.timeMs, OrderedAtSteadyClockMs: l.steadyMs}
+		return ErrEpochEnding
 	}
 	entry := &pb.Entry{Governance: record}
 	if record.GetInstalled() == nil {

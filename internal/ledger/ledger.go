@@ -36,6 +36,9 @@ type Ledger struct {
 	suspensions    []*pb.SuspensionRecord
 	// resolutions holds the key of each recent resolution.
 	resolutions digestWindow
+	// drain is the membership change that waits for the pending proposals, and successor its result.
+	drain     *pb.SnapshotDrain
+	successor *pb.ConfigurationVersion
 
 	clocks
 	// domains holds the domains of all configurations.
@@ -77,7 +80,7 @@ type Result struct {
 	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
 	NeedConfirmation []signing.Digest
 	RejectedActions  []RejectedAction
-	// Snapshot is set every snapshot_interval_blocks.
+	// Snapshot is set every snapshot_interval_blocks, and at the end of an epoch.
 	Snapshot *Snapshot
 }
 
@@ -142,6 +145,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.admitAttempts(batch)
 	l.fireTimers()
 	l.evaluateChanged()
+	l.advanceDrain()
 	l.positions.prune(l.steadyMs)
 	l.pruneConfigurations()
 
@@ -149,7 +153,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	result.Closed = slices.DeleteFunc(result.Closed, isPending)
 	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
 
-	if header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 {
+	if header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil {
 		result.Snapshot = l.buildSnapshot()
 	}
 	l.updateCheckpoint(result.Snapshot)
@@ -162,7 +166,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	previous := l.checkpoint
 	l.checkpoint = &pb.Checkpoint{
 		Height: l.header.GetHeight(), LogSize: l.frontier.End(), LogRoot: previous.GetLogRoot(),
-		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(),
+		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(), EpochEnd: l.buildEpochEnd(),
 	}
 	if l.frontier.End() != previous.GetLogSize() {
 		root, err := l.frontier.GetRootHash(nil)

@@ -15,12 +15,17 @@ import (
 
 // Restore returns the ledger that produced the snapshot with the given parts, which it keeps. It verifies the other
 // parts against the first. For a peer's snapshot, the caller must compare Snapshot.Digest with a certified checkpoint.
+// The last snapshot of the previous epoch gives the first state of log's epoch; any other epoch gives an *EpochError.
 func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
 	state, buckets, err := decodeSnapshot(log, parts)
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := adaptToEpoch(log, state); err != nil {
+		return nil, nil, err
+	}
 	l := New(log)
+	l.drain, l.successor = state.GetDrain(), state.GetSuccessor()
 	if err := l.restoreState(state, buckets); err != nil {
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,13 +15,14 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Config is the content of a validator's node.toml. The key determines which validator it is.
 type Config struct {
-	Genesis       string `toml:"genesis"`
-	KeyFile       string `toml:"key_file"`
+	Genesis string `toml:"genesis"`
+	KeyFile string `toml:"key_file"`
+	// NextKeyFile is an optional key that a membership change will give this validator. It is read in each epoch.
+	NextKeyFile   string `toml:"next_key_file,omitempty"`
 	DataDirectory string `toml:"data_directory"`
 	// PeerListen and APIListen are the host:port addresses for validators and for clients.
 	PeerListen string `toml:"peer_listen"`
@@ -31,8 +33,10 @@ type Config struct {
 	Agents []remote.Config `toml:"agents,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
 	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
-	// Peers maps the name of each other validator to its peer address.
-	Peers map[string]string `toml:"peers"`
+	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
+	Seeds []string `toml:"seeds,omitempty"`
+	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after the first epoch.
+	Peers map[string]string `toml:"peers,omitempty"`
 }
 
 // ReadConfig reads a node.toml and resolves its paths against the file's directory.
@@ -44,8 +48,8 @@ func ReadConfig(path string) (Config, error) {
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.DataDirectory} {
-		if !filepath.IsAbs(*field) {
+	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.NextKeyFile, &config.DataDirectory} {
+		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
@@ -65,6 +69,11 @@ func (c *Config) validate() error {
 			return fmt.Errorf("key %s is missing or empty", key)
 		}
 	}
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("seeds contains %q, expected host:port", seed)
+		}
+	}
 	if c.PprofListen != "" {
 		if address, err := netip.ParseAddrPort(c.PprofListen); err != nil || !address.Addr().IsLoopback() {
 			return fmt.Errorf("pprof_listen is %q, expected a loopback address such as 127.0.0.1:6060", c.PprofListen)
@@ -73,21 +82,24 @@ func (c *Config) validate() error {
 	return c.SimulatedJudge.Validate()
 }
 
-// listPeers joins the configured addresses with the validators of log.
+// listPeers joins the configured addresses with the validators of log and the departed ones.
 func (c *Config) listPeers(log *genesis.Log, self int) ([]transport.Peer, error) {
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(c.Peers)) {
-		if !slices.ContainsFunc(log.Validators, func(validator *pb.Validator) bool { return validator.GetName() == name }) {
+		if _, isFound := log.GetRoot().FindValidatorByName(name); !isFound {
 			errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, c.Genesis))
 		}
 	}
-	peers := make([]transport.Peer, len(log.Validators))
-	for index, validator := range log.Validators {
-		address := c.Peers[validator.GetName()]
-		if _, _, err := net.SplitHostPort(address); err != nil && index != self {
+	var peers []transport.Peer
+	for index, validator := range log.ListPeers() {
+		address, hasDeparted := validator.GetPeerAddress(), index >= len(log.Validators)
+		if log.GetEpoch() == genesis.Epoch {
+			address = cmp.Or(c.Peers[validator.GetName()], address)
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil && index != self && !hasDeparted {
 			errs = append(errs, fmt.Errorf("peers.%s is %q, expected host:port", validator.GetName(), address))
 		}
-		peers[index] = transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address}
+		peers = append(peers, transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address, HasDeparted: hasDeparted})
 	}
 	return peers, errors.Join(errs...)
 }

@@ -28,7 +28,7 @@ type faults struct {
 
 // setFaults replaces all injected faults. The API calls it only in a simulation log.
 func (n *node) setFaults(request *pb.Faults) error {
-	next, err := parseFaults(request, len(n.peers))
+	next, err := parseFaults(request, len(n.log.Validators))
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (n *node) injectFaults(config *replica.Config) (wrapHandler func(transport.
 	if !n.log.Genesis.GetSimulation() {
 		return func(handler transport.Handler) transport.Handler { return handler }, nil
 	}
-	network := &faultyNetwork{network: config.Network, scheduler: config.Scheduler, peerCount: len(n.peers), getFaults: n.faults.Load}
+	network := &faultyNetwork{network: config.Network, scheduler: config.Scheduler, peerCount: len(n.log.Validators), getFaults: n.faults.Load}
 	byzantine, err := adversary.New(adversary.Config{
 		Log: n.log, Self: n.self, Signer: config.Signer, Scheduler: config.Scheduler, Network: network, Judge: config.Judge, Seed: rand.Uint64(),
 	})

@@ -1,5 +1,5 @@
 // Package node runs one validator process: it connects storage, the replica, the peer transport, the judge and
-// the client API, and replaces the replica after a storage failure.
+// the client API, and replaces the replica after a storage failure or a membership change.
 package node
 
 import (
@@ -21,24 +21,29 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const shutdownTimeout = time.Second
 
-// node holds what outlives a session.
+// node holds what outlives a session, for one epoch.
 type node struct {
 	config     Config
 	fileSystem vfs.FS
 	logger     *slog.Logger
-	log        *genesis.Log
-	self       int
-	key        signing.PrivateKey
-	peers      []transport.Peer
-	judge      *simulated.Judge
+	// log is the start of the epoch.
+	log *genesis.Log
+	// self is an index in log.ListPeers, or -1.
+	self  int
+	key   signing.PrivateKey
+	peers []transport.Peer
+	judge *simulated.Judge
 	// agents is nil if the validator uses the simulated judge.
 	agents *remote.Router
 	server *api.Server
+	// nextEpochs receives a later epoch from the replica or from a peer.
+	nextEpochs chan *genesis.Log
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -48,50 +53,58 @@ type node struct {
 
 // Run runs a validator until ctx ends, and then returns nil. The data directory is on fileSystem.
 func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Logger) error {
-	n, err := newNode(config, fileSystem, logger)
-	if err != nil {
-		return err
+	log, err := loadEpochs(config, fileSystem, logger)
+	for err == nil && ctx.Err() == nil {
+		var n *node
+		if n, err = newNode(config, log, fileSystem, logger); err == nil {
+			log, err = n.runEpoch(ctx)
+		}
 	}
+	return err
+}
+
+// runEpoch returns the start of a later epoch once its proof is saved, or nil when ctx ends.
+func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	if n.agents != nil {
 		defer n.agents.Close()
 	}
-	apiListener, err := net.Listen("tcp", config.APIListen)
+	apiListener, err := net.Listen("tcp", n.config.APIListen)
 	if err != nil {
-		return fmt.Errorf("api_listen: %w", err)
+		return nil, fmt.Errorf("api_listen: %w", err)
 	}
-	n.logger.Info("starting", "log_id", n.log.ID.String(), "peer_listen", config.PeerListen, "api_listen", config.APIListen)
+	n.logger.Info("starting", "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
+		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen)
 
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveHTTP(ctx, n.server, apiListener) })
-	group.Go(func() error { return n.superviseSessions(ctx) })
-	if config.PprofListen != "" {
-		group.Go(func() error { return serveProfiles(ctx, config.PprofListen) })
+	if n.isPeer() {
+		group.Go(func() error { return n.superviseSessions(ctx) })
 	}
-	return group.Wait()
+	if n.config.PprofListen != "" {
+		group.Go(func() error { return serveProfiles(ctx, n.config.PprofListen) })
+	}
+	next := n.waitForNextEpoch(ctx)
+	cancel()
+	return next, group.Wait()
 }
 
-func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, error) {
-	log, err := genesis.ReadFile(config.Genesis)
+func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, logger *slog.Logger) (*node, error) {
+	n := &node{config: config, fileSystem: fileSystem, log: log, nextEpochs: make(chan *genesis.Log, 1)}
+	record, err := n.selectKey()
 	if err != nil {
 		return nil, err
 	}
-	key, err := signing.ReadKeyFile(config.KeyFile)
-	if err != nil {
-		return nil, err
+	if n.isPeer() {
+		if n.peers, err = config.listPeers(log, n.self); err != nil {
+			return nil, err
+		}
+		n.judge = simulated.New(config.SimulatedJudge, log.ListPeers(), n.self)
+	} else {
+		n.judge = simulated.New(config.SimulatedJudge, []*pb.Validator{record}, 0)
 	}
-	self, isValidator := log.FindValidatorByKey(key.GetPublicKey())
-	if !isValidator {
-		return nil, fmt.Errorf("key_file %s is not the key of a validator in %s", config.KeyFile, config.Genesis)
-	}
-	peers, err := config.listPeers(log, self)
-	if err != nil {
-		return nil, err
-	}
-	n := &node{
-		config: config, fileSystem: fileSystem, log: log, self: self, key: key, peers: peers,
-		logger: logger.With("validator", peers[self].Name),
-		judge:  simulated.New(config.SimulatedJudge, log.Validators, self),
-	}
+	n.logger = logger.With("validator", record.GetName())
 	if err := n.connectAgents(); err != nil {
 		return nil, err
 	}
@@ -101,7 +114,7 @@ func newNode(config Config, fileSystem vfs.FS, logger *slog.Logger) (*node, erro
 		return nil, err
 	}
 	n.server = api.NewServer(api.Config{
-		Log: log, Self: self, Key: key, Logger: n.logger,
+		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors, JudgeShadow: n.judgeShadow,
 	})
 	return n, nil

@@ -31,7 +31,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return nil
 		}
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
-		if !hasStarted && !isDiskFailure(err) {
+		if !hasStarted && !isDiskFailure(err) && !errors.Is(err, replica.ErrLaterEpoch) {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
@@ -50,7 +50,7 @@ func isDiskFailure(err error) bool {
 // runSession returns the reason for the session's end, after it has released all its resources.
 func (n *node) runSession(ctx context.Context, onStart func()) error {
 	store, recovered, err := storage.Open(storage.Options{
-		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.self, Logger: n.logger,
+		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
@@ -81,41 +81,53 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 			loop.Stop()
 			endSession(err)
 		},
-	}
-	config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
-	wrapHandler, err := n.injectFaults(&config)
-	if err != nil {
-		return err
-	}
-	started, err := startReplica(loop, config)
-	if err != nil {
-		return err
+		EndEpoch: n.handleEpochProof,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {
 		return fmt.Errorf("peer_listen: %w", err)
 	}
-	n.backend.Store(&api.Backend{
-		Log: n.log, Replica: started, Store: store, Stopped: loop.GetStopped(),
-		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
-	})
+	defer listener.Close()
+	var handler transport.Handler
+	if n.peers[n.self].HasDeparted {
+		runOnLoop(loop, func() { handler = replica.StartDeparted(config) })
+	} else if handler, err = n.startReplica(ctx, loop, config); err != nil {
+		return err
+	}
 	onStart()
-	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), wrapHandler(started)); err != nil {
+	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), handler); err != nil {
 		return err
 	}
 	return context.Cause(ctx)
 }
 
-// startReplica starts a replica with a fresh nonce on loop, and waits for it.
-func startReplica(loop *runloop.Loop, config replica.Config) (started *replica.Replica, err error) {
+// startReplica starts a replica with a fresh nonce on loop, and makes it the API's backend.
+func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config replica.Config) (transport.Handler, error) {
 	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
+	config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
+	wrapHandler, err := n.injectFaults(&config)
+	if err != nil {
+		return nil, err
+	}
+	var started *replica.Replica
+	if runOnLoop(loop, func() { started, err = replica.Start(config) }); err != nil {
+		return nil, err
+	}
+	n.backend.Store(&api.Backend{
+		Log: n.log, Replica: started, Store: config.Store, Stopped: loop.GetStopped(),
+		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
+	})
+	return wrapHandler(started), nil
+}
+
+// runOnLoop waits for callback. The loop must not stop before it runs.
+func runOnLoop(loop *runloop.Loop, callback func()) {
 	done := make(chan struct{})
 	loop.Post(runloop.LaneOrdering, func() {
 		defer close(done)
-		started, err = replica.Start(config)
+		callback()
 	})
 	<-done
-	return started, err
 }
 
 // newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.

@@ -46,6 +46,9 @@ func (in *ingress) checkReadiness() error {
 }
 
 func (in *ingress) checkCapacity() error {
+	if in.ledger.IsEpochEnding() {
+		return errEpochEnding
+	}
 	if err := in.checkReadiness(); err != nil {
 		return err
 	}

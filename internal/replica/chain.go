@@ -92,7 +92,7 @@ func (c *chain) StoreBlock(id signing.Digest, block *pb.Block) {
 
 func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.config.Store.AppendSafety(state)
-	c.syncer.runAfterSync(func() {
+	c.snapshots.runWhenDurable(func() {
 		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
 		c.outbox.sendBallot()
 		c.core.HandlePersisted(c.getElapsed(), token)
@@ -111,10 +111,13 @@ func (c *chain) verifyAhead() {
 }
 
 func (c *chain) HasWork() bool {
-	return c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight()
+	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight()
 }
 
 func (c *chain) BuildPayload() []byte {
+	if c.hasEpochEnded() {
+		return ballot.EncodePayload(nil)
+	}
 	c.pool.dropUseless(&c.quotas, c.ledger)
 	return ballot.EncodePayload(c.pool.takeBallots(&c.quotas))
 }
@@ -165,7 +168,12 @@ func (c *chain) suspectWastefulLeader(header *pb.BlockHeader) {
 	})
 }
 
-func (c *chain) Certify(certificate *pb.QuorumCertificate) { c.certificate = certificate }
+func (c *chain) Certify(certificate *pb.QuorumCertificate) {
+	if isFinal := certificate.GetHeader().GetCheckpoint().GetEpochEnd() != nil; isFinal && c.certificate.GetHeader().GetCheckpoint().GetEpochEnd() == nil {
+		c.endEpoch(certificate)
+	}
+	c.certificate = certificate
+}
 
 func (c *chain) EnterTerm(term uint64, leader int) {
 	c.leader = leader

@@ -31,6 +31,7 @@ type Action struct {
 	// decidedIndex is set if the log already has the action.
 	decidedIndex *uint64
 	encoded      []byte
+	isChange     bool
 }
 
 type queuedAction struct {
@@ -53,7 +54,7 @@ func (g *governor) publishState() {
 func (r *Replica) PrepareAction(signed *pb.SignedAction) (*Action, error) {
 	// The state is read before the lookup, so that the lookup finds any action that the state includes.
 	state := r.GetGovernance()
-	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(signed)}
+	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(signed), isChange: signed.GetAction().GetChange() != nil}
 	entry, lookupErr := r.findEntry(signing.HashActionKey(signed.GetAction()))
 	if entry != nil {
 		if signing.HashAction(entry.GetGovernance().GetAction()) != action.ID {
@@ -85,6 +86,8 @@ func (r *Replica) SubmitAction(action *Action, done func(index uint64, err error
 	switch err := r.ingress.checkReadiness(); {
 	case action.decidedIndex != nil:
 		done(*action.decidedIndex, nil)
+	case action.isChange && r.ledger.IsEpochEnding():
+		done(0, errEpochEnding)
 	case err != nil:
 		done(0, err)
 	case len(r.governor.queue) >= maxQueuedActions:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/consensus"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -84,7 +83,7 @@ func (h *historyRepair) fetchBlocks() {
 func (h *historyRepair) selectAncestors(child *pb.Block, candidates []*pb.Block) []*pb.Block {
 	for index, block := range candidates {
 		id := signing.HashBlockHeader(block.GetHeader())
-		if !bytes.Equal(id[:], child.GetHeader().GetParentId()) || consensus.VerifyBlock(h.config.Log.Committee, block) != nil {
+		if !bytes.Equal(id[:], child.GetHeader().GetParentId()) || h.verifyBlock(block) != nil {
 			return candidates[:index]
 		}
 		child = block

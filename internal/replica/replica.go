@@ -30,6 +30,7 @@ type JudgeFunc func(judged *justification.Case, done func(judge.Judgment, error)
 
 // Config holds a replica's identity and environment.
 type Config struct {
+	// Log is the start of the epoch in which the replica runs.
 	Log       *genesis.Log
 	Self      int
 	Signer    signing.Signer
@@ -45,6 +46,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Fail reports a storage failure. The owner must stop the loop, reopen the store and start a new Replica.
 	Fail func(error)
+	// EndEpoch delivers the proof of the next epoch. The owner must stop the loop, save the proof and start anew.
+	EndEpoch func(*pb.EpochProof)
 }
 
 // Replica is one validator. Methods must be called on the loop unless their comment says otherwise.
@@ -92,6 +95,9 @@ func Start(config Config) (*Replica, error) {
 		Store: config.Store, Handler: r.voter, Logger: config.Logger,
 		FindConfiguration: func(sequence uint64) *genesis.Log { return r.ledger.FindConfiguration(sequence) },
 	})
+	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() {
+		return nil, ErrLaterEpoch
+	}
 	if err := r.snapshots.restore(config.Recovered.SnapshotParts); err != nil {
 		return nil, fmt.Errorf("restore the ledger snapshot: %w", err)
 	}
@@ -112,6 +118,9 @@ func Start(config Config) (*Replica, error) {
 
 // HandleMessage processes a message from an authenticated peer.
 func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
+	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil {
+		return // A departed validator only serves shards.
+	}
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
 		r.core.HandleMessage(r.getElapsed(), peer, body.Consensus)
@@ -148,8 +157,9 @@ func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
 }
 
 // RetrieveBundle restores the evidence of a decision from its shards and runs done on the loop.
-func (r *Replica) RetrieveBundle(decision *pb.Decision, done func(*bundle.Bundle, error)) {
-	r.evidence.Retrieve(decision.GetEncoding(), decision.GetSignedProposal().GetProposal().GetManifestDigest(), done)
+func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	decision := entry.GetDecision()
+	r.evidence.Retrieve(entry.GetEpoch(), decision.GetEncoding(), decision.GetSignedProposal().GetProposal().GetManifestDigest(), done)
 }
 
 // GetStatus returns the replica's state. Of the usage counters it sets only judge_calls and stored_bytes.
@@ -160,6 +170,8 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            r.ingress.checkReadiness() == nil,
 		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete(),
+		MissingShards:    r.shardRepair.countQueued(),
+		EpochEnding:      r.ledger.IsEpochEnding(),
 		Term:             coreStatus.Term,
 		Leader:           validators[coreStatus.Leader].GetName(),
 		Height:           coreStatus.FinalizedHeight,
@@ -208,9 +220,9 @@ func (r *Replica) runMaintenance() {
 	r.config.Scheduler.RunAfter(maintenanceInterval, r.runMaintenance)
 }
 
-// isParticipating reports whether the replica may send ballots: it has recovered and is not behind.
+// isParticipating reports whether the replica may send ballots: it has recovered, is not behind, and the epoch has not ended.
 func (r *Replica) isParticipating() bool {
-	if r.core == nil {
+	if r.core == nil || r.hasEpochEnded() {
 		return false
 	}
 	status := r.core.GetStatus()

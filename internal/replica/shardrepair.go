@@ -39,6 +39,17 @@ func (s *shardRepair) isComplete() bool {
 	return len(s.queue) == 0 && (s.active.first == s.active.end || s.isScrubbing)
 }
 
+// countQueued returns the number of entries that await a repair. It counts overlapping ranges twice.
+func (s *shardRepair) countQueued() (count uint64) {
+	if !s.isScrubbing {
+		count = s.active.end - s.active.first
+	}
+	for _, queued := range s.queue {
+		count += queued.end - queued.first
+	}
+	return count
+}
+
 func (s *shardRepair) addRange(first, end uint64) {
 	if first >= end {
 		return
@@ -55,16 +66,20 @@ func (s *shardRepair) addRange(first, end uint64) {
 }
 
 func (s *shardRepair) encodeQueue() []byte {
-	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion}
+	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self)}
 	for _, queued := range append([]indexRange{s.active}, s.queue...) {
 		queue.Ranges = append(queue.Ranges, &pb.IndexRange{First: queued.first, End: queued.end})
 	}
 	return signing.Marshal(queue)
 }
 
-func (s *shardRepair) decodeQueue(encoded []byte) error {
+// decodeQueue restores the queue that was saved at logSize. Under a new index, every shard must be replaced.
+func (s *shardRepair) decodeQueue(encoded []byte, logSize uint64) error {
 	var queue pb.ShardRepairQueue
 	err := signing.Unmarshal(encoded, &queue)
+	if int(queue.GetValidator()) != s.config.Self {
+		s.addRange(0, logSize)
+	}
 	for _, queued := range queue.GetRanges() {
 		s.addRange(queued.GetFirst(), queued.GetEnd())
 	}
@@ -120,7 +135,7 @@ func (s *shardRepair) repairBatch(batch indexRange) {
 		}
 		outstandingCount := len(entries)
 		for _, entry := range entries {
-			s.evidence.RepairShard(entry.GetDecision().GetEncoding(), func(err error) {
+			s.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), func(err error) {
 				if err != nil && (!s.isScrubbing || len(s.queue) == 0) {
 					s.addRange(entry.GetIndex(), entry.GetIndex()+1)
 				}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,28 +24,43 @@ type snapshots struct {
 	// savedHeight is the height up to which no snapshot is to be saved: the store has a later one, or has skipped it.
 	savedHeight uint64
 	isSaving    bool
+	// durableHeight and durableLogSize describe the snapshot that a restart would find.
+	durableHeight, durableLogSize uint64
+	// blocked holds the callbacks of runWhenDurable that wait for the last snapshot of the epoch.
+	blocked []func()
 	// target is the latest certified checkpoint to download the snapshot of; nil without a download.
 	target *pb.Checkpoint
 }
 
 func (s *snapshots) restore(storedParts [][]byte) error {
+	// After the first epoch this ledger is a placeholder, until a snapshot replaces it.
+	s.ledger = ledger.New(s.config.Log)
 	if len(storedParts) == 0 {
-		s.ledger = ledger.New(s.config.Log)
 		return nil
 	}
 	lastIndex := len(storedParts) - 1
 	restored, snapshot, err := ledger.Restore(s.config.Log, storedParts[:lastIndex])
-	if err != nil {
+	switch other, isOtherEpoch := errors.AsType[*ledger.EpochError](err); {
+	case err == nil:
+		s.ledger, s.recent, s.savedHeight = restored, []*ledger.Snapshot{snapshot}, snapshot.Height
+		s.durableHeight, s.durableLogSize = snapshot.Height, snapshot.LogSize
+	case !isOtherEpoch:
 		return err
+	case other.Epoch > s.config.Log.GetEpoch():
+		return ErrLaterEpoch
+	default:
+		s.durableLogSize = other.LogSize
 	}
-	s.ledger, s.recent, s.savedHeight = restored, []*ledger.Snapshot{snapshot}, snapshot.Height
-	return s.shardRepair.decodeQueue(storedParts[lastIndex])
+	return s.shardRepair.decodeQueue(storedParts[lastIndex], s.durableLogSize)
 }
 
 // add keeps a new snapshot, and saves it at a moment that differs between validators.
 func (s *snapshots) add(snapshot *ledger.Snapshot) {
 	s.recent = append(slices.Clone(s.recent[max(len(s.recent)+1-servedSnapshotCount, 0):]), snapshot)
 	interval := time.Duration(s.config.Log.Parameters.GetSnapshotIntervalBlocks()) * s.getBlockInterval()
+	if s.hasEpochEnded() {
+		interval = 0
+	}
 	s.config.Scheduler.RunAfter(s.getStaggerDelay(interval), s.saveLatest)
 }
 
@@ -67,6 +83,7 @@ func (s *snapshots) save(snapshot *ledger.Snapshot, done func()) {
 		write := func() error { return s.config.Store.SaveSnapshot(snapshot.Height, snapshot.LogSize, parts) }
 		s.runWrite(runloop.PoolDisk, "save a snapshot", write, func() {
 			s.savedHeight = max(s.savedHeight, snapshot.Height)
+			s.recordDurable(snapshot)
 			done()
 		})
 	})
@@ -166,7 +183,7 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 		return
 	}
 	s.config.Logger.Info("installing a certified snapshot", "height", snapshot.Height, "log_size", snapshot.LogSize)
-	s.shardRepair.addRange(s.ledger.GetCheckpoint().GetLogSize(), snapshot.LogSize)
+	s.shardRepair.addRange(max(s.ledger.GetCheckpoint().GetLogSize(), s.durableLogSize), snapshot.LogSize)
 	s.config.Store.SkipTo(snapshot.Height, snapshot.LogSize, restored.GetFrontier())
 	s.savedHeight = snapshot.Height
 	s.save(snapshot, func() {

@@ -9,6 +9,13 @@ import (
 // MaxWait is the upper bound of a request's wait_ms.
 const MaxWait = 30 * time.Second
 
+// EpochHeader holds the latest epoch that the sender of a request or response knows. It is absent in the first epoch.
+// A request with it gets certificates without epoch proofs.
+const EpochHeader = "Declog-Epoch"
+
+// MaxEpochsPerResponse bounds the proofs in one answer to GetEpochs.
+const MaxEpochsPerResponse = 16
+
 // MaxBallotProofBytes is the upper bound of the ballots in one full certificate.
 const MaxBallotProofBytes = 64 << 20
 

@@ -133,7 +133,7 @@ func (s *simulation) checkEvidenceIsRetrievable() {
 		}
 		outstandingCount++
 		n, expected := drawElement(s, runningNodes), s.requestsByID[decision.ProposalID].source.Bundle
-		n.process.replica.RetrieveBundle(decision.Entry.GetDecision(), func(restored *bundle.Bundle, err error) {
+		n.process.replica.RetrieveBundle(decision.Entry, func(restored *bundle.Bundle, err error) {
 			if outstandingCount--; err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
 				s.failf("the evidence of entry %d is lost or wrong at %v: %v", decision.Index, n, err)
 			}

@@ -1089,6 +1089,51 @@ func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
 	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
+type GetEpochsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response begins with the next epoch, and may end before the latest.
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEpochsRequest) Reset() {
+	*x = GetEpochsRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEpochsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEpochsRequest) ProtoMessage() {}
+
+func (x *GetEpochsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEpochsRequest.ProtoReflect.Descriptor instead.
+func (*GetEpochsRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetEpochsRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1097,7 +1142,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1154,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1167,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 type GetStatusResponse struct {
@@ -1141,13 +1186,19 @@ type GetStatusResponse struct {
 	PendingProposals       uint64         `protobuf:"varint,9,opt,name=pending_proposals,json=pendingProposals,proto3" json:"pending_proposals,omitempty"`
 	UnresponsiveValidators []string       `protobuf:"bytes,10,rep,name=unresponsive_validators,json=unresponsiveValidators,proto3" json:"unresponsive_validators,omitempty"`
 	Usage                  *ResourceUsage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The latest epoch that the validator knows.
+	Epoch uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A membership change is ordered, so no proposal is admitted until the next epoch.
+	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
+	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
+	MissingShards uint64 `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1210,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1223,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -1252,6 +1303,27 @@ func (x *GetStatusResponse) GetUsage() *ResourceUsage {
 	return nil
 }
 
+func (x *GetStatusResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetEpochEnding() bool {
+	if x != nil {
+		return x.EpochEnding
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetMissingShards() uint64 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return 0
+}
+
 // ResourceUsage holds the counters of a validator process since its start.
 type ResourceUsage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1266,7 +1338,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1350,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1363,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -1347,7 +1419,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1431,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1444,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -1477,8 +1549,11 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rjudge_version\x18\x02 \x01(\tR\fjudgeVersion\"=\n" +
 	"\x10SetFaultsRequest\x12)\n" +
 	"\x06faults\x18\x01 \x01(\v2\x11.declog.v1.FaultsR\x06faults\"\x13\n" +
-	"\x11SetFaultsResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\x8d\x03\n" +
+	"\x11SetFaultsResponse\"3\n" +
+	"\x10GetEpochsRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\"\x12\n" +
+	"\x10GetStatusRequest\"\xed\x03\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1491,7 +1566,10 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x11pending_proposals\x18\t \x01(\x04R\x10pendingProposals\x127\n" +
 	"\x17unresponsive_validators\x18\n" +
 	" \x03(\tR\x16unresponsiveValidators\x12.\n" +
-	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\"\xc6\x01\n" +
+	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\x12\x14\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
+	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
+	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\"\xc6\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -1510,7 +1588,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x85\x06\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xc6\x06\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -1520,7 +1598,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12[\n" +
 	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
-	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12F\n" +
+	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12?\n" +
+	"\tGetEpochs\x12\x1b.declog.v1.GetEpochsRequest\x1a\x15.declog.v1.EpochChain\x12F\n" +
 	"\tSetFaults\x12\x1b.declog.v1.SetFaultsRequest\x1a\x1c.declog.v1.SetFaultsResponseB\x98\x01\n" +
 	"\rcom.declog.v1B\bApiProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -1538,7 +1617,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
@@ -1559,42 +1638,44 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*JudgeCaseResponse)(nil),        // 16: declog.v1.JudgeCaseResponse
 	(*SetFaultsRequest)(nil),         // 17: declog.v1.SetFaultsRequest
 	(*SetFaultsResponse)(nil),        // 18: declog.v1.SetFaultsResponse
-	(*GetStatusRequest)(nil),         // 19: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 20: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),            // 21: declog.v1.ResourceUsage
-	(*Faults)(nil),                   // 22: declog.v1.Faults
-	(*SignedProposal)(nil),           // 23: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 24: declog.v1.Evidence
-	(*Certificate)(nil),              // 25: declog.v1.Certificate
-	(*SignedAction)(nil),             // 26: declog.v1.SignedAction
-	(*ConfigurationVersion)(nil),     // 27: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 28: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 29: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 30: declog.v1.EntryRange
-	(*Manifest)(nil),                 // 31: declog.v1.Manifest
-	(*Change)(nil),                   // 32: declog.v1.Change
-	(*Policy)(nil),                   // 33: declog.v1.Policy
-	(*Vote)(nil),                     // 34: declog.v1.Vote
+	(*GetEpochsRequest)(nil),         // 19: declog.v1.GetEpochsRequest
+	(*GetStatusRequest)(nil),         // 20: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 21: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),            // 22: declog.v1.ResourceUsage
+	(*Faults)(nil),                   // 23: declog.v1.Faults
+	(*SignedProposal)(nil),           // 24: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 25: declog.v1.Evidence
+	(*Certificate)(nil),              // 26: declog.v1.Certificate
+	(*SignedAction)(nil),             // 27: declog.v1.SignedAction
+	(*ConfigurationVersion)(nil),     // 28: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 29: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 30: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 31: declog.v1.EntryRange
+	(*Manifest)(nil),                 // 32: declog.v1.Manifest
+	(*Change)(nil),                   // 33: declog.v1.Change
+	(*Policy)(nil),                   // 34: declog.v1.Policy
+	(*Vote)(nil),                     // 35: declog.v1.Vote
+	(*EpochChain)(nil),               // 36: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	23, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	24, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	25, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	26, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	25, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	27, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	28, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	24, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	25, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	26, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	27, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	26, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	28, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	29, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
 	0,  // 7: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	25, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	29, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	30, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	31, // 11: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	32, // 12: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	24, // 13: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	33, // 14: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	34, // 15: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	22, // 16: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	21, // 17: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	26, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	30, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	31, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	32, // 11: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	33, // 12: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	25, // 13: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	34, // 14: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	35, // 15: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	23, // 16: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	22, // 17: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
 	1,  // 18: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
 	7,  // 19: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
 	9,  // 20: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
@@ -1602,21 +1683,23 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	13, // 22: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
 	3,  // 23: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
 	5,  // 24: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	19, // 25: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	20, // 25: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
 	15, // 26: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	17, // 27: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 28: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	8,  // 29: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	10, // 30: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	12, // 31: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	14, // 32: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 33: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 34: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	20, // 35: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	16, // 36: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	18, // 37: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
+	19, // 27: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	17, // 28: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 29: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	8,  // 30: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	10, // 31: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	12, // 32: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	14, // 33: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 34: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 35: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	21, // 36: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	16, // 37: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	36, // 38: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	18, // 39: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1643,7 +1726,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -372,7 +372,10 @@ type Validator struct {
 	Sources      []string `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
 	JudgeVersion string   `protobuf:"bytes,6,opt,name=judge_version,json=judgeVersion,proto3" json:"judge_version,omitempty"`
 	// A quarantined validator orders blocks and stores shards, but its votes and confirmations are ignored.
-	Quarantined   bool `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined bool `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// host:port for validators and for clients. Optional in genesis.
+	PeerAddress   string `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	ApiAddress    string `protobuf:"bytes,9,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +459,90 @@ func (x *Validator) GetQuarantined() bool {
 	return false
 }
 
+func (x *Validator) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *Validator) GetApiAddress() string {
+	if x != nil {
+		return x.ApiAddress
+	}
+	return ""
+}
+
+// Membership is the committee with which an epoch begins.
+type Membership struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Validators     []*Validator           `protobuf:"bytes,2,rep,name=validators,proto3" json:"validators,omitempty"`
+	ByzantineCount uint32                 `protobuf:"varint,3,opt,name=byzantine_count,json=byzantineCount,proto3" json:"byzantine_count,omitempty"`
+	// The distinct sizes of all earlier committees, in ascending order. They determine the shard counts of old data.
+	EarlierSizes  []uint32 `protobuf:"varint,4,rep,packed,name=earlier_sizes,json=earlierSizes,proto3" json:"earlier_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Membership) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Membership) GetValidators() []*Validator {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *Membership) GetByzantineCount() uint32 {
+	if x != nil {
+		return x.ByzantineCount
+	}
+	return 0
+}
+
+func (x *Membership) GetEarlierSizes() []uint32 {
+	if x != nil {
+		return x.EarlierSizes
+	}
+	return nil
+}
+
 type Client struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -469,7 +556,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +568,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[5]
+	mi := &file_declog_v1_genesis_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +581,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Client) GetName() string {
@@ -535,7 +622,7 @@ type Attestor struct {
 
 func (x *Attestor) Reset() {
 	*x = Attestor{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +634,7 @@ func (x *Attestor) String() string {
 func (*Attestor) ProtoMessage() {}
 
 func (x *Attestor) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[6]
+	mi := &file_declog_v1_genesis_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +647,7 @@ func (x *Attestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestor.ProtoReflect.Descriptor instead.
 func (*Attestor) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attestor) GetName() string {
@@ -607,7 +694,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +706,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[7]
+	mi := &file_declog_v1_genesis_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +719,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Parameters) GetMaxBundleBytes() uint64 {
@@ -743,7 +830,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +842,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[8]
+	mi := &file_declog_v1_genesis_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +855,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Policy) GetDomain() string {
@@ -833,7 +920,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +932,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[9]
+	mi := &file_declog_v1_genesis_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +945,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Obligation) GetName() string {
@@ -921,7 +1008,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1020,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[10]
+	mi := &file_declog_v1_genesis_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1033,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Histogram) GetWeights() []uint64 {
@@ -996,7 +1083,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1095,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[11]
+	mi := &file_declog_v1_genesis_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1108,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Profile) GetVersion() uint32 {
@@ -1151,7 +1238,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1250,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[12]
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1263,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1253,7 +1340,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xd1\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x95\x02\n" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1262,7 +1349,18 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x18\n" +
 	"\asources\x18\x05 \x03(\tR\asources\x12#\n" +
 	"\rjudge_version\x18\x06 \x01(\tR\fjudgeVersion\x12 \n" +
-	"\vquarantined\x18\a \x01(\bR\vquarantined\"\x80\x01\n" +
+	"\vquarantined\x18\a \x01(\bR\vquarantined\x12!\n" +
+	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x1f\n" +
+	"\vapi_address\x18\t \x01(\tR\n" +
+	"apiAddress\"\xa6\x01\n" +
+	"\n" +
+	"Membership\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
+	"\n" +
+	"validators\x18\x02 \x03(\v2\x14.declog.v1.ValidatorR\n" +
+	"validators\x12'\n" +
+	"\x0fbyzantine_count\x18\x03 \x01(\rR\x0ebyzantineCount\x12#\n" +
+	"\rearlier_sizes\x18\x04 \x03(\rR\fearlierSizes\"\x80\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1359,7 +1457,7 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),              // 0: declog.v1.Role
 	(*Genesis)(nil),        // 1: declog.v1.Genesis
@@ -1367,38 +1465,40 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*OperatorSet)(nil),    // 3: declog.v1.OperatorSet
 	(*Operator)(nil),       // 4: declog.v1.Operator
 	(*Validator)(nil),      // 5: declog.v1.Validator
-	(*Client)(nil),         // 6: declog.v1.Client
-	(*Attestor)(nil),       // 7: declog.v1.Attestor
-	(*Parameters)(nil),     // 8: declog.v1.Parameters
-	(*Policy)(nil),         // 9: declog.v1.Policy
-	(*Obligation)(nil),     // 10: declog.v1.Obligation
-	(*Histogram)(nil),      // 11: declog.v1.Histogram
-	(*Profile)(nil),        // 12: declog.v1.Profile
-	(*LineageProfile)(nil), // 13: declog.v1.LineageProfile
+	(*Membership)(nil),     // 6: declog.v1.Membership
+	(*Client)(nil),         // 7: declog.v1.Client
+	(*Attestor)(nil),       // 8: declog.v1.Attestor
+	(*Parameters)(nil),     // 9: declog.v1.Parameters
+	(*Policy)(nil),         // 10: declog.v1.Policy
+	(*Obligation)(nil),     // 11: declog.v1.Obligation
+	(*Histogram)(nil),      // 12: declog.v1.Histogram
+	(*Profile)(nil),        // 13: declog.v1.Profile
+	(*LineageProfile)(nil), // 14: declog.v1.LineageProfile
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
 	5,  // 1: declog.v1.Configuration.validators:type_name -> declog.v1.Validator
-	6,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
-	7,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
-	9,  // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
-	12, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
-	8,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
+	7,  // 2: declog.v1.Configuration.clients:type_name -> declog.v1.Client
+	8,  // 3: declog.v1.Configuration.attestors:type_name -> declog.v1.Attestor
+	10, // 4: declog.v1.Configuration.policies:type_name -> declog.v1.Policy
+	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
+	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
 	4,  // 8: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	0,  // 9: declog.v1.Client.roles:type_name -> declog.v1.Role
-	10, // 10: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	11, // 11: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	11, // 12: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	13, // 13: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	11, // 14: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	11, // 15: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	11, // 16: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 9: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	0,  // 10: declog.v1.Client.roles:type_name -> declog.v1.Role
+	11, // 11: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	12, // 12: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 13: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	14, // 14: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	12, // 15: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 16: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 17: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1412,7 +1512,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

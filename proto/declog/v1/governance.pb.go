@@ -217,6 +217,7 @@ type Operation struct {
 	//	*Operation_SetJudgeVersion
 	//	*Operation_Resume
 	//	*Operation_SetOperators
+	//	*Operation_SetMembership
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -367,6 +368,15 @@ func (x *Operation) GetSetOperators() *OperatorSet {
 	return nil
 }
 
+func (x *Operation) GetSetMembership() *MembershipChange {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetMembership); ok {
+			return x.SetMembership
+		}
+	}
+	return nil
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -425,6 +435,11 @@ type Operation_SetOperators struct {
 	SetOperators *OperatorSet `protobuf:"bytes,12,opt,name=set_operators,json=setOperators,proto3,oneof"`
 }
 
+type Operation_SetMembership struct {
+	// Ends the epoch. The whole change then takes effect after the pending proposals are decided.
+	SetMembership *MembershipChange `protobuf:"bytes,20,opt,name=set_membership,json=setMembership,proto3,oneof"`
+}
+
 func (*Operation_SetPolicy) isOperation_Body() {}
 
 func (*Operation_InstallProfile) isOperation_Body() {}
@@ -449,6 +464,114 @@ func (*Operation_Resume) isOperation_Body() {}
 
 func (*Operation_SetOperators) isOperation_Body() {}
 
+func (*Operation_SetMembership) isOperation_Body() {}
+
+// MembershipChange is the complete committee of the next epoch.
+type MembershipChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Members        []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	ByzantineCount uint32                 `protobuf:"varint,2,opt,name=byzantine_count,json=byzantineCount,proto3" json:"byzantine_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MembershipChange) Reset() {
+	*x = MembershipChange{}
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipChange) ProtoMessage() {}
+
+func (x *MembershipChange) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
+func (*MembershipChange) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MembershipChange) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MembershipChange) GetByzantineCount() uint32 {
+	if x != nil {
+		return x.ByzantineCount
+	}
+	return 0
+}
+
+type Member struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Validator *Validator             `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	// A signature by the validator's key on the log ID, its name and that key. Required if the name or the key is new.
+	KeyProof      []byte `protobuf:"bytes,2,opt,name=key_proof,json=keyProof,proto3" json:"key_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Member) GetValidator() *Validator {
+	if x != nil {
+		return x.Validator
+	}
+	return nil
+}
+
+func (x *Member) GetKeyProof() []byte {
+	if x != nil {
+		return x.KeyProof
+	}
+	return nil
+}
+
 type ClientScope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -460,7 +583,7 @@ type ClientScope struct {
 
 func (x *ClientScope) Reset() {
 	*x = ClientScope{}
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +595,7 @@ func (x *ClientScope) String() string {
 func (*ClientScope) ProtoMessage() {}
 
 func (x *ClientScope) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +608,7 @@ func (x *ClientScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientScope.ProtoReflect.Descriptor instead.
 func (*ClientScope) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClientScope) GetClient() string {
@@ -512,7 +635,7 @@ type JudgeVersion struct {
 
 func (x *JudgeVersion) Reset() {
 	*x = JudgeVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +647,7 @@ func (x *JudgeVersion) String() string {
 func (*JudgeVersion) ProtoMessage() {}
 
 func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +660,7 @@ func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeVersion.ProtoReflect.Descriptor instead.
 func (*JudgeVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JudgeVersion) GetLineage() string {
@@ -566,7 +689,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +701,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +714,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Suspension) GetSequence() uint64 {
@@ -619,7 +742,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +754,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +767,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -674,7 +797,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +809,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +822,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -733,7 +856,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +868,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +881,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -789,7 +912,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +924,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +937,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -846,14 +969,16 @@ type ConfigurationVersion struct {
 	EntryIndex    uint64         `protobuf:"varint,2,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// One for each earlier change of the operators, then one for this configuration.
-	Approvals     []*Approval `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Approvals []*Approval `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// Absent in the first epoch.
+	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +990,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1003,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -909,6 +1034,13 @@ func (x *ConfigurationVersion) GetApprovals() []*Approval {
 	return nil
 }
 
+func (x *ConfigurationVersion) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 // Approval holds the signatures on one configuration change, by the operators before that change.
 type Approval struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -924,7 +1056,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1068,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1081,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -992,7 +1124,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1136,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1149,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1045,7 +1177,7 @@ func (x *ConfigurationReference) GetDigest() []byte {
 type ConfigurationHeader struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The lineages whose judge version differs from genesis, in order of their first such validator.
+	// The lineages whose judge version differs from the start of the epoch, in order of their first such validator.
 	JudgeVersions []*JudgeVersion `protobuf:"bytes,2,rep,name=judge_versions,json=judgeVersions,proto3" json:"judge_versions,omitempty"`
 	// Validator bitmap.
 	Quarantined     []byte `protobuf:"bytes,3,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
@@ -1057,13 +1189,15 @@ type ConfigurationHeader struct {
 	RouteRoot   []byte `protobuf:"bytes,8,opt,name=route_root,json=routeRoot,proto3" json:"route_root,omitempty"`
 	// Digest of all policies and profiles, in order.
 	DomainsDigest []byte `protobuf:"bytes,9,opt,name=domains_digest,json=domainsDigest,proto3" json:"domains_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty in the first epoch.
+	MembershipDigest []byte `protobuf:"bytes,20,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1209,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1222,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1154,6 +1288,13 @@ func (x *ConfigurationHeader) GetDomainsDigest() []byte {
 	return nil
 }
 
+func (x *ConfigurationHeader) GetMembershipDigest() []byte {
+	if x != nil {
+		return x.MembershipDigest
+	}
+	return nil
+}
+
 // Route lists the domains whose policies name one value of Change.action.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1165,7 +1306,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1318,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1331,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetAction() string {
@@ -1218,7 +1359,7 @@ type RouteTarget struct {
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1371,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1384,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -1281,7 +1422,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1434,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1447,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -1375,7 +1516,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1528,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1541,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -1438,7 +1579,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\x92\x05\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xd8\x05\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -1455,8 +1596,15 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x11set_judge_version\x18\n" +
 	" \x01(\v2\x17.declog.v1.JudgeVersionH\x00R\x0fsetJudgeVersion\x125\n" +
 	"\x06resume\x18\v \x01(\v2\x1b.declog.v1.SuspensionRecordH\x00R\x06resume\x12=\n" +
-	"\rset_operators\x18\f \x01(\v2\x16.declog.v1.OperatorSetH\x00R\fsetOperatorsB\x06\n" +
-	"\x04body\"C\n" +
+	"\rset_operators\x18\f \x01(\v2\x16.declog.v1.OperatorSetH\x00R\fsetOperators\x12D\n" +
+	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembershipB\x06\n" +
+	"\x04body\"h\n" +
+	"\x10MembershipChange\x12+\n" +
+	"\amembers\x18\x01 \x03(\v2\x11.declog.v1.MemberR\amembers\x12'\n" +
+	"\x0fbyzantine_count\x18\x02 \x01(\rR\x0ebyzantineCount\"Y\n" +
+	"\x06Member\x122\n" +
+	"\tvalidator\x18\x01 \x01(\v2\x14.declog.v1.ValidatorR\tvalidator\x12\x1b\n" +
+	"\tkey_proof\x18\x02 \x01(\fR\bkeyProof\"C\n" +
 	"\vClientScope\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1c\n" +
 	"\tresources\x18\x02 \x03(\tR\tresources\"B\n" +
@@ -1485,13 +1633,16 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
 	"signatures\x12=\n" +
-	"\tinstalled\x18\x03 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tinstalled\"\xc6\x01\n" +
+	"\tinstalled\x18\x03 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tinstalled\"\xfd\x01\n" +
 	"\x14ConfigurationVersion\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12>\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\x121\n" +
-	"\tapprovals\x18\x04 \x03(\v2\x13.declog.v1.ApprovalR\tapprovals\"\xc0\x01\n" +
+	"\tapprovals\x18\x04 \x03(\v2\x13.declog.v1.ApprovalR\tapprovals\x125\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2\x15.declog.v1.MembershipR\n" +
+	"membership\"\xc0\x01\n" +
 	"\bApproval\x12\x1b\n" +
 	"\taction_id\x18\x01 \x01(\fR\bactionId\x12#\n" +
 	"\rheader_digest\x18\x02 \x01(\fR\fheaderDigest\x124\n" +
@@ -1503,7 +1654,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xe9\x02\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x96\x03\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -1516,7 +1667,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"routeCount\x12\x1d\n" +
 	"\n" +
 	"route_root\x18\b \x01(\fR\trouteRoot\x12%\n" +
-	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\"Q\n" +
+	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\x12+\n" +
+	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"Y\n" +
@@ -1551,70 +1703,78 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
 	(*Operation)(nil),              // 2: declog.v1.Operation
-	(*ClientScope)(nil),            // 3: declog.v1.ClientScope
-	(*JudgeVersion)(nil),           // 4: declog.v1.JudgeVersion
-	(*Suspension)(nil),             // 5: declog.v1.Suspension
-	(*SuspensionRecord)(nil),       // 6: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 7: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 8: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 9: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 10: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 11: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 12: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 13: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 14: declog.v1.Route
-	(*RouteTarget)(nil),            // 15: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 16: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 17: declog.v1.LeafProof
-	(*Policy)(nil),                 // 18: declog.v1.Policy
-	(*Profile)(nil),                // 19: declog.v1.Profile
-	(*Client)(nil),                 // 20: declog.v1.Client
-	(*Attestor)(nil),               // 21: declog.v1.Attestor
-	(*OperatorSet)(nil),            // 22: declog.v1.OperatorSet
-	(*Proposal)(nil),               // 23: declog.v1.Proposal
-	(*Configuration)(nil),          // 24: declog.v1.Configuration
+	(*MembershipChange)(nil),       // 3: declog.v1.MembershipChange
+	(*Member)(nil),                 // 4: declog.v1.Member
+	(*ClientScope)(nil),            // 5: declog.v1.ClientScope
+	(*JudgeVersion)(nil),           // 6: declog.v1.JudgeVersion
+	(*Suspension)(nil),             // 7: declog.v1.Suspension
+	(*SuspensionRecord)(nil),       // 8: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 9: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 10: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 11: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 12: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 13: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 14: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 15: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 16: declog.v1.Route
+	(*RouteTarget)(nil),            // 17: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 18: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 19: declog.v1.LeafProof
+	(*Policy)(nil),                 // 20: declog.v1.Policy
+	(*Profile)(nil),                // 21: declog.v1.Profile
+	(*Client)(nil),                 // 22: declog.v1.Client
+	(*Attestor)(nil),               // 23: declog.v1.Attestor
+	(*OperatorSet)(nil),            // 24: declog.v1.OperatorSet
+	(*Validator)(nil),              // 25: declog.v1.Validator
+	(*Proposal)(nil),               // 26: declog.v1.Proposal
+	(*Configuration)(nil),          // 27: declog.v1.Configuration
+	(*Membership)(nil),             // 28: declog.v1.Membership
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
-	5,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	7,  // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	7,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
+	9,  // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
 	2,  // 3: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	18, // 4: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	19, // 5: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	20, // 6: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	3,  // 7: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	21, // 8: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	4,  // 9: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	6,  // 10: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	22, // 11: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
-	23, // 12: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 13: declog.v1.Governance.action:type_name -> declog.v1.Action
-	8,  // 14: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	10, // 15: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	24, // 16: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	11, // 17: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	22, // 18: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	8,  // 19: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	4,  // 20: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	15, // 21: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	13, // 22: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	11, // 23: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	20, // 24: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	17, // 25: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	14, // 26: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	17, // 27: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	18, // 28: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	21, // 29: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 4: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	21, // 5: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	22, // 6: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	5,  // 7: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	23, // 8: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	6,  // 9: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	8,  // 10: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	24, // 11: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
+	3,  // 12: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	4,  // 13: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	25, // 14: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	26, // 15: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 16: declog.v1.Governance.action:type_name -> declog.v1.Action
+	10, // 17: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	12, // 18: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	27, // 19: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	13, // 20: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	28, // 21: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	24, // 22: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	10, // 23: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	6,  // 24: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	17, // 25: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	15, // 26: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	13, // 27: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	22, // 28: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	19, // 29: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	16, // 30: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	19, // 31: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	20, // 32: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	23, // 33: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -1642,6 +1802,7 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_SetJudgeVersion)(nil),
 		(*Operation_Resume)(nil),
 		(*Operation_SetOperators)(nil),
+		(*Operation_SetMembership)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1649,7 +1810,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,6 +98,8 @@ const (
 	EscalationReason_ESCALATION_REASON_SUSPENDED       EscalationReason = 6
 	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending.
 	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
+	// The proposal was still undecided one decision deadline after a membership change was ordered.
+	EscalationReason_ESCALATION_REASON_EPOCH_ENDED EscalationReason = 8
 )
 
 // Enum value maps for EscalationReason.
@@ -111,6 +113,7 @@ var (
 		5: "ESCALATION_REASON_ATTEMPT_LIMIT",
 		6: "ESCALATION_REASON_SUSPENDED",
 		7: "ESCALATION_REASON_REVOKED",
+		8: "ESCALATION_REASON_EPOCH_ENDED",
 	}
 	EscalationReason_value = map[string]int32{
 		"ESCALATION_REASON_UNSPECIFIED":     0,
@@ -121,6 +124,7 @@ var (
 		"ESCALATION_REASON_ATTEMPT_LIMIT":   5,
 		"ESCALATION_REASON_SUSPENDED":       6,
 		"ESCALATION_REASON_REVOKED":         7,
+		"ESCALATION_REASON_EPOCH_ENDED":     8,
 	}
 )
 
@@ -721,6 +725,105 @@ func (x *QuorumCertificate) GetSignatures() []byte {
 	return nil
 }
 
+// EpochProof shows that the previous committee handed the log to this one.
+type EpochProof struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Membership *Membership            `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Signed in the previous epoch. Its checkpoint has an epoch_end that names the membership.
+	Certificate   *QuorumCertificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochProof) Reset() {
+	*x = EpochProof{}
+	mi := &file_declog_v1_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochProof) ProtoMessage() {}
+
+func (x *EpochProof) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochProof.ProtoReflect.Descriptor instead.
+func (*EpochProof) Descriptor() ([]byte, []int) {
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EpochProof) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *EpochProof) GetCertificate() *QuorumCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+// EpochChain holds the proofs of consecutive epochs.
+type EpochChain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proofs        []*EpochProof          `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochChain) Reset() {
+	*x = EpochChain{}
+	mi := &file_declog_v1_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochChain) ProtoMessage() {}
+
+func (x *EpochChain) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochChain.ProtoReflect.Descriptor instead.
+func (*EpochChain) Descriptor() ([]byte, []int) {
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EpochChain) GetProofs() []*EpochProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 type Block struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *BlockHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -733,7 +836,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +848,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[8]
+	mi := &file_declog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +861,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Block) GetHeader() *BlockHeader {
@@ -803,7 +906,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +918,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[9]
+	mi := &file_declog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +931,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetVersion() uint32 {
@@ -914,7 +1017,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1029,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[10]
+	mi := &file_declog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1042,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decision) GetSignedProposal() *SignedProposal {
@@ -1039,7 +1142,7 @@ type VoteTable struct {
 
 func (x *VoteTable) Reset() {
 	*x = VoteTable{}
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1154,7 @@ func (x *VoteTable) String() string {
 func (*VoteTable) ProtoMessage() {}
 
 func (x *VoteTable) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[11]
+	mi := &file_declog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1167,7 @@ func (x *VoteTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteTable.ProtoReflect.Descriptor instead.
 func (*VoteTable) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoteTable) GetEndorsedBy() []byte {
@@ -1106,7 +1209,7 @@ type AbstentionRow struct {
 
 func (x *AbstentionRow) Reset() {
 	*x = AbstentionRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1221,7 @@ func (x *AbstentionRow) String() string {
 func (*AbstentionRow) ProtoMessage() {}
 
 func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[12]
+	mi := &file_declog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1234,7 @@ func (x *AbstentionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbstentionRow.ProtoReflect.Descriptor instead.
 func (*AbstentionRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbstentionRow) GetReason() AbstentionReason {
@@ -1168,7 +1271,7 @@ type CitationRow struct {
 
 func (x *CitationRow) Reset() {
 	*x = CitationRow{}
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1283,7 @@ func (x *CitationRow) String() string {
 func (*CitationRow) ProtoMessage() {}
 
 func (x *CitationRow) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[13]
+	mi := &file_declog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1296,7 @@ func (x *CitationRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CitationRow.ProtoReflect.Descriptor instead.
 func (*CitationRow) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CitationRow) GetVerdict() Verdict {
@@ -1240,13 +1343,15 @@ type Certificate struct {
 	Attempts []*Attempt `protobuf:"bytes,9,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// Present if the entry names a configuration.
 	Configuration *ConfigurationExcerpt `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The proofs of epoch 2 to the epoch of the checkpoint.
+	Epochs        []*EpochProof `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1363,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[14]
+	mi := &file_declog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1376,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Certificate) GetVersion() uint32 {
@@ -1344,6 +1449,13 @@ func (x *Certificate) GetConfiguration() *ConfigurationExcerpt {
 	return nil
 }
 
+func (x *Certificate) GetEpochs() []*EpochProof {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 // BallotProof is a signed ballot with the attempt IDs that its statements refer to, in order.
 type BallotProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1355,7 +1467,7 @@ type BallotProof struct {
 
 func (x *BallotProof) Reset() {
 	*x = BallotProof{}
-	mi := &file_declog_v1_log_proto_msgTypes[15]
+	mi := &file_declog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1479,7 @@ func (x *BallotProof) String() string {
 func (*BallotProof) ProtoMessage() {}
 
 func (x *BallotProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_log_proto_msgTypes[15]
+	mi := &file_declog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1492,7 @@ func (x *BallotProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
 func (*BallotProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BallotProof) GetBallot() *SignedBallot {
@@ -1453,7 +1565,16 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\x9e\x01\n" +
+	"signatures\"\x83\x01\n" +
+	"\n" +
+	"EpochProof\x125\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2\x15.declog.v1.MembershipR\n" +
+	"membership\x12>\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\vcertificate\";\n" +
+	"\n" +
+	"EpochChain\x12-\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x15.declog.v1.EpochProofR\x06proofs\"\x9e\x01\n" +
 	"\x05Block\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12K\n" +
 	"\x12parent_certificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x11parentCertificate\x12\x18\n" +
@@ -1501,7 +1622,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.declog.v1.VerdictR\averdict\x12/\n" +
 	"\bcitation\x18\x02 \x01(\v2\x13.declog.v1.CitationR\bcitation\x12\x19\n" +
 	"\bcited_by\x18\x03 \x01(\fR\acitedBy\x12!\n" +
-	"\fconfirmed_by\x18\x04 \x01(\fR\vconfirmedBy\"\xd5\x03\n" +
+	"\fconfirmed_by\x18\x04 \x01(\fR\vconfirmedBy\"\x84\x04\n" +
 	"\vCertificate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12&\n" +
@@ -1515,7 +1636,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\aballots\x18\b \x03(\v2\x16.declog.v1.BallotProofR\aballots\x12.\n" +
 	"\battempts\x18\t \x03(\v2\x12.declog.v1.AttemptR\battempts\x12E\n" +
 	"\rconfiguration\x18\n" +
-	" \x01(\v2\x1f.declog.v1.ConfigurationExcerptR\rconfiguration\"_\n" +
+	" \x01(\v2\x1f.declog.v1.ConfigurationExcerptR\rconfiguration\x12-\n" +
+	"\x06epochs\x18\x14 \x03(\v2\x15.declog.v1.EpochProofR\x06epochs\"_\n" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
@@ -1528,7 +1650,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x12OUTCOME_CONFIGURED\x10\x04\x12\x15\n" +
 	"\x11OUTCOME_SUSPENDED\x10\x05\x12\x1d\n" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
-	"\x17OUTCOME_RESOLVED_DENIED\x10\a*\xa9\x02\n" +
+	"\x17OUTCOME_RESOLVED_DENIED\x10\a*\xcc\x02\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1537,7 +1659,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1eESCALATION_REASON_SHARE_BUDGET\x10\x04\x12#\n" +
 	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05\x12\x1f\n" +
 	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12\x1d\n" +
-	"\x19ESCALATION_REASON_REVOKED\x10\aB\x98\x01\n" +
+	"\x19ESCALATION_REASON_REVOKED\x10\a\x12!\n" +
+	"\x1dESCALATION_REASON_EPOCH_ENDED\x10\bB\x98\x01\n" +
 	"\rcom.declog.v1B\bLogProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1554,7 +1677,7 @@ func file_declog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_declog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_declog_v1_log_proto_goTypes = []any{
 	(Outcome)(0),                   // 0: declog.v1.Outcome
 	(EscalationReason)(0),          // 1: declog.v1.EscalationReason
@@ -1566,65 +1689,72 @@ var file_declog_v1_log_proto_goTypes = []any{
 	(*EpochEnd)(nil),               // 7: declog.v1.EpochEnd
 	(*BlockHeader)(nil),            // 8: declog.v1.BlockHeader
 	(*QuorumCertificate)(nil),      // 9: declog.v1.QuorumCertificate
-	(*Block)(nil),                  // 10: declog.v1.Block
-	(*Entry)(nil),                  // 11: declog.v1.Entry
-	(*Decision)(nil),               // 12: declog.v1.Decision
-	(*VoteTable)(nil),              // 13: declog.v1.VoteTable
-	(*AbstentionRow)(nil),          // 14: declog.v1.AbstentionRow
-	(*CitationRow)(nil),            // 15: declog.v1.CitationRow
-	(*Certificate)(nil),            // 16: declog.v1.Certificate
-	(*BallotProof)(nil),            // 17: declog.v1.BallotProof
-	(*Attempt)(nil),                // 18: declog.v1.Attempt
-	(*Action)(nil),                 // 19: declog.v1.Action
-	(*OperatorSignature)(nil),      // 20: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 21: declog.v1.Governance
-	(*ConfigurationReference)(nil), // 22: declog.v1.ConfigurationReference
-	(*SignedProposal)(nil),         // 23: declog.v1.SignedProposal
-	(*Encoding)(nil),               // 24: declog.v1.Encoding
-	(AbstentionReason)(0),          // 25: declog.v1.AbstentionReason
-	(Verdict)(0),                   // 26: declog.v1.Verdict
-	(*Citation)(nil),               // 27: declog.v1.Citation
-	(*Profile)(nil),                // 28: declog.v1.Profile
-	(*Evidence)(nil),               // 29: declog.v1.Evidence
-	(*ConfigurationExcerpt)(nil),   // 30: declog.v1.ConfigurationExcerpt
+	(*EpochProof)(nil),             // 10: declog.v1.EpochProof
+	(*EpochChain)(nil),             // 11: declog.v1.EpochChain
+	(*Block)(nil),                  // 12: declog.v1.Block
+	(*Entry)(nil),                  // 13: declog.v1.Entry
+	(*Decision)(nil),               // 14: declog.v1.Decision
+	(*VoteTable)(nil),              // 15: declog.v1.VoteTable
+	(*AbstentionRow)(nil),          // 16: declog.v1.AbstentionRow
+	(*CitationRow)(nil),            // 17: declog.v1.CitationRow
+	(*Certificate)(nil),            // 18: declog.v1.Certificate
+	(*BallotProof)(nil),            // 19: declog.v1.BallotProof
+	(*Attempt)(nil),                // 20: declog.v1.Attempt
+	(*Action)(nil),                 // 21: declog.v1.Action
+	(*OperatorSignature)(nil),      // 22: declog.v1.OperatorSignature
+	(*Membership)(nil),             // 23: declog.v1.Membership
+	(*Governance)(nil),             // 24: declog.v1.Governance
+	(*ConfigurationReference)(nil), // 25: declog.v1.ConfigurationReference
+	(*SignedProposal)(nil),         // 26: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 27: declog.v1.Encoding
+	(AbstentionReason)(0),          // 28: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 29: declog.v1.Verdict
+	(*Citation)(nil),               // 30: declog.v1.Citation
+	(*Profile)(nil),                // 31: declog.v1.Profile
+	(*Evidence)(nil),               // 32: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 33: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
-	18, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
-	19, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
-	20, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
-	16, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
+	20, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
+	21, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
+	22, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
+	18, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
 	4,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
 	7,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
 	6,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
 	8,  // 7: declog.v1.QuorumCertificate.header:type_name -> declog.v1.BlockHeader
-	8,  // 8: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
-	9,  // 9: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
-	12, // 10: declog.v1.Entry.decision:type_name -> declog.v1.Decision
-	21, // 11: declog.v1.Entry.governance:type_name -> declog.v1.Governance
-	22, // 12: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
-	23, // 13: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
-	0,  // 14: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
-	1,  // 15: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	24, // 16: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	13, // 17: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	14, // 18: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	15, // 19: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	25, // 20: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	26, // 21: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	27, // 22: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	11, // 23: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	9,  // 24: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	28, // 25: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	29, // 26: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	17, // 27: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	18, // 28: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	30, // 29: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	4,  // 30: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 8: declog.v1.EpochProof.membership:type_name -> declog.v1.Membership
+	9,  // 9: declog.v1.EpochProof.certificate:type_name -> declog.v1.QuorumCertificate
+	10, // 10: declog.v1.EpochChain.proofs:type_name -> declog.v1.EpochProof
+	8,  // 11: declog.v1.Block.header:type_name -> declog.v1.BlockHeader
+	9,  // 12: declog.v1.Block.parent_certificate:type_name -> declog.v1.QuorumCertificate
+	14, // 13: declog.v1.Entry.decision:type_name -> declog.v1.Decision
+	24, // 14: declog.v1.Entry.governance:type_name -> declog.v1.Governance
+	25, // 15: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
+	26, // 16: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	0,  // 17: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
+	1,  // 18: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
+	27, // 19: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	15, // 20: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	16, // 21: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	17, // 22: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	28, // 23: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	29, // 24: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	30, // 25: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	13, // 26: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	9,  // 27: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	31, // 28: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	32, // 29: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	19, // 30: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	20, // 31: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	33, // 32: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	10, // 33: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	4,  // 34: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }
@@ -1641,7 +1771,7 @@ func file_declog_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_log_proto_rawDesc), len(file_declog_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

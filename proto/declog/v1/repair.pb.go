@@ -23,9 +23,11 @@ const (
 
 // ShardRepairQueue lists the entries whose shard a validator may lack. It is stored with each snapshot.
 type ShardRepairQueue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Ranges        []*IndexRange          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ranges  []*IndexRange          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The validator's index when it saved the queue. Under another index, it keeps other shards.
+	Validator     uint32 `protobuf:"varint,3,opt,name=validator,proto3" json:"validator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *ShardRepairQueue) GetRanges() []*IndexRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ShardRepairQueue) GetValidator() uint32 {
+	if x != nil {
+		return x.Validator
+	}
+	return 0
 }
 
 // IndexRange is the half-open range of entry indexes from first to end.
@@ -131,10 +140,11 @@ var File_declog_v1_repair_proto protoreflect.FileDescriptor
 
 const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x16declog/v1/repair.proto\x12\tdeclog.v1\"[\n" +
+	"\x16declog/v1/repair.proto\x12\tdeclog.v1\"y\n" +
 	"\x10ShardRepairQueue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\"4\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\x12\x1c\n" +
+	"\tvalidator\x18\x03 \x01(\rR\tvalidator\"4\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +

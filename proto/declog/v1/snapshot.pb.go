@@ -111,8 +111,12 @@ type SnapshotState struct {
 	Proposals         []*SnapshotProposal `protobuf:"bytes,12,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Suspensions       []*SuspensionRecord `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	ResolutionBuckets []*SnapshotBucket   `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set while a membership change waits for the pending proposals.
+	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Set if the block is the last of its epoch: the first configuration of the next.
+	Successor     *ConfigurationVersion `protobuf:"bytes,31,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -243,6 +247,80 @@ func (x *SnapshotState) GetResolutionBuckets() []*SnapshotBucket {
 	return nil
 }
 
+func (x *SnapshotState) GetDrain() *SnapshotDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetSuccessor() *ConfigurationVersion {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+type SnapshotDrain struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	SignedAction           *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	OrderedAtLedgerTimeMs  int64                  `protobuf:"varint,2,opt,name=ordered_at_ledger_time_ms,json=orderedAtLedgerTimeMs,proto3" json:"ordered_at_ledger_time_ms,omitempty"`
+	OrderedAtSteadyClockMs int64                  `protobuf:"varint,3,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *SnapshotDrain) Reset() {
+	*x = SnapshotDrain{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDrain) ProtoMessage() {}
+
+func (x *SnapshotDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDrain.ProtoReflect.Descriptor instead.
+func (*SnapshotDrain) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotDrain) GetSignedAction() *SignedAction {
+	if x != nil {
+		return x.SignedAction
+	}
+	return nil
+}
+
+func (x *SnapshotDrain) GetOrderedAtLedgerTimeMs() int64 {
+	if x != nil {
+		return x.OrderedAtLedgerTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotDrain) GetOrderedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.OrderedAtSteadyClockMs
+	}
+	return 0
+}
+
 type SnapshotConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for genesis.
@@ -255,7 +333,7 @@ type SnapshotConfiguration struct {
 
 func (x *SnapshotConfiguration) Reset() {
 	*x = SnapshotConfiguration{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +345,7 @@ func (x *SnapshotConfiguration) String() string {
 func (*SnapshotConfiguration) ProtoMessage() {}
 
 func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +358,7 @@ func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotConfiguration.ProtoReflect.Descriptor instead.
 func (*SnapshotConfiguration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotConfiguration) GetVersion() *ConfigurationVersion {
@@ -310,7 +388,7 @@ type SnapshotValidator struct {
 
 func (x *SnapshotValidator) Reset() {
 	*x = SnapshotValidator{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +400,7 @@ func (x *SnapshotValidator) String() string {
 func (*SnapshotValidator) ProtoMessage() {}
 
 func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +413,7 @@ func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotValidator.ProtoReflect.Descriptor instead.
 func (*SnapshotValidator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotValidator) GetSequence() uint64 {
@@ -377,7 +455,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +467,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +480,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -448,7 +526,7 @@ type SnapshotProposal struct {
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +538,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +551,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -587,7 +665,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +677,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +690,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -687,7 +765,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x84\x06\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xf3\x06\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -706,7 +784,13 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x129\n" +
 	"\tproposals\x18\f \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12=\n" +
 	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
-	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\"x\n" +
+	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x12.\n" +
+	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
+	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\"\xc3\x01\n" +
+	"\rSnapshotDrain\x12<\n" +
+	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x128\n" +
+	"\x19ordered_at_ledger_time_ms\x18\x02 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
+	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
 	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc8\x01\n" +
@@ -761,45 +845,50 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
 	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
-	(*SnapshotConfiguration)(nil), // 2: declog.v1.SnapshotConfiguration
-	(*SnapshotValidator)(nil),     // 3: declog.v1.SnapshotValidator
-	(*SnapshotBucket)(nil),        // 4: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),      // 5: declog.v1.SnapshotProposal
-	(*SnapshotAttempt)(nil),       // 6: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 7: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 8: declog.v1.SuspensionRecord
-	(*ConfigurationVersion)(nil),  // 9: declog.v1.ConfigurationVersion
-	(*SignedProposal)(nil),        // 10: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 11: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 12: declog.v1.VoteTable
-	(*Encoding)(nil),              // 13: declog.v1.Encoding
+	(*SnapshotDrain)(nil),         // 2: declog.v1.SnapshotDrain
+	(*SnapshotConfiguration)(nil), // 3: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),     // 4: declog.v1.SnapshotValidator
+	(*SnapshotBucket)(nil),        // 5: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),      // 6: declog.v1.SnapshotProposal
+	(*SnapshotAttempt)(nil),       // 7: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 8: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 9: declog.v1.SuspensionRecord
+	(*ConfigurationVersion)(nil),  // 10: declog.v1.ConfigurationVersion
+	(*SignedAction)(nil),          // 11: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 12: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 13: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 14: declog.v1.VoteTable
+	(*Encoding)(nil),              // 15: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	7,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
-	2,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
-	3,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	4,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	4,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	4,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	5,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	8,  // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	4,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	9,  // 9: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	10, // 10: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	11, // 11: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	12, // 12: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	6,  // 13: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	11, // 14: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	13, // 15: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	3,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
+	4,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
+	5,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	5,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	5,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	6,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	9,  // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	5,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	2,  // 9: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	10, // 10: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	11, // 11: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	10, // 12: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	12, // 13: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	13, // 14: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	14, // 15: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	7,  // 16: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	13, // 17: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	15, // 18: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -816,7 +905,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,9 @@ const (
 	// DecisionServiceJudgeCaseProcedure is the fully-qualified name of the DecisionService's JudgeCase
 	// RPC.
 	DecisionServiceJudgeCaseProcedure = "/declog.v1.DecisionService/JudgeCase"
+	// DecisionServiceGetEpochsProcedure is the fully-qualified name of the DecisionService's GetEpochs
+	// RPC.
+	DecisionServiceGetEpochsProcedure = "/declog.v1.DecisionService/GetEpochs"
 	// DecisionServiceSetFaultsProcedure is the fully-qualified name of the DecisionService's SetFaults
 	// RPC.
 	DecisionServiceSetFaultsProcedure = "/declog.v1.DecisionService/SetFaults"
@@ -84,6 +87,8 @@ type DecisionServiceClient interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// GetEpochs returns the proofs of the membership changes that the validator knows.
+	GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
 	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
@@ -153,6 +158,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 			connect.WithClientOptions(opts...),
 		),
+		getEpochs: connect.NewClient[v1.GetEpochsRequest, v1.EpochChain](
+			httpClient,
+			baseURL+DecisionServiceGetEpochsProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("GetEpochs")),
+			connect.WithClientOptions(opts...),
+		),
 		setFaults: connect.NewClient[v1.SetFaultsRequest, v1.SetFaultsResponse](
 			httpClient,
 			baseURL+DecisionServiceSetFaultsProcedure,
@@ -173,6 +184,7 @@ type decisionServiceClient struct {
 	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
+	getEpochs        *connect.Client[v1.GetEpochsRequest, v1.EpochChain]
 	setFaults        *connect.Client[v1.SetFaultsRequest, v1.SetFaultsResponse]
 }
 
@@ -257,6 +269,15 @@ func (c *decisionServiceClient) JudgeCase(ctx context.Context, req *v1.JudgeCase
 	return nil, err
 }
 
+// GetEpochs calls declog.v1.DecisionService.GetEpochs.
+func (c *decisionServiceClient) GetEpochs(ctx context.Context, req *v1.GetEpochsRequest) (*v1.EpochChain, error) {
+	response, err := c.getEpochs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetFaults calls declog.v1.DecisionService.SetFaults.
 func (c *decisionServiceClient) SetFaults(ctx context.Context, req *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {
 	response, err := c.setFaults.CallUnary(ctx, connect.NewRequest(req))
@@ -287,6 +308,8 @@ type DecisionServiceHandler interface {
 	// JudgeCase runs a calibration case through this validator's judge and its justification check.
 	// It signs, orders and stores nothing.
 	JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error)
+	// GetEpochs returns the proofs of the membership changes that the validator knows.
+	GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error)
 	// SetFaults replaces the faults injected into this validator of a simulation log.
 	SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error)
 }
@@ -352,6 +375,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("JudgeCase")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceGetEpochsHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceGetEpochsProcedure,
+		svc.GetEpochs,
+		connect.WithSchema(decisionServiceMethods.ByName("GetEpochs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceSetFaultsHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceSetFaultsProcedure,
 		svc.SetFaults,
@@ -378,6 +407,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetStatusHandler.ServeHTTP(w, r)
 		case DecisionServiceJudgeCaseProcedure:
 			decisionServiceJudgeCaseHandler.ServeHTTP(w, r)
+		case DecisionServiceGetEpochsProcedure:
+			decisionServiceGetEpochsHandler.ServeHTTP(w, r)
 		case DecisionServiceSetFaultsProcedure:
 			decisionServiceSetFaultsHandler.ServeHTTP(w, r)
 		default:
@@ -423,6 +454,10 @@ func (UnimplementedDecisionServiceHandler) GetStatus(context.Context, *v1.GetSta
 
 func (UnimplementedDecisionServiceHandler) JudgeCase(context.Context, *v1.JudgeCaseRequest) (*v1.JudgeCaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.JudgeCase is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) GetEpochs(context.Context, *v1.GetEpochsRequest) (*v1.EpochChain, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.GetEpochs is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) SetFaults(context.Context, *v1.SetFaultsRequest) (*v1.SetFaultsResponse, error) {

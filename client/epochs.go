@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/discovery"
+	"github.com/pilgrim-cloud/declog/internal/rpc"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+var errUnknownServerKey = errors.New("not a validator key in genesis or any known epoch")
+
+// roster is the endpoints and connections of one epoch. It is immutable.
+type roster struct {
+	epoch     uint64
+	endpoints []*endpoint
+	// rotation holds the endpoints in random order, because neighbors in a configuration tend to fail together.
+	rotation  []*endpoint
+	transport *http.Transport
+	// claimQuorum is the number of endpoints that must make the same unprovable claim.
+	claimQuorum int
+}
+
+// updateRoster makes the pool follow the verifier's latest epoch.
+func (p *pool) updateRoster() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	log, previous := p.verifier.GetLatestEpoch(), p.roster.Load()
+	known := map[string]*endpoint{}
+	if previous != nil {
+		if previous.epoch == log.GetEpoch() {
+			return nil
+		}
+		defer previous.transport.CloseIdleConnections()
+		for _, target := range previous.endpoints {
+			known[target.address] = target
+		}
+	}
+	transport, err := rpc.NewTransport(p.key, func(publicKey []byte) error { return checkServerKey(log, publicKey) })
+	if err != nil {
+		return err
+	}
+	next := &roster{epoch: log.GetEpoch(), transport: transport}
+	for _, address := range listAddresses(log, p.configured) {
+		if known[address] == nil {
+			known[address] = p.newEndpoint(address, log.Parameters)
+		}
+		next.endpoints = append(next.endpoints, known[address])
+	}
+	for _, index := range rand.Perm(len(next.endpoints)) {
+		next.rotation = append(next.rotation, next.endpoints[index])
+	}
+	// At least two, so that a single stale validator does not hide an entry when f is 0.
+	next.claimQuorum = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
+	p.roster.Store(next)
+	return nil
+}
+
+func listAddresses(log *genesis.Log, configured []string) []string {
+	if log.GetEpoch() == genesis.Epoch {
+		return configured
+	}
+	var addresses []string
+	for _, validator := range log.Validators {
+		addresses = append(addresses, validator.GetApiAddress())
+	}
+	others := slices.Clone(configured)
+	for epoch := uint64(genesis.Epoch); epoch <= log.GetEpoch(); epoch++ {
+		for _, validator := range log.FindEpoch(epoch).Validators {
+			others = slices.DeleteFunc(others, func(address string) bool { return address == validator.GetApiAddress() })
+		}
+	}
+	return append(addresses, others...)
+}
+
+// checkServerKey keeps evidence from a retired key. Its holder may only be late in changing to its next one.
+func checkServerKey(log *genesis.Log, publicKey []byte) error {
+	if _, isValidator := log.FindValidatorByKey(publicKey); isValidator {
+		return nil
+	}
+	if former := log.FindFormerOrCurrentValidator(publicKey); former != nil {
+		return fmt.Errorf("server has a key of %s from before epoch %d", former.GetName(), log.GetEpoch())
+	}
+	return newVerificationError("server key %x is %w", publicKey, errUnknownServerKey)
+}
+
+// followEpochs returns an interceptor that fetches the proofs of later epochs when an endpoint shows signs of one,
+// and that adds the known proofs to each certificate.
+func (p *pool) followEpochs(address string) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			knownEpoch := p.roster.Load().epoch
+			if knownEpoch > genesis.Epoch {
+				request.Header().Set(rpc.EpochHeader, strconv.FormatUint(knownEpoch, 10))
+			}
+			response, err := next(ctx, request)
+			if errors.Is(err, errUnknownServerKey) && p.discoverEpoch(ctx, address, knownEpoch+1) == nil {
+				response, err = next(ctx, request)
+			}
+			if failure, hasCode := errors.AsType[*connect.Error](err); hasCode {
+				_ = p.discoverEpoch(ctx, address, readEpoch(failure.Meta())) // The caller retries for the first error.
+			}
+			if err != nil {
+				return nil, err
+			}
+			if err := p.discoverEpoch(ctx, address, readEpoch(response.Header())); err != nil {
+				return nil, connect.NewError(connect.CodeUnavailable, err)
+			}
+			rpc.AttachEpochs(p.verifier.GetLatestEpoch().ListEpochProofs(), response)
+			return response, nil
+		}
+	}
+}
+
+// readEpoch returns 0 for a missing or malformed header.
+func readEpoch(header http.Header) (epoch uint64) {
+	if text := header.Get(rpc.EpochHeader); text != "" {
+		epoch, _ = strconv.ParseUint(text, 10, 64)
+	}
+	return epoch
+}
+
+// discoverEpoch returns nil once the pool knows the given epoch. Concurrent calls share one request per address.
+func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) error {
+	if epoch <= p.roster.Load().epoch {
+		return nil
+	}
+	results := p.discoveries.DoChan(address, func() (any, error) {
+		latest, err := discovery.FetchEpochs(context.WithoutCancel(ctx), p.key, address, p.verifier.GetLatestEpoch())
+		return nil, errors.Join(err, p.addEpochs(latest.ListEpochProofs()))
+	})
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case result := <-results:
+		if epoch <= p.roster.Load().epoch {
+			return nil
+		}
+		return fmt.Errorf("validator did not prove epoch %d: %v", epoch, result.Err) //nolint:errorlint // Its code is not a claim about the call.
+	}
+}
+
+func (p *pool) addEpochs(proofs []*pb.EpochProof) error {
+	if err := p.verifier.AddEpochs(proofs...); err != nil {
+		return err
+	}
+	return p.updateRoster()
+}

@@ -1,0 +1,105 @@
+package genesis
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxAddressLength fits the longest DNS name with a port.
+const maxAddressLength = 260
+
+// ProveKey returns the member record of a validator, with the proof that its owner has the private key.
+func ProveKey(logID signing.Digest, validator *pb.Validator, signer signing.Signer) *pb.Member {
+	return &pb.Member{Validator: validator, KeyProof: signer.Sign(buildKeyProofMessage(logID, validator))}
+}
+
+func buildKeyProofMessage(logID signing.Digest, validator *pb.Validator) signing.Digest {
+	return signing.Scope{LogID: logID}.BuildMessage("key-proof", []byte(validator.GetName()), validator.GetPublicKey())
+}
+
+// DeriveEpoch is Derive for a configuration that begins the next epoch. members is parallel to its validators.
+func (l *Log) DeriveEpoch(configuration *pb.Configuration, members []*pb.Member) (*Log, error) {
+	sizes := slices.Concat(l.Membership.GetEarlierSizes(), []uint32{uint32(len(l.Validators))})
+	slices.Sort(sizes)
+	next, err := l.compileVersion(l.Sequence+1, &pb.Membership{
+		Epoch: l.GetEpoch() + 1, Validators: configuration.GetValidators(), ByzantineCount: configuration.GetByzantineCount(),
+		EarlierSizes: slices.Compact(sizes),
+	}, configuration)
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range members {
+		if err := l.checkMember(next, index, member.GetKeyProof()); err != nil {
+			return nil, fmt.Errorf("validator %q: %w", member.GetValidator().GetName(), err)
+		}
+	}
+	if err := l.checkRedundancy(next); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (l *Log) checkMember(next *Log, index int, keyProof []byte) error {
+	validator := next.Validators[index]
+	currentIndex, isContinuing := l.FindValidatorByName(validator.GetName())
+	if isContinuing && currentIndex != index && currentIndex < len(next.Validators) {
+		return fmt.Errorf("it has index %d, expected %d: its index determines its shards", index, currentIndex)
+	}
+	if isContinuing && bytes.Equal(l.Validators[currentIndex].GetPublicKey(), validator.GetPublicKey()) {
+		return nil
+	}
+	if owner, isUsed := l.FindValidatorByKey(validator.GetPublicKey()); isUsed {
+		return fmt.Errorf("it has the current key of validator %q", l.Validators[owner].GetName())
+	}
+	claim := signing.Claim{Key: next.Committee.Keys[index], Message: buildKeyProofMessage(l.ID, validator), Signature: keyProof}
+	if !l.Committee.Verifier.Verify(claim)[0] {
+		return fmt.Errorf("key_proof is not a signature by its new key for log %s and this name", l.ID)
+	}
+	return nil
+}
+
+// validateAddresses requires addresses after genesis, because no configuration file can know a later committee.
+func validateAddresses(validator *pb.Validator, epoch uint64) error {
+	for _, field := range [][2]string{{"peer_address", validator.GetPeerAddress()}, {"api_address", validator.GetApiAddress()}} {
+		name, address := field[0], field[1]
+		if address == "" && epoch == Epoch {
+			continue
+		}
+		host, port, err := net.SplitHostPort(address)
+		if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || host == "" || len(address) > maxAddressLength {
+			return fmt.Errorf("%s is %.*q, expected host:port", name, maxAddressLength, address)
+		}
+	}
+	return nil
+}
+
+// ListPeers returns the validators, and after them the departed ones: those of the previous epoch that are not in
+// this one. An index in the result identifies a peer. It needs the proofs of l's epoch.
+func (l *Log) ListPeers() []*pb.Validator {
+	peers := slices.Clone(l.Validators)
+	if previous := l.FindEpoch(l.GetEpoch() - 1); previous != nil {
+		for _, validator := range previous.Validators {
+			if _, isContinuing := l.FindValidatorByName(validator.GetName()); !isContinuing && len(peers) < validatorset.MaxValidators {
+				peers = append(peers, validator)
+			}
+		}
+	}
+	return peers
+}
+
+// FindPredecessor returns the peer index of the departed validator that had the given index.
+func (l *Log) FindPredecessor(validator int) (int, bool) {
+	previous := l.FindEpoch(l.GetEpoch() - 1)
+	if previous == nil || validator >= len(previous.Validators) {
+		return 0, false
+	}
+	peer := slices.Index(l.ListPeers(), previous.Validators[validator])
+	return peer, peer >= len(l.Validators)
+}

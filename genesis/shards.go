@@ -1,0 +1,66 @@
+package genesis
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// ShardLayout is the erasure code of the data that one committee stored: any DataCount of Count shards restore it.
+type ShardLayout struct{ Count, DataCount int }
+
+// NewShardLayout returns the layout of a committee: one shard per validator, of which t+1 are needed.
+func NewShardLayout(validatorCount int) ShardLayout {
+	return ShardLayout{Count: validatorCount, DataCount: signing.GetFaultTolerance(validatorCount) + 1}
+}
+
+// GetShardIndex returns the shard that the validator with the given index keeps, in this or any later epoch.
+// A larger committee repeats shards, and a smaller one drops the last.
+func (s ShardLayout) GetShardIndex(validator int) int { return validator % s.Count }
+
+// countTolerableLosses returns how many of the validators, given by index, can lose their shards in the worst case
+// while the others still restore the data. It is negative if all together cannot.
+func (s ShardLayout) countTolerableLosses(validators []int) int {
+	copyCounts := make([]int, s.Count)
+	for _, validator := range validators {
+		copyCounts[s.GetShardIndex(validator)]++
+	}
+	slices.Sort(copyCounts)
+	fatalCount := 0
+	for _, copyCount := range copyCounts[:s.Count-s.DataCount+1] {
+		fatalCount += copyCount
+	}
+	return fatalCount - 1
+}
+
+// checkRedundancy refuses a committee that could not keep the data of earlier epochs. It does not count on departing
+// validators, whose disks or keys may be the reason for the change.
+func (l *Log) checkRedundancy(next *Log) error {
+	var all, continuing []int
+	for index, validator := range next.Validators {
+		all = append(all, index)
+		if currentIndex, isContinuing := l.FindValidatorByName(validator.GetName()); isContinuing {
+			continuing = append(continuing, currentIndex)
+		}
+	}
+	// The last entries of the epoch, and its last snapshot, may have reached only a quorum.
+	byzantineCount := max(l.ByzantineCount, next.ByzantineCount)
+	departingCount := len(l.Validators) - len(continuing)
+	if limit := max(l.Committee.GetQuorumSize()-NewShardLayout(len(l.Validators)).DataCount-l.ByzantineCount, 0); departingCount > limit {
+		return fmt.Errorf("%d of %d validators would depart, limit is %d per change with byzantine_count %d",
+			departingCount, len(l.Validators), limit, l.ByzantineCount)
+	}
+	for _, size := range next.Membership.GetEarlierSizes() {
+		layout := NewShardLayout(int(size))
+		if tolerance := next.Committee.GetFaultTolerance(); layout.countTolerableLosses(all) < tolerance {
+			return fmt.Errorf("%d validators are too few to keep %d shards of the data of an earlier committee of %d after %d losses",
+				len(all), layout.DataCount, size, tolerance)
+		}
+		if layout.countTolerableLosses(continuing) < byzantineCount {
+			return fmt.Errorf("the %d continuing validators would not keep %d shards of the data of a committee of %d if %d of them lie",
+				len(continuing), layout.DataCount, size, byzantineCount)
+		}
+	}
+	return nil
+}

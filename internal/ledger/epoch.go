@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// ErrEpochEnding is retryable: the next committee admits proposals and configuration changes again.
+var ErrEpochEnding = errors.New("a membership change is in progress")
+
+// EpochError means that a snapshot is not a state of the epoch for which it was restored.
+type EpochError struct {
+	// Epoch and LogSize are those of the snapshot.
+	Epoch, LogSize uint64
+}
+
+func (e *EpochError) Error() string { return fmt.Sprintf("snapshot belongs to epoch %d", e.Epoch) }
+
+// IsEpochEnding reports whether a membership change is ordered.
+func (l *Ledger) IsEpochEnding() bool { return l.drain != nil || l.successor != nil }
+
+// GetNextMembership returns nil until the last block of the epoch is executed. No further block may be.
+func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMembership() }
+
+// advanceDrain ends the epoch once no proposal is pending. The wait is bounded by the steady clock, because the
+// clocks of proposals stop while too few validators respond, and the change may be what replaces those.
+func (l *Ledger) advanceDrain() {
+	drain := l.drain
+	if drain == nil || len(l.pending) > 0 && l.steadyMs-drain.GetOrderedAtSteadyClockMs() < l.log.Parameters.GetDecisionDeadlineMs() {
+		return
+	}
+	l.closeProposals()
+	signed := drain.GetSignedAction()
+	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), drain.GetOrderedAtLedgerTimeMs())
+	if err != nil { // The action applied when it was ordered, and no configuration change was admitted since.
+		panic(fmt.Sprintf("apply the membership change at height %d: %v", l.header.GetHeight(), err))
+	}
+	l.appendEntry(&pb.Entry{Governance: record}, signing.HashAction(signed.GetAction()), signing.HashActionKey(signed.GetAction()))
+	l.drain, l.successor, l.suspensions = nil, next.Log.Version, next.Suspensions
+}
+
+// closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.
+func (l *Ledger) closeProposals() {
+	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
+		if p.available == nil {
+			l.removeProposal(p, p.votes.hasDissent())
+			continue
+		}
+		p.abortReason = pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED
+		l.evaluateProposal(p)
+	}
+}
+
+func (l *Ledger) buildEpochEnd() *pb.EpochEnd {
+	if l.successor == nil {
+		return nil
+	}
+	blockID := signing.HashBlockHeader(l.header)
+	return &pb.EpochEnd{BlockId: blockID[:], MembershipDigest: genesis.IdentifyMembership(l.successor.GetMembership())}
+}
+
+// adaptToEpoch turns the last state of the previous epoch into the first state of log's epoch.
+func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
+	if state.GetHeader().GetEpoch() == log.GetEpoch() {
+		return nil
+	}
+	successor := state.GetSuccessor()
+	if successor.GetMembership().GetEpoch() != log.GetEpoch() {
+		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize()}
+	}
+	state.Successor = nil
+	state.Configurations = []*pb.SnapshotConfiguration{{Version: successor, VoteClocksMs: make([]int64, len(successor.GetConfiguration().GetPolicies()))}}
+	// As at genesis, every validator is awaited at first and none is responsive.
+	state.Validators = slices.Repeat([]*pb.SnapshotValidator{{OrderedAtSteadyClockMs: state.GetSteadyClockMs()}}, len(log.Validators))
+	return nil
+}
