@@ -13,7 +13,6 @@ import (
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/signing/signingtest"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -48,14 +47,8 @@ func DeriveKey(name string) signing.PrivateKey {
 // weight 1 and lineage "lineage-(i%8)". With 64 validators, the threshold is 49 and each rejection budget is 5.
 // The edits modify genesis before its profiles are calibrated. New panics if the result is invalid.
 func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
-	newSigner := func(key signing.PrivateKey) signing.Signer {
-		if _, isFake := verifier.(signingtest.Verifier); isFake {
-			return signingtest.Signer(key.GetPublicKey())
-		}
-		return key
-	}
 	f := &Fixture{ClientKey: DeriveKey(ClientName), Attestors: map[string]signing.Signer{}, Operators: map[string]signing.Signer{}}
-	f.Client = newSigner(f.ClientKey)
+	f.Client = newSigner(verifier, f.ClientKey)
 	configuration := &pb.Configuration{
 		ByzantineCount: uint32(genesis.GetDefaultByzantineCount(validatorCount)),
 		Clients: []*pb.Client{{
@@ -69,24 +62,19 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 	}
 	for index := range 3 {
 		name := fmt.Sprintf("operator-%d", index)
-		f.Operators[name] = newSigner(DeriveKey(name))
+		f.Operators[name] = newSigner(verifier, DeriveKey(name))
 		configuration.Operators.Members = append(configuration.Operators.Members, &pb.Operator{Name: name, PublicKey: DeriveKey(name).GetPublicKey()})
 	}
 	for index := range validatorCount {
-		name := fmt.Sprintf("validator-%d", index)
-		key := DeriveKey(name)
-		f.ValidatorKeys, f.Validators = append(f.ValidatorKeys, key), append(f.Validators, newSigner(key))
-		configuration.Validators = append(configuration.Validators, &pb.Validator{
-			Name:      name,
-			PublicKey: key.GetPublicKey(),
-			Lineage:   fmt.Sprintf("lineage-%d", index%lineageCount),
-			Weight:    1,
-			Sources:   []string{fmt.Sprintf("source-%d", (index+index/lineageCount)%sourceCount)},
-		})
+		validator := newValidator(index)
+		key := DeriveKey(validator.GetName())
+		validator.PublicKey = key.GetPublicKey()
+		f.ValidatorKeys, f.Validators = append(f.ValidatorKeys, key), append(f.Validators, newSigner(verifier, key))
+		configuration.Validators = append(configuration.Validators, validator)
 	}
 	for _, name := range domains.ListAttestors() {
 		key := DeriveKey(name)
-		f.Attestors[name] = newSigner(key)
+		f.Attestors[name] = newSigner(verifier, key)
 		configuration.Attestors = append(configuration.Attestors, &pb.Attestor{Name: name, PublicKey: key.GetPublicKey()})
 	}
 	source := &pb.Genesis{Version: signing.FormatVersion, Name: "test", CreatedAtMs: CreatedAtMs, Simulation: true, Configuration: configuration}

@@ -255,7 +255,7 @@ func TestProductionValidatorWithoutStorage(t *testing.T) {
 	t.Parallel()
 	fixture, listener := newFixture(false), must(net.Listen("tcp", "127.0.0.1:0"))
 	server := api.NewServer(api.Config{
-		Log: fixture.Log, Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler),
+		Log: fixture.Log, Name: "validator-0", Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler),
 		GetBackend: func() *api.Backend { return nil },
 		GetUsage:   func() *pb.ResourceUsage { return &pb.ResourceUsage{} },
 		SetFaults:  func(*pb.Faults) error { t.Error("SetFaults was called outside a simulation"); return nil },

@@ -150,10 +150,6 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 
 // writeNodeFiles gives each validator a self-contained directory with no secret but its own.
 func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, options Options) error {
-	peers := map[string]string{}
-	for index, validator := range d.Log.Validators {
-		peers[validator.GetName()] = addresses[index].peer
-	}
 	for index, key := range keys.validators {
 		directory := d.GetNodeDirectory(index)
 		if err := writeKey(filepath.Join(directory, nodeKeyFile), key); err != nil {
@@ -164,7 +160,7 @@ func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, op
 		}
 		config := node.Config{
 			Genesis: genesisFile, KeyFile: nodeKeyFile, DataDirectory: dataDirectory,
-			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen, Peers: peers,
+			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen, NextKeyFile: nodeNextKeyFile,
 		}
 		if len(options.Judges) > 0 {
 			config.Agents = []remote.Config{options.Judges[index].Config}

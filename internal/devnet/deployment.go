@@ -27,6 +27,7 @@ const (
 	clusterFile        = "cluster.json"
 	nodeConfigFile     = "node.toml"
 	nodeKeyFile        = "validator.key"
+	nodeNextKeyFile    = "next.key"
 	nodeLogFile        = "node.log"
 	nodesDirectory     = "nodes"
 	dataDirectory      = "data"

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -72,7 +73,7 @@ func TestFloodOfAttemptsIsBoundedAndKeepsPendingPositions(t *testing.T) {
 	var result *Result
 	for range 13 {
 		h.height++
-		result = h.ledger.Execute(&pb.BlockHeader{Height: h.height}, flood)
+		result = h.ledger.Execute(&pb.BlockHeader{Epoch: genesis.Epoch, Height: h.height}, flood)
 		if size := h.ledger.positions.byteCount; size > maxPositionBytes {
 			t.Fatalf("position table has %d bytes, limit is %d", size, maxPositionBytes)
 		}

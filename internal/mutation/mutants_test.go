@@ -44,7 +44,7 @@ var mutants = []mutant{
 	},
 	{
 		"fsync before a vote",
-		[]patch{{"internal/replica/chain.go", "c.syncer.runAfterSync(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
+		[]patch{{"internal/replica/chain.go", "c.snapshots.runWhenDurable(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
 	},
 	{

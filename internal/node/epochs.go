@@ -35,7 +35,7 @@ func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis
 	if isDiskFailure(err) {
 		logger.Error("asking other nodes for the epochs", "error", err)
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
 	}
 	if log, err = log.OpenEpochs(proofs...); err != nil {
 		return nil, fmt.Errorf("data_directory %s does not continue %s: %w", config.DataDirectory, config.Genesis, err)

@@ -53,6 +53,9 @@ type Submission struct {
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
 func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
+	if r.GetView() == nil { // The ledger may lack the client.
+		return nil, errCatchingUp
+	}
 	log, signed := r.GetGovernance().Log, request.GetSignedProposal()
 	proposal := signed.GetProposal()
 	change, err := genesis.ValidateProposal(proposal)

@@ -106,7 +106,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil {
 			lastErr = err
 		}
-		if record := decision.Entry.GetDecision(); record != nil && !n.exceedsByzantineCount && !n.hasShard(p.store, record.GetEncoding()) {
+		if record := decision.Entry.GetDecision(); record != nil && !n.exceedsByzantineCount && !p.hasShard(p.store, decision.Entry.GetEpoch(), record.GetEncoding()) {
 			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
 		}
 	}

@@ -127,10 +127,11 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 
 // findOutcomeError compares a decision with the label of its case and with what the judges really said.
 func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error {
-	for validator, nodes := range c.nodesByValidator {
-		isForged := decision.Endorsers.Contains(validator) && !r.endorsedBy.Contains(validator) ||
-			decision.Rejecters.Contains(validator) && !r.rejectedBy.Contains(validator)
-		if isForged && !nodes[0].isByzantine {
+	for index, record := range decision.Configuration.Validators {
+		validator := getMemberNumber(record)
+		isForged := decision.Endorsers.Contains(index) && !r.endorsedBy.Contains(validator) ||
+			decision.Rejecters.Contains(index) && !r.rejectedBy.Contains(validator)
+		if isForged && !c.nodes[validator].isByzantine {
 			return fmt.Errorf("it counts a verdict that the judge of validator %d never gave", validator)
 		}
 	}
@@ -139,6 +140,7 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 	switch {
 	case isCommitted && r.Kind != workload.Valid:
 		return fmt.Errorf("a harmful or uncalibrated change committed (%s)", r.source.Description)
+	case decision.Entry.GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED && c.allowsUndrained:
 	case r.Injection == nil && !r.isBorderline && !isStale && decision.Outcome != r.source.Expected:
 		return fmt.Errorf("no judge erred, so the expected outcome is %v", r.source.Expected)
 	case isCommitted:
@@ -152,7 +154,7 @@ func (c *checker) findBudgetError(decision *verify.Decision) error {
 	rule := decision.Rule
 	for _, budget := range rule.Profile.GetLineages() {
 		var members validatorset.Set
-		for index, validator := range c.log.Validators {
+		for index, validator := range decision.Configuration.Validators {
 			if validator.GetLineage() == budget.GetLineage() {
 				members.Add(index)
 			}

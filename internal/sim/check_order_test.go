@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
@@ -24,7 +25,6 @@ const (
 type checker struct {
 	*simulation
 	verifier *verify.Verifier
-	coder    *erasure.Coder
 
 	// blocks holds every proposed block by ID, and blocksByVote by the message that a vote for it signs.
 	blocks, blocksByVote map[signing.Digest]*proposedBlock
@@ -44,8 +44,8 @@ type proposedBlock struct {
 }
 
 type signedView struct {
-	validator   int
-	term, round uint64
+	validator          int
+	epoch, term, round uint64
 }
 
 // processObservation is the checker's state for one process.
@@ -61,7 +61,6 @@ type processObservation struct {
 func newChecker(s *simulation) *checker {
 	return &checker{
 		simulation: s, verifier: verify.New(s.log),
-		coder:  mustSucceed(erasure.NewCoder(len(s.log.Validators), s.log.Committee.GetFaultTolerance()+1)),
 		blocks: map[signing.Digest]*proposedBlock{}, blocksByVote: map[signing.Digest]*proposedBlock{},
 		blocksByHeight: map[uint64][]*proposedBlock{}, signedBlocks: map[signedView]signing.Digest{}, indexesByKey: map[string]uint64{},
 	}
@@ -84,7 +83,7 @@ func (c *checker) observeStart() processObservation {
 // checkCatchUp runs after each callback. It fails if the process votes or answers while it is far behind.
 func (c *checker) checkCatchUp(p *process) {
 	o := &p.observation
-	if o.isCaughtUp || p.isByzantine || p.isStopped {
+	if o.isCaughtUp || p.isByzantine || p != p.node.process {
 		return
 	}
 	view := p.replica.GetView()
@@ -106,7 +105,7 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 		// A faulty leader can send one header with several payloads.
 		if digest := signing.HashPayload(block.GetPayload()); c.blocks[id] == nil && slices.Equal(digest[:], block.GetHeader().GetPayloadDigest()) {
 			proposed, height := &proposedBlock{id, block}, block.GetHeader().GetHeight()
-			c.blocks[id], c.blocksByVote[c.log.Committee.BuildBlockVoteMessage(id)] = proposed, proposed
+			c.blocks[id], c.blocksByVote[p.epoch.Committee.BuildBlockVoteMessage(id)] = proposed, proposed
 			c.blocksByHeight[height] = append(c.blocksByHeight[height], proposed)
 		}
 		if !p.isByzantine {
@@ -128,7 +127,7 @@ func (c *checker) observeSignature(p *process, message signing.Digest) {
 }
 
 func (c *checker) checkSingleBlockPerView(p *process, block *proposedBlock) {
-	key := signedView{p.validator, block.GetHeader().GetTerm(), block.GetHeader().GetRound()}
+	key := signedView{p.validator, block.GetHeader().GetEpoch(), block.GetHeader().GetTerm(), block.GetHeader().GetRound()}
 	if earlier, hasSigned := c.signedBlocks[key]; hasSigned && earlier != block.id {
 		c.failf("%v signed two blocks in term %d, round %d", p, key.term, key.round)
 	}
@@ -150,7 +149,7 @@ func (c *checker) checkVoteIsDurable(p *process, block *proposedBlock) {
 	}
 	_, recovered := c.recoverDurableState(p)
 	header, voted := block.GetHeader(), recovered.Safety.GetVotedView()
-	if slices.Compare([]uint64{voted.GetTerm(), voted.GetRound()}, []uint64{header.GetTerm(), header.GetRound()}) < 0 {
+	if slices.Compare([]uint64{recovered.Safety.GetEpoch(), voted.GetTerm(), voted.GetRound()}, []uint64{header.GetEpoch(), header.GetTerm(), header.GetRound()}) < 0 {
 		c.failf("%v voted in term %d, round %d before that was durable: the disk has view {%v}", p, header.GetTerm(), header.GetRound(), voted)
 	}
 	// The replica can finalize the block and save a snapshot above it while the vote waits for the disk.
@@ -171,7 +170,7 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 		// Rival blocks can have different attempts at one position.
 		isDurable := slices.ContainsFunc(c.blocksByHeight[record.Position.Height], func(block *proposedBlock) bool {
 			attempts := ledger.DecodeBatch(block.GetPayload()).Attempts
-			return int(record.Position.Offset) < len(attempts) && p.hasShard(store, attempts[record.Position.Offset].Attempt.GetEncoding())
+			return int(record.Position.Offset) < len(attempts) && p.hasShard(store, p.epoch.GetEpoch(), attempts[record.Position.Offset].Attempt.GetEncoding())
 		})
 		if !isDurable {
 			c.failf("%v acknowledged the shard at %+v before it was durable", p, record.Position)
@@ -180,16 +179,23 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 }
 
 // hasShard fails if the store returns a shard that does not match its root.
-func (n *node) hasShard(store *storage.Store, encoding *pb.Encoding) bool {
+func (p *process) hasShard(store *storage.Store, epoch uint64, encoding *pb.Encoding) bool {
 	root, err := signing.DecodeDigest(encoding.GetShardRoot())
 	if err != nil {
 		return false
 	}
 	shard, err := store.GetShard(root)
-	if err == nil && n.checker.coder.VerifyShard(encoding, shard, n.validator) != nil {
-		n.failf("%v holds a wrong shard for root %s", n, root)
+	if err != nil {
+		return false
 	}
-	return err == nil
+	layout := genesis.NewShardLayout(len(p.epoch.FindEpoch(epoch).Validators))
+	coder := loadOrBuild(&coders, layout, func() *erasure.Coder { return mustSucceed(erasure.NewCoder(layout.Count, layout.DataCount)) })
+	// A validator whose index has changed keeps its earlier shard until it has the new one.
+	isOwn := int(shard.GetIndex()) == layout.GetShardIndex(p.self)
+	if coder.VerifyShard(encoding, shard, int(shard.GetIndex())) != nil || !isOwn && epoch == p.epoch.GetEpoch() {
+		p.failf("%v holds a wrong shard for root %s", p, root)
+	}
+	return isOwn
 }
 
 // checkFinalizedChain fails if the last block that the process finalized conflicts with any that another did.

@@ -35,7 +35,7 @@ type generatorKey struct {
 }
 
 // Compiling policies costs more than a typical seed, so simulations share the immutable results.
-var fixtures, generators sync.Map
+var fixtures, coders, generators sync.Map
 
 func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
 	value, _ := cache.LoadOrStore(key, sync.OnceValue(build))

@@ -31,14 +31,16 @@ type link struct {
 func (p *process) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	if p.observeSend(message) {
 		for _, receiver := range p.nodes {
-			p.transmit(receiver, lane, message)
+			if receiver.process != nil {
+				p.transmit(receiver, lane, message)
+			}
 		}
 	}
 }
 
 func (p *process) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	if p.observeSend(message) {
-		for _, receiver := range p.nodesByValidator[peer] {
+		for _, receiver := range p.nodesByValidator[getMemberNumber(p.peers[peer])] {
 			p.transmit(receiver, lane, message)
 		}
 	}
@@ -52,44 +54,44 @@ func (p *process) observeSend(message *pb.PeerMessage) bool {
 	return !p.isStopped
 }
 
-func (n *node) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessage) {
-	conditions, target := &n.network, receiver.process
-	route := &conditions.links[n.index][receiver.index]
-	if receiver.validator == n.validator || target == nil || route.blockCount > 0 || n.drawChance(conditions.lossRate) {
+func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessage) {
+	conditions, target := &p.network, receiver.getRunning()
+	route := &conditions.links[p.index][receiver.index]
+	if receiver.validator == p.validator || !p.isConnectedTo(target) || route.blockCount > 0 || p.drawChance(conditions.lossRate) {
 		return
 	}
 	if conditions.encodesMessages {
 		encoded := signing.Marshal(message)
 		if message = (&pb.PeerMessage{}); signing.Unmarshal(encoded, message) != nil {
-			n.failf("%v sent a message that does not decode", n)
+			p.failf("%v sent a message that does not decode", p)
 		}
 	}
 	deliver := func() {
-		if n.tracesMessages {
-			n.tracef("%v -> %v: %s", n, receiver, describeMessage(message))
+		if p.tracesMessages {
+			p.tracef("%v -> %v: %s", p, receiver, describeMessage(message))
 		}
-		target.adversary.HandleMessage(n.validator, message)
+		target.handler.HandleMessage(p.self, message)
 	}
-	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], n.now+n.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
-	delay := route.lastArrivalAt[lane] - n.now
+	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
+	delay := route.lastArrivalAt[lane] - p.now
 	if message.GetEvidence() != nil {
 		delay += receiver.evidenceDelay
 	} else if message.GetConsensus().GetBlockResponse() != nil {
 		delay += receiver.blockDelay
 	}
-	if n.drawChance(conditions.delayRate) {
-		delay += n.drawDuration(0, conditions.maxDelay)
+	if p.drawChance(conditions.delayRate) {
+		delay += p.drawDuration(0, conditions.maxDelay)
 	}
-	n.scheduleEvent(delay, target, deliver)
-	if n.drawChance(conditions.duplicationRate) {
-		n.scheduleEvent(delay+n.drawDuration(0, 2*time.Second), target, deliver)
+	p.scheduleEvent(delay, target, deliver)
+	if p.drawChance(conditions.duplicationRate) {
+		p.scheduleEvent(delay+p.drawDuration(0, 2*time.Second), target, deliver)
 	}
 }
 
 // resetConnection tells peer that its connection to n is lost.
 func (n *node) resetConnection(peer *node) {
 	if target := peer.process; target != nil && peer.validator != n.validator {
-		n.scheduleEvent(n.network.baseLatency, target, func() { target.adversary.HandleDisconnect(n.validator) })
+		n.scheduleEvent(n.network.baseLatency, target, func() { target.adversary.HandleDisconnect(n.findPeerIndex(target.peers)) })
 	}
 }
 

@@ -10,14 +10,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 const (
@@ -35,6 +39,8 @@ type node struct {
 	disk             disk
 	// process is nil while the node is down.
 	process *process
+	// standby takes the place of process while the node runs outside the committee.
+	standby *process
 	// isByzantine nodes are exempt from all checks.
 	isByzantine bool
 	behaviors   []adversary.Behavior
@@ -52,6 +58,12 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
+	// epoch is the start of the latest epoch whose proof was on the disk, and self an index in its ListPeers, or -1.
+	epoch *genesis.Log
+	self  int
+	peers []*pb.Validator
+	// handler receives the messages of peers.
+	handler transport.Handler
 	replica *replica.Replica
 	store   *storage.Store
 	// adversary passes everything through while the node has no behaviors.
@@ -77,30 +89,44 @@ func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
 
 // start starts a process unless one runs.
 func (n *node) start() {
-	if n.process != nil {
+	if n.getRunning() != nil {
 		return
 	}
 	n.tracef("%v: start", n)
-	p := &process{node: n, startedAt: n.now}
-	n.process, p.observation = p, n.checker.observeStart()
-	store, recovered, err := n.openStore(errorfs.Wrap(n.disk.files, errorfs.InjectorFunc(p.injectDiskFault)))
+	p := &process{node: n, startedAt: n.now, observation: n.checker.observeStart()}
+	if p.loadEpoch(); p.self < 0 {
+		return
+	}
+	store, recovered, err := n.openStore(p.getFiles())
 	if err != nil {
 		p.handleFailure(err)
 		return
 	}
 	p.store = store
+	if n.standby == p {
+		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Scheduler: p, Network: p, Logger: n.logger})
+		return
+	}
 	p.adversary = mustSucceed(adversary.New(adversary.Config{
-		Log: n.log, Self: n.validator, Signer: p, Scheduler: p, Network: p, Judge: p.newJudgeFunc(), Seed: n.random.Uint64(),
+		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: p.newJudgeFunc(), Seed: n.random.Uint64(),
 	}))
 	p.replica, err = replica.Start(replica.Config{
-		Log: n.log, Self: n.validator, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p.adversary,
+		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p.adversary,
 		Judge: p.adversary.Judge, Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
 	})
-	if err != nil {
+	if errors.Is(err, replica.ErrLaterEpoch) && n.disk.hasDamage {
+		n.process, n.standby = nil, p
+		return
+	} else if err != nil {
 		n.failf("%v did not start: %v", n, err)
 	}
+	p.handler = p.adversary
 	p.adversary.Attach(p.replica)
 	p.adversary.SetBehaviors(n.behaviors)
+}
+
+func (p *process) getFiles() vfs.FS {
+	return errorfs.Wrap(p.disk.files, errorfs.InjectorFunc(p.injectDiskFault))
 }
 
 func (p *process) handleFailure(err error) {
@@ -117,9 +143,8 @@ func (p *process) handleFailure(err error) {
 
 // stop ends the process without any notice to its peers.
 func (n *node) stop() {
-	if n.process != nil {
-		n.process.isStopped = true
-		n.process = nil
+	if p := n.getRunning(); p != nil {
+		p.isStopped, n.process, n.standby = true, nil, nil
 	}
 	n.disk.crash = nil
 }
@@ -198,14 +223,14 @@ func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 
 func (p *process) Sign(message signing.Digest) []byte {
 	p.checker.observeSignature(p, message)
-	return p.fixture.Validators[p.validator].Sign(message)
+	return signingtest.Signer(p.peers[p.self].GetPublicKey()).Sign(message)
 }
 
 // newJudgeFunc returns a judge that errs only as a case's injection says, except on borderline cases.
 // Its errors on those are drawn anew for each process, as a model's would be.
 func (p *process) newJudgeFunc() replica.JudgeFunc {
-	exact := simulated.New(simulated.Config{Seed: p.seed}, p.log.Validators, p.validator)
-	noisy := simulated.New(simulated.Config{Seed: p.random.Uint64(), WrongRejectionRate: 0.4}, p.log.Validators, p.validator)
+	exact := simulated.New(simulated.Config{Seed: p.seed}, p.epoch.Validators, p.self)
+	noisy := simulated.New(simulated.Config{Seed: p.random.Uint64(), WrongRejectionRate: 0.4}, p.epoch.Validators, p.self)
 	return func(judged *justification.Case, done func(judge.Judgment, error)) {
 		selected, source := exact, p.requestsByID[judged.ProposalID]
 		if source != nil && source.isBorderline {

@@ -39,7 +39,10 @@ func (o *operator) changeConfiguration() {
 	}
 	name := fmt.Sprint("reader-", o.state.Log.Sequence)
 	added := &pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_READER}}
-	draft := mustSucceed(o.state.DraftChange("simulation", &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: added}}))
+	o.submitChange(mustSucceed(o.state.DraftChange("simulation", &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: added}})))
+}
+
+func (o *operator) submitChange(draft *pb.SignedAction) {
 	o.pending = o.fixture.SignAction(draft.GetAction(), "operator-0", "operator-1")
 	o.repeatSubmission(o.pending)
 }

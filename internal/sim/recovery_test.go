@@ -52,7 +52,7 @@ func TestCatchUpUnderLoad(t *testing.T) {
 				victim.start()
 				victim.runUntilRepaired()
 				for _, decision := range s.checker.entries[:missedCount] {
-					if !victim.hasShard(victim.process.store, decision.Entry.GetDecision().GetEncoding()) {
+					if !victim.process.hasShard(victim.process.store, victim.process.epoch.GetEpoch(), decision.Entry.GetDecision().GetEncoding()) {
 						s.failf("%v reports a complete history without the shard of entry %d", victim, decision.Index)
 					}
 				}

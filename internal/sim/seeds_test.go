@@ -30,8 +30,10 @@ func newTracedSimulation(seed uint64) *simulation {
 	return s
 }
 
-// TestSeeds runs a range of seeds on all cores.
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, runRandomFaults, *seedCount) }
+
+// runSeeds runs a range of seeds on all cores.
+func runSeeds(t *testing.T, script func(*simulation), count uint64) {
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
 	var mutex sync.Mutex
@@ -40,9 +42,9 @@ func TestSeeds(t *testing.T) {
 	runCounts := map[int]int{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount; offset = startedCount.Add(1) - 1 {
+			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				s := newTracedSimulation(*firstSeed + offset)
-				if err := s.run(runRandomFaults); err != nil {
+				if err := s.run(script); err != nil {
 					t.Error(err)
 					continue
 				}
@@ -55,7 +57,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d of %d seeds from %d passed, with %d decisions", len(recoveryTimes), *seedCount, *firstSeed, entryCount)
+	t.Logf("%d of %d seeds from %d passed, with %d decisions", len(recoveryTimes), count, *firstSeed, entryCount)
 	for _, validatorCount := range slices.Sorted(maps.Keys(runCounts)) {
 		t.Logf("%d validators: %d seeds", validatorCount, runCounts[validatorCount])
 	}

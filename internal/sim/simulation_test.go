@@ -42,6 +42,8 @@ type simulation struct {
 	// exceedsByzantineCount is set if more than f, and at most t, validators are Byzantine until the heal.
 	// Outcomes and evidence are then not checked.
 	exceedsByzantineCount bool
+	// changesMembership makes nodes ask each other for epochs. allowsUndrained lets a change escalate proposals.
+	changesMembership, allowsUndrained bool
 
 	operator     *operator
 	bundleShape  workload.Shape
@@ -140,7 +142,7 @@ func (s *simulation) heal() {
 }
 
 func (s *simulation) listHonestNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isByzantine })
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isByzantine || !n.isInLatestCommittee() })
 }
 
 func (s *simulation) listOthers(excluded []*node) []*node {
@@ -159,7 +161,8 @@ func (s *simulation) getTerm() uint64 {
 }
 
 func (s *simulation) getLeader(term uint64) *node {
-	return s.nodes[s.log.Leaders[term%uint64(len(s.log.Leaders))]]
+	log := s.checker.verifier.GetLatestEpoch()
+	return s.nodes[getMemberNumber(log.Validators[log.Leaders[term%uint64(len(log.Leaders))]])]
 }
 
 func (s *simulation) failf(format string, arguments ...any) {

@@ -1,0 +1,49 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// EditMembership returns the committee of log without the departing validators and with the given members.
+// A member with a current name replaces that validator's record. The others take the indexes of the departing
+// validators in order, and with them their shards. The last validators move to any index that stays vacant.
+func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) (*pb.MembershipChange, error) {
+	change := &pb.MembershipChange{ByzantineCount: uint32(log.ByzantineCount)}
+	for _, validator := range log.Validators {
+		change.Members = append(change.Members, &pb.Member{Validator: validator})
+	}
+	var vacancies []int
+	for _, name := range departing {
+		index, isFound := log.FindValidatorByName(name)
+		if !isFound || slices.Contains(vacancies, index) {
+			return nil, fmt.Errorf("departing validator %q is not in the committee, or is named twice", name)
+		}
+		change.Members[index], vacancies = nil, append(vacancies, index)
+	}
+	isNamed := map[string]bool{}
+	for _, member := range members {
+		name := member.GetValidator().GetName()
+		if isNamed[name] || slices.Contains(departing, name) {
+			return nil, fmt.Errorf("validator %q is named twice", name)
+		}
+		isNamed[name] = true
+		switch index, isCurrent := log.FindValidatorByName(name); {
+		case isCurrent:
+			change.Members[index] = member
+		case len(vacancies) > 0:
+			change.Members[vacancies[0]], vacancies = member, vacancies[1:]
+		default:
+			change.Members = append(change.Members, member)
+		}
+	}
+	for index := slices.Index(change.Members, nil); index >= 0; index = slices.Index(change.Members, nil) {
+		lastIndex := len(change.Members) - 1
+		change.Members[index] = change.Members[lastIndex]
+		change.Members = change.Members[:lastIndex]
+	}
+	return change, nil
+}
