@@ -50,7 +50,7 @@ func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
 // The error is ErrKeyConflict if another action came first, and ErrPermission if too few operators signed.
 func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*verify.Decision, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.service.SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: signed})
+		response, err := target.service.SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.OmitEpochs(signed)})
 		if err != nil {
 			return nil, err
 		}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -34,14 +32,10 @@ func (s State) DraftSuspension(reason, domain string) (*pb.SignedAction, error) 
 // DraftResolution returns the unsigned action that resolves an escalation, which must come with its receipt.
 func (s State) DraftResolution(reason string, escalation *verify.Decision, isApproved bool) (*pb.SignedAction, error) {
 	resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved}
-	receipt := proto.CloneOf(escalation.Certificate)
-	if receipt != nil {
-		receipt.Epochs = nil // Validators have the proofs, and many would exceed MaxActionBytes.
-	}
-	if _, err := VerifyEscalation(s.Log, resolution, receipt); err != nil {
+	if _, err := VerifyEscalation(s.Log, resolution, escalation.Certificate); err != nil {
 		return nil, err
 	}
-	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}, receipt)
+	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}, escalation.Certificate)
 }
 
 func (s State) wrapAction(action *pb.Action, escalation *pb.Certificate) (*pb.SignedAction, error) {

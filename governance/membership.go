@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -46,4 +48,13 @@ func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) 
 		change.Members = change.Members[:lastIndex]
 	}
 	return change, nil
+}
+
+// OmitEpochs returns the action without the epoch proofs in its receipt. Validators have them, and they grow with the log.
+func OmitEpochs(signed *pb.SignedAction) *pb.SignedAction {
+	if len(signed.GetEscalation().GetEpochs()) > 0 {
+		signed = proto.CloneOf(signed)
+		signed.Escalation.Epochs = nil
+	}
+	return signed
 }

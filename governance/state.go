@@ -89,7 +89,7 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 // checkForm makes the checks that cost less than a signature.
 func (s State) checkForm(signed *pb.SignedAction) error {
 	action := signed.GetAction()
-	if size := proto.Size(signed); size > MaxActionBytes {
+	if size := proto.Size(OmitEpochs(signed)); size > MaxActionBytes {
 		return fmt.Errorf("signed action has %d bytes, limit is %d", size, MaxActionBytes)
 	}
 	if action.GetVersion() != signing.FormatVersion {

@@ -79,6 +79,9 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
+	for index, validator := range source.GetConfiguration().GetValidators() {
+		validator.PeerAddress, validator.ApiAddress = addresses[index].peer, addresses[index].api
+	}
 	if len(options.Judges) > 0 {
 		err = applyJudges(source, options.Judges)
 	} else {

@@ -35,7 +35,7 @@ func TestCreateForSeparateMachines(t *testing.T) {
 	}
 	nodeConfig, err := node.ReadConfig(d.GetNodeConfigPath(2))
 	requireNoError(t, err)
-	if nodeConfig.PeerListen != "0.0.0.0:7402" || deployment.Log.Validators[3].GetPeerAddress() != "b.invalid:7400" {
+	if nodeConfig.PeerListen != "0.0.0.0:7402" || d.Log.Validators[3].GetPeerAddress() != "b.invalid:7400" {
 		t.Errorf("validator 2 has the configuration %+v", nodeConfig)
 	}
 	nodeFiles, err := fs.Glob(os.DirFS(d.GetNodeDirectory(2)), "*")

@@ -54,7 +54,7 @@ func (g *governor) publishState() {
 func (r *Replica) PrepareAction(signed *pb.SignedAction) (*Action, error) {
 	// The state is read before the lookup, so that the lookup finds any action that the state includes.
 	state := r.GetGovernance()
-	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(signed), isChange: signed.GetAction().GetChange() != nil}
+	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(governance.OmitEpochs(signed)), isChange: signed.GetAction().GetChange() != nil}
 	entry, lookupErr := r.findEntry(signing.HashActionKey(signed.GetAction()))
 	if entry != nil {
 		if signing.HashAction(entry.GetGovernance().GetAction()) != action.ID {
