@@ -44,9 +44,9 @@ func (r *scriptedReplica) StoreBlock(_ signing.Digest, block *pb.Block) {
 func (r *scriptedReplica) Persist(state *pb.SafetyState, token uint64) {
 	r.state, r.token = state, token
 }
-func (r *scriptedReplica) HasWork() bool                         { return true }
-func (r *scriptedReplica) BuildPayload() []byte                  { return nil }
-func (r *scriptedReplica) EnterTerm(uint64, int)                 {}
+func (r *scriptedReplica) HasWork() bool                  { return true }
+func (r *scriptedReplica) BuildPayload() []byte           { return nil }
+func (r *scriptedReplica) EnterTerm(uint64, int)          {}
 func (r *scriptedReplica) RequestSnapshot(*pb.Checkpoint) {}
 func (r *scriptedReplica) Certify(certificate *pb.QuorumCertificate) {
 	r.certified = append(r.certified, certificate)

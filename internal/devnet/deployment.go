@@ -85,7 +85,7 @@ func (d *Deployment) CheckShape(s *scenario.Scenario) error {
 		return err
 	}
 	if !slices.EqualFunc(expected, d.Log.Validators, func(shaped, actual *pb.Validator) bool {
-		shaped.PublicKey = actual.GetPublicKey()
+		shaped.PublicKey, shaped.PeerAddress, shaped.ApiAddress = actual.GetPublicKey(), actual.GetPeerAddress(), actual.GetApiAddress()
 		return proto.Equal(shaped, actual)
 	}) {
 		return fmt.Errorf("the validators in %s differ in lineage, source or weight from those of scenario %s", d.GetGenesisPath(), s.Name)

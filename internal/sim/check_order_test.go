@@ -83,7 +83,7 @@ func (c *checker) observeStart() processObservation {
 // checkCatchUp runs after each callback. It fails if the process votes or answers while it is far behind.
 func (c *checker) checkCatchUp(p *process) {
 	o := &p.observation
-	if o.isCaughtUp || p.isByzantine || p != p.node.process {
+	if o.isCaughtUp || p.isByzantine || p != p.process {
 		return
 	}
 	view := p.replica.GetView()

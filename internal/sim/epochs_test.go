@@ -40,9 +40,9 @@ func (p *process) loadEpoch() {
 	p.epoch = mustSucceed(p.log.OpenEpochs(mustSucceed(storage.ReadEpochs(p.disk.files, dataDirectory))...))
 	p.peers = p.epoch.ListPeers()
 	if p.self = p.findPeerIndex(p.peers); p.self >= 0 && p.self < len(p.epoch.Validators) {
-		p.node.process = p
+		p.process = p
 	} else {
-		p.node.standby = p
+		p.standby = p
 	}
 	if p.changesMembership {
 		p.RunAfter(epochPollInterval, p.pollEpochs)

@@ -82,7 +82,7 @@ func TestFirstEntryVerifiesAfterEveryValidatorIsReplaced(t *testing.T) {
 		spares := s.startGrowingCluster(committee{validatorCount: 4}, 4)
 		s.startSteadyLoad(300 * time.Millisecond)
 		for index, spare := range spares {
-			s.submitPending(2, requestOptions{})
+			s.submitPending(2, requestOptions{ingress: s.nodes[index]})
 			s.operator.changeMembership([]*node{spare}, s.nodes[index:index+1])
 			s.runUntilHandedOver()
 			s.nodes[index].retire()
