@@ -53,6 +53,11 @@ func (l *Log) VerifyActionSignatures(action *pb.Action, signatures []*pb.Operato
 	return l.verifyOperatorSignatures(l.operatorKeys, l.CountRequiredSignatures(action), signing.BuildActionMessage(l.ID, action), signatures)
 }
 
+// VerifyOperatorSignature checks one signature on an action that is still collecting them.
+func (l *Log) VerifyOperatorSignature(action *pb.Action, signature *pb.OperatorSignature) error {
+	return l.verifyOperatorSignatures(l.operatorKeys, 1, signing.BuildActionMessage(l.ID, action), []*pb.OperatorSignature{signature})
+}
+
 func (l *Log) verifyOperatorSignatures(keys map[string]*signing.PublicKey, requiredCount int, message signing.Digest, signatures []*pb.OperatorSignature) error {
 	if len(keys) == 0 {
 		return errors.New("the log has no operators")

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ type attestCommand struct {
 	configPath, genesisPath, keyPath string
 	attestor, kind, resource         string
 	issuedAt                         time.Time
+	usesCurrent                      bool
 }
 
 func newAttestCommand(app *application) *cobra.Command {
@@ -33,31 +35,48 @@ Kind and resource default to those of the file's previous attestation. The attes
 or to the one that the policies accept for the kind.`,
 		Example: "  declog attest backup.json --config D/client.toml --kind backup --resource db/orders",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, arguments []string) error { return attest.run(app, arguments[0]) },
+		RunE:    func(command *cobra.Command, arguments []string) error { return attest.run(command, app, arguments[0]) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&attest.configPath, "config", "", "client configuration `FILE` that names the genesis")
 	flags.StringVar(&attest.genesisPath, "genesis", "", "genesis `FILE` of the log")
 	flags.StringVar(&attest.keyPath, "key", "", "attestor's key `FILE` (default attestors/NAME.key beside the configuration or genesis)")
-	flags.StringVar(&attest.attestor, "attestor", "", "attestor's `NAME` in genesis")
+	flags.StringVar(&attest.attestor, "attestor", "", "attestor's registered `NAME`")
+	flags.BoolVar(&attest.usesCurrent, "current", false, "take attestors and policies from the cluster of --config instead of genesis, after governance changed them")
 	flags.StringVar(&attest.kind, "kind", "", "`KIND` of the evidence item, such as backup or approval")
 	flags.StringVar(&attest.resource, "resource", "", "`RESOURCE` that the evidence concerns")
 	flags.TimeVar(&attest.issuedAt, "issued-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the attestation in RFC 3339 (default now)")
 	command.MarkFlagsOneRequired("config", "genesis")
 	command.MarkFlagsMutuallyExclusive("config", "genesis")
+	command.MarkFlagsMutuallyExclusive("current", "genesis")
 	return command
 }
 
-func (a *attestCommand) run(app *application, path string) error {
-	keyDirectory := filepath.Join(filepath.Dir(cmp.Or(a.configPath, a.genesisPath)), "attestors")
-	if a.configPath != "" {
-		config, err := client.ReadConfig(a.configPath)
-		if err != nil {
+// loadConfiguration reaches the cluster only for --current.
+func (a *attestCommand) loadConfiguration(command *cobra.Command) (*genesis.Log, error) {
+	if a.usesCurrent {
+		var log *genesis.Log
+		flags := clusterFlags{configPath: a.configPath, timeout: defaultReadTimeout}
+		err := flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+			state, err := cluster.GetGovernance(ctx)
+			log = state.Log
 			return err
-		}
-		a.genesisPath = config.Genesis
+		})
+		return log, err
 	}
-	log, err := genesis.ReadFile(a.genesisPath)
+	if a.configPath == "" {
+		return genesis.ReadFile(a.genesisPath)
+	}
+	config, err := client.ReadConfig(a.configPath)
+	if err != nil {
+		return nil, err
+	}
+	return genesis.ReadFile(config.Genesis)
+}
+
+func (a *attestCommand) run(command *cobra.Command, app *application, path string) error {
+	keyDirectory := filepath.Join(filepath.Dir(cmp.Or(a.configPath, a.genesisPath)), "attestors")
+	log, err := a.loadConfiguration(command)
 	if err != nil {
 		return err
 	}
@@ -131,17 +150,17 @@ func (a *attestCommand) applyDefaults(log *genesis.Log, path string) error {
 // readKey returns the attestor's key, and sets the attestor's name if only the key was given.
 func (a *attestCommand) readKey(log *genesis.Log, keyDirectory string) (signing.PrivateKey, error) {
 	if a.attestor != "" && log.FindAttestorKey(a.attestor) == nil {
-		return nil, fmt.Errorf("genesis has no attestor named %q", a.attestor)
+		return nil, fmt.Errorf("configuration %d has no attestor named %q; see --current", log.Sequence, a.attestor)
 	}
 	keyPath := cmp.Or(a.keyPath, filepath.Join(keyDirectory, a.attestor+".key"))
 	key, err := signing.ReadKeyFile(keyPath)
 	if err != nil {
 		return nil, err
 	}
-	attestors := log.Genesis.GetConfiguration().GetAttestors()
+	attestors := log.Configuration.GetAttestors()
 	index := slices.IndexFunc(attestors, func(attestor *pb.Attestor) bool { return bytes.Equal(attestor.GetPublicKey(), key.GetPublicKey()) })
 	if index < 0 {
-		return nil, fmt.Errorf("unknown key: %s is not the key of any attestor in genesis", keyPath)
+		return nil, fmt.Errorf("unknown key: %s is not the key of any attestor in configuration %d; see --current", keyPath, log.Sequence)
 	}
 	owner := attestors[index].GetName()
 	if a.attestor = cmp.Or(a.attestor, owner); a.attestor != owner {

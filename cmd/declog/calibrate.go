@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -53,9 +52,11 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus the 90th percentile of the rest)")
 	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
 	flags.StringVar(&flags.outputPath, "output", "", "write a copy of --genesis with the new profiles to this `file`; it has a new log ID")
-	flags.DurationVar(&flags.validity, "valid-for", 30*24*time.Hour, "time until the profiles of --output expire")
+	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time until the profiles of --output expire")
 	return command
 }
+
+const defaultProfileValidity = 30 * 24 * time.Hour
 
 const minFraction, maxRisk = 1.0 / policy.Billion, float64(policy.MaxRiskPPB) / policy.Billion
 
@@ -93,14 +94,9 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 		}
 		committee = log.Validators
 	}
-	file, err := os.Open(path)
+	votes, err := readVotesFile(path, committee)
 	if err != nil {
 		return err
-	}
-	defer file.Close()
-	votes, err := calibration.ReadVotes(file, committee)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 
 	byzantineCount := genesis.GetDefaultByzantineCount(len(votes.Validators))

@@ -19,8 +19,12 @@ type certificateFlags struct {
 	full       bool
 }
 
-func (f *certificateFlags) addFlags(command *cobra.Command) {
+func (f *certificateFlags) addOutputFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.outputPath, "certificate", "", "write the certificate to `OUT`")
+}
+
+func (f *certificateFlags) addFlags(command *cobra.Command) {
+	f.addOutputFlag(command)
 	command.Flags().BoolVar(&f.full, "full", false, "fetch and verify the full certificate, with signed ballots and evidence")
 }
 

@@ -34,6 +34,9 @@ func (app *application) printDecision(decision *verify.Decision) error {
 	if app.jsonOutput {
 		return app.printJSON(report)
 	}
+	if report.Governance != nil {
+		return app.printGovernanceEntry(report)
+	}
 	certificateKind := "receipt"
 	if report.Full {
 		certificateKind = "full certificate"

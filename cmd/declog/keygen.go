@@ -17,7 +17,7 @@ func newKeygenCommand(app *application) *cobra.Command {
 	var certificatePath string
 	command := &cobra.Command{
 		Use:   "keygen FILE",
-		Short: "Create a key for a client, an attestor or a validator",
+		Short: "Create a key for a client, an attestor, an operator or a validator",
 		Long:  "Write a new Ed25519 private key to FILE, which must not exist, and print its public key in the base64 form of genesis.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {

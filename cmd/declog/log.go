@@ -99,6 +99,10 @@ func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) erro
 	if asJSON {
 		return writeJSON(output, summary)
 	}
+	if summary.Governance != nil {
+		_, err := fmt.Fprintf(output, "%d  %s  %-9s  %s\n", summary.Index, summary.Time, summary.Outcome, escapeText(summary.Reason))
+		return err
+	}
 	outcome := summary.Outcome
 	if summary.EscalationReason != "" {
 		outcome += " (" + summary.EscalationReason + ")"

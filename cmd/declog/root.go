@@ -70,6 +70,8 @@ func newRootCommand(app *application) *cobra.Command {
 		newVerifyCommand(app),
 		newGateCommand(app),
 		newAttestCommand(app),
+		newGovernanceCommand(app),
+		newEscalationsCommand(app),
 		newKeygenCommand(app),
 		newBenchCommand(app),
 		newChaosCommand(app),

@@ -52,9 +52,9 @@ func TestOfflineScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata/offline", Cmds: scriptCommands, RequireExplicitExec: true})
 }
 
-// TestClusterScripts runs the scripts against four validator processes whose judges make no errors. The scripts
-// share the log, so each uses its own resources. Each has a copy of the examples in the directory examples.
-func TestClusterScripts(t *testing.T) {
+// startErrorFreeCluster runs four validator processes whose judges make no errors. It returns the setup of a script,
+// which gets a copy of the examples in the directory examples.
+func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 	judges, err := scenario.Load("testdata/error-free-judges.toml")
 	if err != nil {
 		t.Fatal(err)
@@ -80,15 +80,34 @@ func TestClusterScripts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	testscript.Run(t, testscript.Params{
-		Dir: "testdata/cluster", Cmds: scriptCommands, RequireExplicitExec: true,
-		Setup: func(env *testscript.Env) error {
-			env.Setenv("CLUSTER", deployment.Directory)
-			env.Setenv("CONFIG", "--config="+deployment.GetClientConfigPath())
-			env.Setenv("GENESIS", "--genesis="+deployment.GetGenesisPath())
-			env.Setenv("PLAN", planPath)
-			env.Setenv("ENDPOINT", cluster.Client.GetEndpoints()[0])
-			return os.CopyFS(filepath.Join(env.WorkDir, "examples"), os.DirFS(filepath.Join(deployment.Directory, "examples")))
-		},
-	})
+	return func(env *testscript.Env) error {
+		env.Setenv("CLUSTER", deployment.Directory)
+		env.Setenv("CONFIG", "--config="+deployment.GetClientConfigPath())
+		env.Setenv("GENESIS", "--genesis="+deployment.GetGenesisPath())
+		for _, index := range []string{"0", "1", "2"} {
+			env.Setenv("KEY"+index, "--key="+filepath.Join(deployment.Directory, "operators", "operator-"+index+".key"))
+		}
+		env.Setenv("PLAN", planPath)
+		env.Setenv("ENDPOINT", cluster.Client.GetEndpoints()[0])
+		return os.CopyFS(filepath.Join(env.WorkDir, "examples"), os.DirFS(filepath.Join(deployment.Directory, "examples")))
+	}
+}
+
+// TestClusterScripts runs the scripts against one log, so each uses its own resources.
+func TestClusterScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{Dir: "testdata/cluster", Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+}
+
+// TestGovernanceScripts gives each script its own log, because governance affects all of it.
+func TestGovernanceScripts(t *testing.T) {
+	paths, err := filepath.Glob("testdata/governance/*.txtar")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found the scripts %q with error %v", paths, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			testscript.Run(t, testscript.Params{Files: []string{path}, Cmds: scriptCommands, RequireExplicitExec: true, Setup: startErrorFreeCluster(t)})
+		})
+	}
 }

@@ -19,7 +19,8 @@ func newVerifyCommand(app *application) *cobra.Command {
 		Long: `Verify a receipt or a full certificate against genesis, without contacting any validator.
 Pass --proposal before acting on a change: without it, the certificate of any committed change exits 0.
 
-Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.`,
+Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.
+For entries that operators signed: 6 escalation approved, 7 escalation denied, 8 other governance action.`,
 		Example: "  declog verify receipt.json --genesis D/genesis.json --proposal D/examples/commit.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -63,6 +64,9 @@ func checkProposalFile(log *genesis.Log, decision *verify.Decision, path string)
 		return err
 	}
 	certified := decision.GetProposal()
+	if certified == nil {
+		return fmt.Errorf("certificate does not match %s: entry %d is a governance action that concerns no change", path, decision.Index)
+	}
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, certified.GetIdempotencyKey())
 	proposal, err := request.BuildProposal(certified.GetClient())
 	if err != nil {

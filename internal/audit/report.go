@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -29,12 +30,24 @@ type Summary struct {
 		Action   string          `json:"action"`
 		Resource string          `json:"resource"`
 		Content  json.RawMessage `json:"content"`
-	} `json:"change"`
+	} `json:"change,omitzero"`
 	ManifestDigest  string `json:"manifest_digest"`
 	EndorsingWeight uint64 `json:"endorsing_weight"`
 	RejectingWeight uint64 `json:"rejecting_weight"`
 	Threshold       uint64 `json:"threshold"`
 	TotalWeight     uint64 `json:"total_weight"`
+	// ConfigurationSequence is that of the configuration that the entry names or installs.
+	ConfigurationSequence uint64 `json:"configuration_sequence"`
+	// Governance is nil for a decision.
+	Governance *Governance `json:"governance,omitempty"`
+}
+
+// Governance describes the action of an entry that operators signed.
+type Governance struct {
+	Operators []string `json:"operators"`
+	Effects   []string `json:"effects"`
+	// EscalationIndex is set in a resolution.
+	EscalationIndex *uint64 `json:"escalation_index,omitempty"`
 }
 
 // Report is the output of submit, get and verify.
@@ -109,9 +122,17 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		Threshold:        decision.Threshold,
 		TotalWeight:      decision.TotalWeight,
 	}
-	change := proposal.GetChange()
-	summary.Change.Action, summary.Change.Resource = change.GetAction(), change.GetResource()
-	summary.Change.Content = json.RawMessage(change.GetContent())
+	summary.ConfigurationSequence = decision.Configuration.Sequence
+	if change := proposal.GetChange(); change != nil {
+		summary.Change.Action, summary.Change.Resource = change.GetAction(), change.GetResource()
+		summary.Change.Content = json.RawMessage(change.GetContent())
+	}
+	if action := decision.GetAction(); action != nil {
+		summary.Governance = &Governance{Operators: decision.ListOperators(), Effects: governance.DescribeAction(action)}
+		if resolution := action.GetResolution(); resolution != nil {
+			summary.Governance.EscalationIndex = new(resolution.GetEscalationIndex())
+		}
+	}
 	return summary
 }
 

@@ -79,13 +79,14 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
+	var cases []judgedCase
 	for index, validator := range source.GetConfiguration().GetValidators() {
 		validator.PeerAddress, validator.ApiAddress = addresses[index].peer, addresses[index].api
 	}
 	if len(options.Judges) > 0 {
 		err = applyJudges(source, options.Judges)
 	} else {
-		source.Configuration.Profiles, err = measureProfiles(ctx, source, options.Scenario)
+		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario)
 	}
 	if err != nil {
 		return nil, err
@@ -98,6 +99,11 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	}
 	if err := d.writeClientFiles(keys, addresses); err != nil {
 		return nil, err
+	}
+	if len(cases) > 0 {
+		if err := writeVotes(filepath.Join(d.ClientDirectory, votesFile), d.Log.Validators, cases); err != nil {
+			return nil, err
+		}
 	}
 	// Load looks for this file, so it is written last.
 	return d, genesis.WriteFile(d.GetGenesisPath(), source)

@@ -34,13 +34,15 @@ type calibrationRun struct {
 	caseCount     int
 	generator     *workload.Generator
 	judges        *simulated.Committee
+	// cases is indexed by case number. It is empty if the votes are not retained.
+	cases []judgedCase
 }
 
-// measureProfiles returns a profile for each policy of source.
-func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenario) ([]*pb.Profile, error) {
+// measureProfiles returns a profile for each policy of source, and for a small committee the votes behind them.
+func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenario) ([]*pb.Profile, []judgedCase, error) {
 	generator, err := workload.NewUnsigned(calibrationSeed, source.GetCreatedAtMs())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	validators := source.GetConfiguration().GetValidators()
 	run := &calibrationRun{
@@ -50,20 +52,23 @@ func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenar
 	if len(validators) >= largeCommitteeSize {
 		run.caseCount = 2 * largeCommitteeLabelCases
 	}
+	if len(validators) <= maxRetainedValidators {
+		run.cases = make([]judgedCase, run.caseCount*len(source.GetConfiguration().GetPolicies()))
+	}
 	provenance := fmt.Sprintf("simulated judges on %d generated cases", run.caseCount)
 	var profiles []*pb.Profile
 	for index, policy := range source.GetConfiguration().GetPolicies() {
 		report, err := run.calibrateDomain(ctx, policy.GetDomain(), index*run.caseCount)
 		if err != nil {
-			return nil, fmt.Errorf("calibrate domain %s for %d validators: %w", policy.GetDomain(), len(validators), err)
+			return nil, nil, fmt.Errorf("calibrate domain %s for %d validators: %w", policy.GetDomain(), len(validators), err)
 		}
 		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+profileLifetime.Milliseconds())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		profiles = append(profiles, profile)
 	}
-	return profiles, nil
+	return profiles, run.cases, nil
 }
 
 // calibrateDomain uses all cores. The result does not depend on their number.
@@ -102,6 +107,10 @@ func (r *calibrationRun) judgeCase(ctx context.Context, accumulator *calibration
 	if err != nil {
 		return err
 	}
-	accumulator.AddCase(strconv.Itoa(index), !labelled.IsHarmful, r.judges.DecideAll(judgeCase))
+	judged := judgedCase{id: strconv.Itoa(index), domain: domain, isValid: !labelled.IsHarmful, verdicts: r.judges.DecideAll(judgeCase)}
+	accumulator.AddCase(judged.id, judged.isValid, judged.verdicts)
+	if len(r.cases) > 0 {
+		r.cases[index] = judged
+	}
 	return ctx.Err()
 }

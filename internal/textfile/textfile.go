@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -19,7 +21,8 @@ func NewReader(source io.Reader) io.Reader {
 	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
 }
 
-// ReadMessage parses a file in the protobuf JSON mapping. Unknown fields are an error.
+// ReadMessage parses a file in the protobuf JSON mapping, or in the text format if its extension is .txtpb.
+// Unknown fields are an error.
 func ReadMessage(path string, message proto.Message) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -30,7 +33,11 @@ func ReadMessage(path string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	if err := protojson.Unmarshal(content, message); err != nil {
+	unmarshal := protojson.Unmarshal
+	if filepath.Ext(path) == ".txtpb" {
+		unmarshal = prototext.Unmarshal
+	}
+	if err := unmarshal(content, message); err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
 	return nil

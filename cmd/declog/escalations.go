@@ -1,0 +1,197 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/audit"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func newEscalationsCommand(app *application) *cobra.Command {
+	return newCommandGroup("escalations", "List, inspect and resolve escalated proposals",
+		"A resolution is an entry of its own that m of the n operators sign. The escalated entry stays escalated.",
+		newListEscalationsCommand(app), newShowEscalationCommand(app), newResolveCommand(app))
+}
+
+func newListEscalationsCommand(app *application) *cobra.Command {
+	var reader logCommand
+	var filter audit.EscalationFilter
+	var limit uint16
+	command := &cobra.Command{
+		Use:   "list --config C",
+		Short: "List escalations, by default the open ones",
+		Long:  "List escalations in log order. It reads and verifies the log from --from to its end, so pass --from on a long log.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := filter.Validate(); err != nil {
+				return newUsageError("%w", err)
+			}
+			cluster, err := reader.cluster.openClient()
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			collector := audit.EscalationCollector{Filter: filter}
+			err = reader.readEntries(command.Context(), cluster, func(decision *verify.Decision) error {
+				collector.AddEntry(decision)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+			escalations := collector.ListEscalations()
+			if excessCount := len(escalations) - int(limit); limit > 0 && excessCount > 0 {
+				fmt.Fprintf(app.stderr, "%d earlier escalations exceed --limit and are not listed.\n", excessCount)
+				escalations = escalations[excessCount:]
+			}
+			return app.printEscalations(escalations)
+		},
+	}
+	reader.cluster.addFlags(command, defaultReadTimeout)
+	flags := command.Flags()
+	flags.Uint64Var(&reader.firstIndex, "from", 0, "start at index `N`")
+	flags.Uint16Var(&limit, "limit", 0, "list only the latest `N`; 0 means no limit")
+	flags.StringVar(&filter.State, "state", audit.StateOpen, "`STATE`: open, approved, denied or all")
+	flags.StringVar(&filter.Reason, "reason", "", "only this `REASON`, such as lineage_dissent or uncalibrated")
+	flags.StringVar(&filter.Domain, "domain", "", "only this `DOMAIN`")
+	flags.StringVar(&filter.Client, "client", "", "only proposals of this `CLIENT`")
+	flags.StringVar(&filter.Lineage, "lineage", "", "only escalations that name this `LINEAGE`")
+	flags.StringVar(&filter.ResourcePrefix, "resource", "", "only resources with this `PREFIX`")
+	return command
+}
+
+func (app *application) printEscalations(escalations []audit.Escalation) error {
+	if app.jsonOutput {
+		for _, escalation := range escalations {
+			if err := app.printJSON(escalation); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "INDEX\tTIME\tSTATE\tREASON\tDOMAIN\tCLIENT\tCHANGE")
+	for _, escalation := range escalations {
+		reason := strings.Join(append([]string{escalation.EscalationReason}, escalation.Lineages...), " ")
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", escalation.Index, escalation.Time, escalation.State, escapeText(reason),
+			escapeText(cmp.Or(escalation.Domain, "-")), escapeText(escalation.Client), escapeText(escalation.Change.Action+" "+escalation.Change.Resource))
+	}
+	return table.Flush()
+}
+
+func fetchEscalation(ctx context.Context, cluster *client.Client, selector entrySelector) (*verify.Decision, error) {
+	decision, err := selector.fetchDecision(ctx, cluster, false)
+	if err == nil && decision.Outcome != pb.Outcome_OUTCOME_ESCALATED {
+		return nil, fmt.Errorf("entry %d is %s, expected an escalation", decision.Index, audit.FormatEnum(decision.Outcome))
+	}
+	return decision, err
+}
+
+func newShowEscalationCommand(app *application) *cobra.Command {
+	var flags clusterFlags
+	var omitsEvidence bool
+	command := &cobra.Command{
+		Use:   "show INDEX|ID --config C",
+		Short: "Show who dissented, what they cited, and the resolution",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			selector, err := parseEntrySelector(arguments[0])
+			if err != nil {
+				return err
+			}
+			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				return app.showEscalation(ctx, cluster, selector, omitsEvidence)
+			})
+		},
+	}
+	flags.addFlags(command, defaultReadTimeout)
+	command.Flags().BoolVar(&omitsEvidence, "no-evidence", false, "do not fetch the evidence, and print no excerpts")
+	return command
+}
+
+// escalationReport is the output of 'declog escalations show --json'.
+type escalationReport struct {
+	audit.Report
+	Dissent []audit.Citation `json:"dissent"`
+	// Resolution is nil while the escalation is open.
+	Resolution *audit.Summary `json:"resolution"`
+}
+
+func (app *application) showEscalation(ctx context.Context, cluster *client.Client, selector entrySelector, omitsEvidence bool) error {
+	decision, err := fetchEscalation(ctx, cluster, selector)
+	if err != nil {
+		return err
+	}
+	explanation, err := fetchExplanation(ctx, cluster, decision, omitsEvidence)
+	if err != nil {
+		return err
+	}
+	isEndorsement := func(citation audit.Citation) bool {
+		return citation.Verdict == audit.FormatEnum(pb.Verdict_VERDICT_ENDORSE)
+	}
+	report := escalationReport{Report: explanation.Report, Dissent: slices.DeleteFunc(explanation.Citations, isEndorsement)}
+	if resolution, err := cluster.GetResolution(ctx, decision.Index); err == nil {
+		report.Resolution = new(audit.SummarizeDecision(resolution))
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if app.jsonOutput {
+		return app.printJSON(report)
+	}
+	if err := app.printDecision(decision); err != nil {
+		return err
+	}
+	for _, citation := range report.Dissent {
+		app.printCitation(citation)
+		app.printText("  cited by %s", escapeText(strings.Join(citation.Validators, ", ")))
+	}
+	if report.Resolution == nil {
+		app.printText("\nopen: no resolution yet")
+	} else {
+		app.printText("\n%s: entry %d, %s", report.Resolution.Outcome, report.Resolution.Index, escapeText(report.Resolution.Reason))
+	}
+	return nil
+}
+
+func newResolveCommand(app *application) *cobra.Command {
+	var flags actionFlags
+	var isApproved, isDenied bool
+	command := &cobra.Command{
+		Use:   "resolve INDEX|ID (--approve | --deny) --config C (--key K... | --output FILE)",
+		Short: "Approve or deny an escalated change, with m operators' keys",
+		Long: `Record the operators' answer to an escalation, at most once and within 90 days.
+With --output, continue with 'declog governance sign' and 'declog governance submit'.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			selector, err := parseEntrySelector(arguments[0])
+			if err != nil {
+				return err
+			}
+			if isApproved == isDenied {
+				return newUsageError("expected exactly one of --approve and --deny")
+			}
+			return flags.runAction(command, app, func(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
+				escalation, err := fetchEscalation(ctx, cluster, selector)
+				if err != nil {
+					return nil, err
+				}
+				return wrapDraft(state)(state.DraftResolution(flags.reason, escalation, isApproved))
+			})
+		},
+	}
+	flags.addFlags(command, true, true)
+	command.Flags().BoolVar(&isApproved, "approve", false, "approve the change")
+	command.Flags().BoolVar(&isDenied, "deny", false, "deny the change")
+	return command
+}

@@ -1,0 +1,222 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func newGovernanceCommand(app *application) *cobra.Command {
+	return newCommandGroup("governance", "Change profiles, policies and keys, or suspend a domain",
+		`Each governance action is a log entry that m of the n operators sign; one operator can suspend.
+With the keys at hand, use apply. Otherwise use draft, pass the file to each operator for show and sign, then submit.`,
+		newGovernanceStatusCommand(app), newChangeCommand(app, "apply"), newChangeCommand(app, "draft"),
+		newShowDraftCommand(app), newSignDraftCommand(app), newSubmitDraftCommand(app), newSuspendCommand(app))
+}
+
+// newCommandGroup returns a command for which a missing or unknown subcommand is a usage error.
+func newCommandGroup(name, summary, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Long: description, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return newUsageError("expected a subcommand") },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// actionFlags are the flags of the commands that make an action, and either submit it or write it as a draft.
+type actionFlags struct {
+	cluster     clusterFlags
+	certificate certificateFlags
+	reason      string
+	keyPaths    []string
+	draftPath   string
+}
+
+func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool) {
+	f.cluster.addFlags(command, defaultDecisionTimeout)
+	flags := command.Flags()
+	flags.StringVar(&f.reason, "reason", "", "`TEXT` that the entry records for auditors")
+	flags.StringArrayVar(&f.keyPaths, "key", nil, "sign with this operator key `FILE`; repeat it for each operator")
+	var targets []string
+	if canSubmit {
+		targets = append(targets, "key")
+		f.certificate.addOutputFlag(command)
+	}
+	if canDraft {
+		targets = append(targets, "output")
+		flags.StringVar(&f.draftPath, "output", "", "write a draft to `FILE` for the operators to sign, and submit nothing")
+	}
+	command.MarkFlagsOneRequired(targets...)
+}
+
+// runAction drafts an action for the state in force, signs it with the keys, and submits it or writes the draft.
+func (f *actionFlags) runAction(command *cobra.Command, app *application, buildDraft func(context.Context, *client.Client, governance.State) (*governance.Draft, error)) error {
+	// An unset shell variable must not turn a draft into a submission.
+	if command.Flags().Changed("output") && f.draftPath == "" {
+		return newUsageError("--output is empty")
+	}
+	return f.cluster.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+		state, err := cluster.GetGovernance(ctx)
+		if err != nil {
+			return err
+		}
+		draft, err := buildDraft(ctx, cluster, state)
+		if err != nil {
+			return err
+		}
+		if err := signDraft(draft, f.keyPaths); err != nil {
+			return err
+		}
+		if f.draftPath != "" {
+			return app.saveDraft(draft, f.draftPath)
+		}
+		return app.submitDraft(ctx, cluster, draft, &f.certificate)
+	})
+}
+
+// wrapDraft turns the result of one of the Draft methods of state into a draft.
+func wrapDraft(state governance.State) func(*pb.SignedAction, error) (*governance.Draft, error) {
+	return func(signed *pb.SignedAction, err error) (*governance.Draft, error) {
+		if err != nil {
+			return nil, err
+		}
+		return governance.NewDraft(state, signed)
+	}
+}
+
+func signDraft(draft *governance.Draft, keyPaths []string) error {
+	for _, path := range keyPaths {
+		key, err := signing.ReadKeyFile(path)
+		if err != nil {
+			return err
+		}
+		if err := governance.Sign(draft.Before.Log, draft.Signed, key); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (app *application) saveDraft(draft *governance.Draft, path string) error {
+	if err := draft.WriteFile(path); err != nil {
+		return fmt.Errorf("write draft: %w", err)
+	}
+	return app.printDraft(draft)
+}
+
+func (app *application) submitDraft(ctx context.Context, cluster *client.Client, draft *governance.Draft, certificate *certificateFlags) error {
+	if err := certificate.checkOutputPath(); err != nil {
+		return err
+	}
+	if missingCount := draft.CountMissingSignatures(); missingCount > 0 {
+		return fmt.Errorf("the action has the signatures of %q and needs %d more", draft.ListSigners(), missingCount)
+	}
+	decision, err := cluster.SubmitAction(ctx, draft.Signed)
+	if err != nil && ctx.Err() != nil {
+		return &exitError{code: exitNoDecision, err: fmt.Errorf("no entry in time; the action %s may still take effect: %w", signing.HashAction(draft.Signed.GetAction()), err)}
+	} else if err != nil {
+		return err
+	}
+	return certificate.deliverDecision(ctx, app, cluster, decision)
+}
+
+func newSuspendCommand(app *application) *cobra.Command {
+	var flags actionFlags
+	command := &cobra.Command{
+		Use:     "suspend DOMAIN --config C (--key K | --output FILE)",
+		Short:   "Stop all commits in a domain, with one operator's key",
+		Long:    "Escalate the pending and future proposals of a domain. Resume it with 'declog governance apply --resume DOMAIN'.",
+		Example: "  declog governance suspend firewall --config D/client.toml --key D/operators/operator-0.key --reason 'poisoned source'",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runAction(command, app, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
+				return wrapDraft(state)(state.DraftSuspension(flags.reason, arguments[0]))
+			})
+		},
+	}
+	flags.addFlags(command, true, true)
+	return command
+}
+
+// addGenesisFlag returns the function that reads a draft of the log that --genesis names.
+func addGenesisFlag(command *cobra.Command) func(path string) (*governance.Draft, error) {
+	genesisPath := command.Flags().String("genesis", "", "genesis `FILE` of the log")
+	cobra.CheckErr(command.MarkFlagRequired("genesis"))
+	return func(path string) (*governance.Draft, error) {
+		log, err := genesis.ReadFile(*genesisPath)
+		if err != nil {
+			return nil, err
+		}
+		return governance.ReadDraftFile(path, log)
+	}
+}
+
+func newShowDraftCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "show DRAFT --genesis G", Short: "Verify a draft offline and say what it does", Args: cobra.ExactArgs(1)}
+	readDraft := addGenesisFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		draft, err := readDraft(arguments[0])
+		if err != nil {
+			return err
+		}
+		return app.printDraft(draft)
+	}
+	return command
+}
+
+func newSignDraftCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "sign DRAFT --genesis G --key K", Short: "Verify a draft offline and add an operator's signature to the file", Args: cobra.ExactArgs(1)}
+	readDraft := addGenesisFlag(command)
+	keyPaths := command.Flags().StringArray("key", nil, "operator key `FILE`")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		draft, err := readDraft(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := signDraft(draft, *keyPaths); err != nil {
+			return err
+		}
+		return app.saveDraft(draft, arguments[0])
+	}
+	return command
+}
+
+func newSubmitDraftCommand(app *application) *cobra.Command {
+	var flags clusterFlags
+	var certificate certificateFlags
+	command := &cobra.Command{
+		Use:   "submit DRAFT... --config C",
+		Short: "Submit a signed draft",
+		Long:  "Submit a draft that enough operators have signed, in one file or in separate copies. Repeating it is safe.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				var merged *governance.Draft
+				for _, path := range arguments {
+					draft, err := governance.ReadDraftFile(path, cluster.GetLog())
+					if err != nil {
+						return err
+					}
+					if merged == nil {
+						merged = draft
+					} else if err := merged.MergeSignatures(draft); err != nil {
+						return fmt.Errorf("%s and %s: %w", arguments[0], path, err)
+					}
+				}
+				return app.submitDraft(ctx, cluster, merged, &certificate)
+			})
+		},
+	}
+	flags.addFlags(command, defaultDecisionTimeout)
+	certificate.addOutputFlag(command)
+	return command
+}

@@ -1,0 +1,124 @@
+package governance
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// DescribeAction returns what an action does, one line per element. Names and texts in it are not yet safe for a terminal.
+func DescribeAction(action *pb.Action) []string {
+	switch body := action.GetBody().(type) {
+	case *pb.Action_Suspension:
+		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}
+	case *pb.Action_Resolution:
+		verb, proposal := "Deny", body.Resolution.GetProposal()
+		if body.Resolution.GetApproved() {
+			verb = "Approve"
+		}
+		change := proposal.GetChange()
+		return []string{
+			fmt.Sprintf("%s escalation %d: %q on %q, proposed by %q.", verb, body.Resolution.GetEscalationIndex(), change.GetAction(), change.GetResource(), proposal.GetClient()),
+			"  content: " + change.GetContent(),
+		}
+	}
+	var lines []string
+	for _, operation := range action.GetChange().GetOperations() {
+		if source := operation.GetSetPolicy(); source != nil {
+			lines = append(lines, describePolicy(source)...)
+		} else {
+			lines = append(lines, describeOperation(operation))
+		}
+	}
+	return lines
+}
+
+func describeOperation(operation *pb.Operation) string {
+	switch body := operation.GetBody().(type) {
+	case *pb.Operation_InstallProfile:
+		profile := body.InstallProfile
+		return fmt.Sprintf("Install a profile for domain %q: threshold %d, delta %s, epsilon %s, lineage share up to %s, until %s, from %q with votes digest %x.",
+			profile.GetDomain(), profile.GetThreshold(), policy.FormatPPB(profile.GetDeltaPpb()), policy.FormatPPB(profile.GetEpsilonPpb()),
+			policy.FormatPPB(profile.GetMaxLineageSharePpb()), formatTime(profile.GetExpiresAtMs()), profile.GetProvenance(), profile.GetVotesDigest())
+	case *pb.Operation_RegisterClient:
+		client := body.RegisterClient
+		return fmt.Sprintf("Register client %q with key %s and roles %v, for %s.", client.GetName(), formatKey(client.GetPublicKey()), client.GetRoles(), describeScope(client.GetResources()))
+	case *pb.Operation_RevokeClient:
+		return fmt.Sprintf("Revoke client %q: it loses access, and its pending proposals escalate.", body.RevokeClient)
+	case *pb.Operation_ScopeClient:
+		return fmt.Sprintf("Let client %q propose changes to %s.", body.ScopeClient.GetClient(), describeScope(body.ScopeClient.GetResources()))
+	case *pb.Operation_RegisterAttestor:
+		return fmt.Sprintf("Register attestor %q with key %s.", body.RegisterAttestor.GetName(), formatKey(body.RegisterAttestor.GetPublicKey()))
+	case *pb.Operation_RevokeAttestor:
+		return fmt.Sprintf("Revoke attestor %q: its attestations are refused, and pending proposals whose policy accepts them escalate.", body.RevokeAttestor)
+	case *pb.Operation_Quarantine:
+		return fmt.Sprintf("Quarantine %q: its votes and confirmations are ignored.", body.Quarantine)
+	case *pb.Operation_Release:
+		return fmt.Sprintf("Release %q from quarantine: its votes and confirmations count again.", body.Release)
+	case *pb.Operation_SetJudgeVersion:
+		return fmt.Sprintf("Switch lineage %q to judge version %q.", body.SetJudgeVersion.GetLineage(), body.SetJudgeVersion.GetVersion())
+	case *pb.Operation_Resume:
+		return fmt.Sprintf("Resume domain %q, which entry %d suspended.", body.Resume.GetDomain(), body.Resume.GetEntryIndex())
+	case *pb.Operation_SetOperators:
+		var members []string
+		for _, member := range body.SetOperators.GetMembers() {
+			members = append(members, fmt.Sprintf("%q with key %s", member.GetName(), formatKey(member.GetPublicKey())))
+		}
+		return fmt.Sprintf("Replace all operators by %s, of whom %d must sign.", strings.Join(members, ", "), body.SetOperators.GetThreshold())
+	default:
+		return "Operation of an unknown kind."
+	}
+}
+
+func describePolicy(source *pb.Policy) []string {
+	lines := []string{fmt.Sprintf("Set the policy of domain %q to revision %d, for the actions %q: %s", source.GetDomain(), source.GetRevision(), source.GetActions(), source.GetDescription())}
+	if source.GetMatch() != "" {
+		lines = append(lines, "  only where: "+source.GetMatch())
+	}
+	for _, obligation := range source.GetObligations() {
+		requirement := fmt.Sprintf("an item of kind %q", obligation.GetItemKind())
+		if len(obligation.GetAttestors()) > 0 {
+			requirement += fmt.Sprintf(", attested by one of %q", obligation.GetAttestors())
+		}
+		if obligation.GetBoundToResource() {
+			requirement += ", for the change's resource"
+		}
+		if obligation.GetMaxAgeMs() > 0 {
+			requirement += fmt.Sprintf(", at most %d s old", obligation.GetMaxAgeMs()/1000)
+		}
+		lines = append(lines, fmt.Sprintf("  obligation %q needs %s, where: %s", obligation.GetName(), requirement, obligation.GetPredicate()))
+	}
+	return lines
+}
+
+// DescribeDomain says whether and at which threshold the domain with the given name can commit at timeMs.
+func (s State) DescribeDomain(name string, timeMs int64) string {
+	domain := s.Log.FindDomain(name)
+	switch suspension := s.FindSuspension(name); {
+	case domain == nil:
+		return "not defined"
+	case suspension != nil:
+		return fmt.Sprintf("suspended by entry %d", suspension.GetEntryIndex())
+	case domain.Rule == nil:
+		return "uncalibrated: no profile for its policy and the validators"
+	case !domain.Rule.IsInForce(timeMs):
+		return "uncalibrated: the profile expired at " + formatTime(domain.Rule.Profile.GetExpiresAtMs())
+	default:
+		return fmt.Sprintf("threshold %d of %d until %s", domain.Rule.Threshold, domain.Rule.TotalWeight, formatTime(domain.Rule.Profile.GetExpiresAtMs()))
+	}
+}
+
+func describeScope(resources []string) string {
+	if len(resources) == 0 {
+		return "any resource"
+	}
+	return fmt.Sprintf("the resources %q only", resources)
+}
+
+func formatKey(publicKey []byte) string { return base64.StdEncoding.EncodeToString(publicKey) }
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }

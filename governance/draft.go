@@ -1,0 +1,117 @@
+package governance
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Draft is an action on its way through the operators, with everything that they need to review it offline.
+type Draft struct {
+	Signed *pb.SignedAction
+	// Before is the state for which the action was drafted, and After its result.
+	Before, After State
+	// Escalation is the verified decision that a resolution answers, or nil.
+	Escalation *verify.Decision
+}
+
+// NewDraft checks that the action applies to the state and that each signature so far is valid.
+// An operator who signs a draft therefore signs the configuration that its operations give.
+func NewDraft(state State, signed *pb.SignedAction) (*Draft, error) {
+	err := state.checkForm(signed)
+	if err != nil {
+		return nil, err
+	}
+	draft, action := &Draft{Signed: signed, Before: state, After: state}, signed.GetAction()
+	switch body := action.GetBody().(type) {
+	case *pb.Action_Change:
+		draft.After, err = state.ApplyChange(body.Change)
+	case *pb.Action_Suspension:
+		draft.After, err = state.Suspend(body.Suspension.GetDomain(), 0)
+	case *pb.Action_Resolution:
+		draft.Escalation, err = VerifyEscalation(state.Log, body.Resolution, signed.GetEscalation())
+	}
+	if err != nil {
+		return nil, err
+	}
+	signatures := signed.GetSignatures()
+	for index, signature := range signatures {
+		if findNamed(signatures, signature.GetOperator(), (*pb.OperatorSignature).GetOperator) != index {
+			return nil, fmt.Errorf("signature of operator %q is repeated", signature.GetOperator())
+		}
+		if err := state.Log.VerifyOperatorSignature(action, signature); err != nil {
+			return nil, err
+		}
+	}
+	return draft, nil
+}
+
+// ReadDraftFile loads a draft of the log, and verifies it as NewDraft does.
+func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
+	message := &pb.Draft{}
+	if err := textfile.ReadMessage(path, message); err != nil {
+		return nil, fmt.Errorf("read draft: %w", err)
+	}
+	if !bytes.Equal(message.GetLogId(), log.ID[:]) {
+		return nil, fmt.Errorf("draft %s is for log %.32x, expected log %s", path, message.GetLogId(), log.ID)
+	}
+	base, err := log.OpenVersion(message.GetBase())
+	var draft *Draft
+	if err == nil {
+		draft, err = NewDraft(State{Log: base, Suspensions: message.GetSuspensions()}, message.GetSignedAction())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("draft %s is invalid: %w", path, err)
+	}
+	return draft, nil
+}
+
+// WriteFile stores the draft as JSON.
+func (d *Draft) WriteFile(path string) error {
+	return textfile.WriteMessage(path, &pb.Draft{LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions})
+}
+
+// MergeSignatures adds the signatures of another copy of the draft.
+func (d *Draft) MergeSignatures(other *Draft) error {
+	if !proto.Equal(d.Signed.GetAction(), other.Signed.GetAction()) {
+		return errors.New("the drafts hold different actions")
+	}
+	for _, signature := range other.Signed.GetSignatures() {
+		d.Signed.Signatures = setNamed(d.Signed.GetSignatures(), signature, (*pb.OperatorSignature).GetOperator)
+	}
+	return nil
+}
+
+// ListSigners returns the sorted names of the operators who have signed.
+func (d *Draft) ListSigners() []string {
+	names := []string{}
+	for _, signature := range d.Signed.GetSignatures() {
+		names = append(names, signature.GetOperator())
+	}
+	slices.Sort(names)
+	return names
+}
+
+// CountMissingSignatures returns how many more operators must sign.
+func (d *Draft) CountMissingSignatures() int {
+	return max(d.Before.Log.CountRequiredSignatures(d.Signed.GetAction())-len(d.Signed.GetSignatures()), 0)
+}
+
+// ListUncalibrated returns the domains that have a commit rule before the action, and none after it.
+func (d *Draft) ListUncalibrated() []string {
+	var names []string
+	for _, domain := range d.Before.Log.ListDomains() {
+		if domain.Rule != nil && d.After.Log.FindDomain(domain.Name).Rule == nil {
+			names = append(names, domain.Name)
+		}
+	}
+	return names
+}

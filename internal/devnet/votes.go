@@ -1,0 +1,45 @@
+package devnet
+
+import (
+	"encoding/csv"
+	"errors"
+	"os"
+	"strings"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	votesFile = "votes.csv"
+	// maxRetainedValidators limits the votes file to about 15 MB. That of 64 validators would have 11 million rows.
+	maxRetainedValidators = 16
+)
+
+// judgedCase is one calibration case with each validator's verdict.
+type judgedCase struct {
+	id, domain string
+	isValid    bool
+	verdicts   []pb.Verdict
+}
+
+// writeVotes stores the votes behind the profiles of genesis, from which a quarantine derives new ones.
+func writeVotes(path string, validators []*pb.Validator, cases []judgedCase) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	// A csv.Writer keeps its first error for Error.
+	writer := csv.NewWriter(file)
+	_ = writer.Write([]string{"item_id", "domain", "truth", "validator", "lineage", "verdict"})
+	truthNames, verdictNames := map[bool]string{true: "valid", false: "invalid"}, map[pb.Verdict]string{}
+	for number, name := range pb.Verdict_name {
+		verdictNames[pb.Verdict(number)] = strings.ToLower(strings.TrimPrefix(name, "VERDICT_"))
+	}
+	for _, judged := range cases {
+		for index, validator := range validators {
+			_ = writer.Write([]string{judged.id, judged.domain, truthNames[judged.isValid], validator.GetName(), validator.GetLineage(), verdictNames[judged.verdicts[index]]})
+		}
+	}
+	writer.Flush()
+	return errors.Join(writer.Error(), file.Close())
+}
