@@ -49,8 +49,9 @@ func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) 
 		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", Change: labelled.Change, ManifestDigest: manifestDigest[:],
 	}
 	b := &builder{Fixture: fixture, t: t, labelled: labelled, outcome: labelled.Expected, attempt: &pb.Attempt{
-		SignedProposal: fixture.SignProposal(proposal, testTimeMs+60_000),
-		Encoding:       &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 1000},
+		SignedProposal:        fixture.SignProposal(proposal, testTimeMs+60_000),
+		Encoding:              &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 1000},
+		ConfigurationSequence: fixture.Log.Sequence,
 	}}
 	b.statements = slices.Repeat([]ballot.Statement{{Stored: true, Checked: true}}, len(fixture.Validators))
 	if kind == workload.Uncalibrated {
@@ -59,11 +60,13 @@ func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) 
 	}
 	judged, err := generator.BuildJudgeCase(labelled)
 	requireNoError(t, err)
+	judged.Policy = fixture.Log.FindDomain(labelled.Domain).Policy
 	b.attempt.PolicyDigest = judged.Policy.Digest[:]
 	for index := range b.statements {
 		judgment, _ := simulated.New(simulated.Config{}, fixture.Log.Validators, index).Decide(judged)
 		b.statements[index].Vote = judgment.Vote
 	}
+	b.setVotes(fixture.Log.Quarantined, nil)
 	// Validators 0 to f confirm every citation of the others, so that all votes are valid.
 	for _, row := range b.buildEntry().Decision.Votes.Citations {
 		for index := range fixture.Log.ByzantineCount + 1 {
@@ -130,7 +133,7 @@ func (b *builder) buildEntry() *pb.Entry {
 			b.addValidator(&findRow(confirmation.Verdict, confirmation.Citation).ConfirmedBy, index)
 		}
 	}
-	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: 1, Height: 5, LedgerTimeMs: testTimeMs, Decision: record}
+	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: 1, Height: 5, LedgerTimeMs: testTimeMs, Decision: record, Configuration: b.Log.Reference}
 	return proto.CloneOf(entry)
 }
 
@@ -146,10 +149,16 @@ func (b *builder) certifyEntry(entry *pb.Entry) *pb.Certificate {
 		Version: signing.FormatVersion, Epoch: 1, Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
 		Checkpoint: &pb.Checkpoint{Height: 5, LogSize: tree.Size(), LogRoot: tree.Hash(), SnapshotDigest: digest[:]},
 	}
-	return proto.CloneOf(&pb.Certificate{
+	certificate := &pb.Certificate{
 		Version: signing.FormatVersion, LogId: b.Log.ID[:], Entry: entry, InclusionProof: proof,
-		Checkpoint: b.CertifyHeader(header), Profile: b.Log.FindProfile(entry.GetDecision().GetProfileDigest()),
-	})
+		Checkpoint: b.CertifyHeader(header),
+	}
+	if entry.GetConfiguration() == nil {
+		b.Log.GetRoot().AttachExcerpt(certificate)
+	} else {
+		b.Log.AttachExcerpt(certificate)
+	}
+	return proto.CloneOf(certificate)
 }
 
 func (b *builder) buildReceipt() *pb.Certificate { return b.certifyEntry(b.buildEntry()) }
@@ -169,6 +178,7 @@ func (b *builder) signBallot(validator int, sequence uint64, attempt *pb.Attempt
 func (b *builder) buildFull() *pb.Certificate {
 	certificate := b.buildReceipt()
 	certificate.Evidence, certificate.Attempts = b.labelled.Bundle.GetEvidence(), []*pb.Attempt{b.attempt}
+	b.Log.AttachExcerpt(certificate)
 	for index, statement := range b.statements {
 		certificate.Ballots = append(certificate.Ballots, b.signBallot(index, 2, b.attempt, statement))
 	}

@@ -19,6 +19,8 @@ import (
 // listScalarMutations returns values that differ from value.
 func listScalarMutations(value protoreflect.Value) []any {
 	switch typed := value.Interface().(type) {
+	case bool:
+		return []any{!typed}
 	case uint32:
 		return []any{typed + 1, typed - 1}
 	case uint64:
@@ -49,6 +51,9 @@ func mutateFields(path string, message protoreflect.Message, check func(path str
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		fieldPath := path + "." + string(field.Name())
+		if group := field.ContainingOneof(); group != nil && message.WhichOneof(group) != field {
+			continue // Setting it would clear the alternative that is set.
+		}
 		original, isSet := message.Get(field), message.Has(field)
 		replaceField := func(suffix string, value protoreflect.Value) {
 			message.Set(field, value)
@@ -119,12 +124,16 @@ func TestChangingAnyFieldFailsVerification(t *testing.T) {
 	committed.setVotes(validatorset.New(11), abstention)
 	committed.setVotes(validatorset.New(12), rejection)
 	uncalibrated := newBuilder(t, fixture, workload.Uncalibrated)
-	for name, certificate := range map[string]*pb.Certificate{
+	requireMutationsFail(t, fixture, map[string]*pb.Certificate{
 		"receipt":              committed.buildReceipt(),
 		"full":                 committed.buildFull(),
 		"uncalibrated receipt": uncalibrated.buildReceipt(),
 		"uncalibrated full":    uncalibrated.buildFull(),
-	} {
+	})
+}
+
+func requireMutationsFail(t *testing.T, fixture *genesistest.Fixture, certificates map[string]*pb.Certificate) {
+	for name, certificate := range certificates {
 		t.Run(name, func(t *testing.T) {
 			// One verifier sees the original first, so a cache that ignored a field would fail the test.
 			verifier, original, mutationCount := New(fixture.Log), proto.CloneOf(certificate), 0

@@ -42,6 +42,8 @@ func newSpan(first, end int) validatorset.Set {
 // chain builds the blocks of a log: each holds one ballot per online validator with whatever was queued for it.
 type chain struct {
 	*genesistest.Fixture
+	// current is the configuration under which newAttempt prepares attempts.
+	current    *genesis.Log
 	height     uint64
 	nowMs      int64
 	online     validatorset.Set
@@ -56,7 +58,7 @@ type chain struct {
 func newChain(fixture *genesistest.Fixture) *chain {
 	size := len(fixture.Validators)
 	return &chain{
-		Fixture: fixture, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
+		Fixture: fixture, current: fixture.Log, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
 		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
 	}
 }
@@ -73,8 +75,9 @@ func newProposal(key, resource string) *pb.Proposal {
 func (c *chain) newAttempt(proposal *pb.Proposal, lifetimeMs int64) *pb.Attempt {
 	attempt := &pb.Attempt{SignedProposal: c.SignProposal(proposal, c.nowMs+lifetimeMs), Encoding: &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 50_000}}
 	if change, err := genesis.ValidateProposal(proposal); err == nil {
-		attempt.PolicyDigest = getPolicyDigest(c.Log.MatchDomain(change))
+		attempt.PolicyDigest = getPolicyDigest(c.current.MatchDomain(change))
 	}
+	attempt.ConfigurationSequence = c.current.Sequence
 	return attempt
 }
 
@@ -143,6 +146,7 @@ type harness struct {
 	t                testing.TB
 	ledger, restored *Ledger
 	entries          []Entry
+	verifier         *verify.Verifier
 }
 
 func editParameters(edit func(*pb.Parameters)) func(*pb.Genesis) {
@@ -160,7 +164,7 @@ func newHarness(t testing.TB, edits ...func(*pb.Genesis)) *harness {
 }
 
 func startHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
-	h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log)}
+	h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
 	h.executeBlock(0)
 	return h
 }
@@ -173,12 +177,19 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 	if actual, expected := formatResult(h.restored, h.restored.Execute(header, batch)), formatResult(h.ledger, result); actual != expected {
 		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
 	}
+	h.current = h.ledger.log
 	for _, entry := range result.Entries {
 		decoded := &pb.Entry{}
 		if err := signing.Unmarshal(entry.Encoded, decoded); err != nil || decoded.GetIndex() != uint64(len(h.entries)) {
 			h.t.Fatalf("entry has index %d and decode error %v, expected index %d", decoded.GetIndex(), err, len(h.entries))
 		}
-		if _, err := verify.New(h.Log).VerifyEntry(decoded); err != nil {
+		_, err := h.verifier.VerifyEntry(decoded)
+		if missing, isMissing := errors.AsType[*verify.MissingConfigurationError](err); isMissing {
+			if _, err = h.verifier.VerifyEntry(h.entries[missing.EntryIndex].Entry); err == nil {
+				_, err = h.verifier.VerifyEntry(decoded)
+			}
+		}
+		if err != nil {
 			h.t.Fatal(err)
 		}
 		h.entries = append(h.entries, entry)
@@ -200,6 +211,7 @@ func formatResult(l *Ledger, result *Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "checkpoint %x admitted %v available %v closed %v ignored %v confirm %v responsive %v pending %d",
 		signing.Marshal(result.Checkpoint), result.Admitted, result.Available, result.Closed, result.Ignored, result.NeedConfirmation, l.GetResponsive(), l.CountPending())
+	fmt.Fprint(&text, " rejected ", result.RejectedActions)
 	for attempt := range l.ListAttempts() {
 		fmt.Fprintf(&text, "\n%s %s %v %t %t", attempt.ID, attempt.ProposalID, attempt.Position, attempt.IsAvailable(), attempt.NeedsVotes())
 	}
