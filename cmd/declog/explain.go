@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func newExplainCommand(app *application) *cobra.Command {
@@ -42,13 +42,7 @@ func (app *application) explainEntry(ctx context.Context, cluster *client.Client
 	if err != nil {
 		return err
 	}
-	var evidence *bundle.Bundle
-	if !omitsEvidence && len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
-		if evidence, err = cluster.GetBundle(ctx, decision); err != nil {
-			return fmt.Errorf("fetch the evidence, which --no-evidence skips: %w", err)
-		}
-	}
-	explanation, err := audit.ExplainDecision(decision, evidence)
+	explanation, err := fetchExplanation(ctx, cluster, decision, omitsEvidence)
 	if err != nil {
 		return err
 	}
@@ -63,6 +57,17 @@ func (app *application) explainEntry(ctx context.Context, cluster *client.Client
 		app.printCitation(citation)
 	}
 	return nil
+}
+
+func fetchExplanation(ctx context.Context, cluster *client.Client, decision *verify.Decision, omitsEvidence bool) (*audit.Explanation, error) {
+	if omitsEvidence || len(decision.Entry.GetDecision().GetVotes().GetCitations()) == 0 {
+		return audit.ExplainDecision(decision, nil)
+	}
+	evidence, err := cluster.GetBundle(ctx, decision)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the evidence, which --no-evidence skips: %w", err)
+	}
+	return audit.ExplainDecision(decision, evidence)
 }
 
 func (app *application) printRules(explanation *audit.Explanation) {
