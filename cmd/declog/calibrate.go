@@ -49,7 +49,7 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` that a harmful proposal exceeds the wrong-endorsement budget")
 	flags.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` that a valid proposal exceeds the unusable-vote budget")
 	flags.Float64Var(&flags.maxShare, "max-lineage-share", 0, "largest `share` of the effective weight for one lineage (default 1.5/L for L lineages)")
-	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus the 90th percentile of the rest)")
+	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus up to the 99.5th percentile of the rest)")
 	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
 	flags.StringVar(&flags.outputPath, "output", "", "write a copy of --genesis with the new profiles to this `file`; it has a new log ID")
 	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time until the profiles of --output expire")

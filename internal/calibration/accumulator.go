@@ -133,14 +133,14 @@ func (a *Accumulator) getMaxLineageWeight() uint64 {
 	return maxWeight
 }
 
-// measureOutageReserve returns the weight of the largest lineage plus the 90th percentile of the
-// unusable weight outside it. Of several largest lineages, it takes the one with the highest result.
-func (a *Accumulator) measureOutageReserve() uint64 {
+// measureOutageReserve returns the weight of the largest lineage plus the unusable weight outside it that at most
+// one case in rarity exceeds. Of several largest lineages, it takes the one with the highest result.
+func (a *Accumulator) measureOutageReserve(rarity uint64) uint64 {
 	maxWeight := a.getMaxLineageWeight()
 	var percentile uint64
 	for index, lineage := range a.weights.Lineages {
 		if outside := a.lineages[index].unusableOutside; lineage.Weight == maxWeight {
-			percentile = max(percentile, policy.FindTailWeight(outside.buildMessage(), int64(outside.countFrom(0)/10)))
+			percentile = max(percentile, policy.FindTailWeight(outside.buildMessage(), int64(outside.countFrom(0)/rarity)))
 		}
 	}
 	return maxWeight + percentile

@@ -22,6 +22,9 @@ const (
 	// maxLineageBins per kind of lineage histogram over all lineages.
 	maxJointBins   = 65
 	maxLineageBins = 96
+	// The default outage reserve covers the 99.5th percentile of the unusable weight beside a lineage outage, as far as
+	// safety allows, and at least the 90th. With the 90th alone, 4% of the valid proposals escalate in such an outage.
+	minReserveRarity, targetReserveRarity = 10, 200
 )
 
 // Options holds the operator's choices.
@@ -48,7 +51,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		DeltaPpb:           options.DeltaPPB,
 		EpsilonPpb:         options.EpsilonPPB,
 		MaxLineageSharePpb: a.maxSharePPB,
-		OutageReserve:      a.measureOutageReserve(),
+		OutageReserve:      a.measureOutageReserve(minReserveRarity),
 		WrongEndorsements:  a.wrongEndorsements.buildMessage(),
 		UnusableVotes:      a.unusableVotes.buildMessage(),
 	}
@@ -64,6 +67,11 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		})
 	}
 	budgets, err := policy.DeriveBudgets(profile, a.weights)
+	if err == nil && options.OutageReserve == nil && budgets.IsFeasible() {
+		maxSafeReserve := a.weights.TotalWeight - a.weights.ByzantineWeight - budgets.MinThreshold
+		profile.OutageReserve = min(a.measureOutageReserve(targetReserveRarity), maxSafeReserve)
+		budgets, err = policy.DeriveBudgets(profile, a.weights)
+	}
 	if err != nil {
 		return nil, err
 	}

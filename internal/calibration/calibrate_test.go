@@ -126,7 +126,7 @@ func TestOutageReserveAddsPercentileOfTheRest(t *testing.T) {
 		accumulator := newDefaultAccumulator(t, buildValidators(17, 8), 0)
 		addCases(accumulator, 17, 100-faultyCaseCount, true, 1, reject)
 		addCases(accumulator, 17, faultyCaseCount, true, 3, abstain)
-		if reserve := accumulator.measureOutageReserve(); reserve != expected {
+		if reserve := accumulator.measureOutageReserve(minReserveRarity); reserve != expected {
 			t.Errorf("with %d faulty cases in 100, the reserve is %d, expected %d", faultyCaseCount, reserve, expected)
 		}
 	}
@@ -236,5 +236,19 @@ func TestCompactProfileKeepsItsBudgets(t *testing.T) {
 	accumulator.addDiagnostics(rederived)
 	if !reflect.DeepEqual(rederived, report) {
 		t.Errorf("compacted histograms give %+v, expected %+v", rederived, report)
+	}
+}
+
+func TestDefaultOutageReserveGrowsAsFarAsSafetyAllows(t *testing.T) {
+	for wrongCount, expected := range map[int]struct{ reserve, threshold uint64 }{0: {13, 46}, 42: {11, 48}} {
+		accumulator := newDefaultAccumulator(t, buildValidators(64, 8), 5)
+		addCases(accumulator, 64, 100, false, wrongCount, endorse)
+		addCases(accumulator, 64, 98, true, 0, abstain)
+		addCases(accumulator, 64, 2, true, 5, abstain)
+		report, err := accumulator.Calibrate(Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000})
+		requireNoError(t, err)
+		if report.OutageReserve != expected.reserve || !report.IsFeasible || *report.Threshold != expected.threshold {
+			t.Errorf("e = %d: reserve is %d with %s, expected %+v", wrongCount, report.OutageReserve, report.Summarize(), expected)
+		}
 	}
 }
