@@ -14,9 +14,11 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -43,6 +45,7 @@ func startCluster(t *testing.T) (*devnet.Deployment, *client.Client) {
 }
 
 func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	deployment, cluster := startCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -81,6 +84,40 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 	requireNoError(t, err)
 	if indexes := gjson.GetBytes(applied, "..#.index").Raw; indexes != "[0,2,2,4]" {
 		t.Errorf("the command ran for entries %s, expected [0,2,2,4], with only the failed entry repeated", indexes)
+	}
+}
+
+func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
+	t.Parallel()
+	deployment, cluster := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	request, err := client.ReadProposalFile(deployment.GetExamplePath("escalate"))
+	requireNoError(t, err)
+	escalation, err := cluster.Submit(ctx, request)
+	requireNoError(t, err)
+	action, err := governance.State{Log: deployment.Log}.DraftResolution("reviewed", escalation, true)
+	requireNoError(t, err)
+	for _, name := range []string{"operator-0.key", "operator-1.key"} {
+		key, err := signing.ReadKeyFile(filepath.Join(deployment.Directory, "operators", name))
+		requireNoError(t, err)
+		requireNoError(t, governance.Sign(deployment.Log, action, key))
+	}
+	_, err = cluster.SubmitAction(ctx, action)
+	requireNoError(t, err)
+
+	options := verify.GateOptions{AllowSimulation: true, AcceptResolution: true}
+	e := executor{configPath: deployment.GetClientConfigPath(), cursorPath: filepath.Join(t.TempDir(), "cursor.json"), options: options, command: []string{"false"}}
+	if err := e.followLog(ctx); !strings.HasPrefix(err.Error(), "entry 1: command") {
+		t.Errorf("error is %v, expected that the command runs for the resolution", err)
+	}
+	// A validator that lags may still report the escalation, which fails closed.
+	for err = verify.ErrNotCommitted; errors.Is(err, verify.ErrNotCommitted); {
+		_, err = cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, options)
+	}
+	requireNoError(t, err)
+	if _, err := cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, verify.GateOptions{AllowSimulation: true}); err == nil {
+		t.Error("a resolution authorizes its change by default")
 	}
 }
 

@@ -1,0 +1,46 @@
+# Gating Terraform plans
+
+## Problem
+
+A plan lists resource diffs; the log decides typed changes. A wrong mapping fails in two ways: part of a plan is applied without review, or a
+secret enters a log that is kept for three years and cannot be edited.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Unit of decision | One proposal with the plan as evidence: it matches no calibrated domain, and stores the secrets | One proposal per rule, grant or deletion |
+| The rest of a plan | Skipping it passes unreviewed work. A local error leaves no record and no way to approve | A change that no policy matches, so it escalates and operators can resolve it |
+| A partly understood resource | Escalating all of it would let operators approve a rule that the validators refuse | Both the mapped changes and an unmapped one |
+| Binding an unmapped change | Attribute names alone let one resolution cover any values. A plain digest allows guessing of unmarked secrets | An HMAC under a key that stays in the pipeline |
+| Evidence | A flag or a mapping file per change must be rewritten for each plan | A directory per change, named by its digest, that attestors fill in any order |
+| Parser | `hashicorp/terraform-json` 0.29 has no `errored` field and uses `encoding/json`, which accepts duplicate keys | A struct of the fields in use, decoded strictly |
+| Execute-by time | A policy field: a resolved escalation may have no policy | A genesis parameter |
+
+These were decided by argument; only the chosen options were built.
+
+## Measurements
+
+OpenTofu 1.11.5 with the AWS provider 6.46 plans offline from a written state. Its first plan contradicted the mapping: in every new
+`aws_security_group_rule`, `source_security_group_id` is unknown although it is not configured, so no such rule could have committed. The provider
+refuses that attribute together with CIDRs (checked with `tofu validate`), so the mapping ignores it when the rule has one.
+
+`declog plan` on the 140 JSON files with AWS `resource_changes` in the repositories bridgecrewio/checkov and terraform-compliance/cli, mostly from
+Terraform 0.12 and 0.13. They are test fixtures that create resources from nothing, not a sample of production changes.
+
+| Result | Count |
+|---|---|
+| Plans parsed | 139; one has an invalid timestamp |
+| Plans with a mapped change / with only mapped changes | 22 / 0 |
+| `firewall.add_rule` / `access.grant` / `terraform.unmapped` | 64 / 7 / 787 |
+| Gaps: type without a mapping / data store created or updated / unknown value | 543 / 174 / 75 |
+
+Coverage is limited by the three calibrated domains, not by the parser. The firewall policy gained the protocol `all`, for AWS's `-1`.
+
+## The second verifier
+
+The JavaScript verifier was written from the format documents. They lacked the rounding of scaled weights, everything about configuration excerpts, the
+client's scope, and what a vote table may say of a quarantined validator. Those parts were documented from the Go code and then implemented, so they are less
+independent. The documents also left open which lineages an escalation names; the first guess agreed with Go. The first run of the vectors found one
+disagreement, a citation row without a verdict or members, in which JavaScript was stricter than the document.
+When membership changes were added, the vectors failed as intended, on a new certificate field and a new escalation reason.

@@ -1,0 +1,95 @@
+// The section "Configurations" of docs/formats.md.
+import {buildSignedMessage, decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
+import {encodeMessage} from './protobuf.js';
+
+/** @import {Message} from './protobuf.js' */
+
+/**
+ * @param {Buffer} headerDigest
+ * @param {Message} operators
+ */
+const hashConfiguration = (headerDigest, operators) => hashParts('configuration', headerDigest, encodeMessage('OperatorSet', operators));
+
+/**
+ * Returns the operators after the last approval.
+ * @param {Buffer} logId
+ * @param {Message} genesisOperators
+ * @param {Message[]} approvals
+ */
+function followApprovals(logId, genesisOperators, approvals) {
+  return approvals.reduce((operators, approval, index) => {
+    const next = approval.operators ?? operators;
+    const isRotation = !encodeMessage('OperatorSet', next).equals(encodeMessage('OperatorSet', operators));
+    requireCondition(isRotation || approval.operators === null && index === approvals.length - 1, `approval ${index} does not change the operators`);
+    requireCondition(operators?.threshold === BigInt(approval.signatures.length), `approval ${index} has the wrong number of signatures`);
+    const message = buildSignedMessage(logId, 'action', 0n, approval.action_id, hashConfiguration(approval.header_digest, next));
+    let previousName = Buffer.alloc(0);
+    for (const {operator, signature} of approval.signatures) {
+      const member = operators.members.find((/** @type {Message} */ candidate) => candidate.name === operator);
+      requireCondition(member && previousName.compare(Buffer.from(operator)) < 0, `approval ${index} has an unknown, repeated or unsorted signer`);
+      verifySignature(member, message, signature);
+      previousName = Buffer.from(operator);
+    }
+    return next;
+  }, genesisOperators);
+}
+
+/**
+ * Returns the policies that name the change's action, after checking that the certificate's profile is theirs.
+ * @param {Message[]} genesisPolicies
+ * @param {Message} certificate
+ */
+function openRoute(genesisPolicies, certificate) {
+  const {header, route, route_proof: proof, policies} = certificate.configuration;
+  if (route || proof) {
+    requireCondition(proof && route?.action === certificate.entry.decision.signed_proposal.proposal.change.action, 'route is not that of the change');
+    verifyInclusion('Route', route, {index: proof.index, size: header.route_count, path: proof.hashes, root: header.route_root});
+  }
+  /** @type {Message[]} */
+  const targets = route?.targets ?? [];
+  const unused = [...policies];
+  const routed = targets.map((target) => {
+    /** @param {Message} policy */
+    const isTarget = (policy) => hashMessage('policy', 'Policy', policy).equals(target.policy_digest);
+    const policy = genesisPolicies.find(isTarget) ?? unused.shift();
+    requireCondition(policy && isTarget(policy), 'a policy of the route is missing');
+    return policy;
+  });
+  requireCondition(unused.length === 0, 'excerpt has a policy that is not in the route');
+  const profileDigest = hashMessage('profile', 'Profile', certificate.profile);
+  requireCondition(!certificate.profile || targets.some((target) => profileDigest.equals(target.profile_digest)), 'profile is not in the route');
+  return routed;
+}
+
+/**
+ * Returns the Configuration under which the entry was decided, with at least the parts that concern the entry.
+ * @param {Buffer} logId
+ * @param {Message} initial the configuration in genesis
+ * @param {Message} certificate
+ * @returns {Message}
+ */
+export function openConfiguration(logId, initial, certificate) {
+  const reference = certificate.entry.configuration;
+  const excerpt = certificate.configuration;
+  if (!reference && !excerpt) return initial;
+  requireCondition(reference && excerpt?.header && excerpt.client && excerpt.client_proof, 'configuration reference or excerpt is incomplete');
+  requireCondition(excerpt.attestors.length === 0, 'a receipt must not list attestors');
+  const {header, approvals, client, client_proof: proof} = excerpt;
+  const headerDigest = hashMessage('configuration-header', 'ConfigurationHeader', header);
+  requireCondition(approvals.at(-1)?.header_digest.equals(headerDigest), 'the last approval is not for the header');
+  const digest = hashConfiguration(headerDigest, followApprovals(logId, initial.operators, approvals));
+  requireCondition(digest.equals(reference.digest) && header.sequence === reference.sequence, 'entry names another configuration');
+  verifyInclusion('Client', client, {index: proof.index, size: header.client_count, path: proof.hashes, root: header.client_root});
+
+  const quarantined = decodeBitmap(header.quarantined, initial.validators.length);
+  /** @type {Map<string, string>} */
+  const judgeVersions = new Map(header.judge_versions.map((/** @type {Message} */ {lineage, version}) => [lineage, version]));
+  return {
+    ...initial,
+    validators: initial.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (
+      {...validator, quarantined: quarantined.includes(index), judge_version: judgeVersions.get(validator.lineage) ?? validator.judge_version})),
+    clients: [client],
+    policies: openRoute(initial.policies, certificate),
+    profiles: certificate.profile ? [certificate.profile] : [],
+  };
+}

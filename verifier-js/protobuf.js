@@ -1,0 +1,132 @@
+// Reads protobuf JSON and produces the canonical encoding, from the schemas in proto/declog/v1.
+import {readFileSync} from 'node:fs';
+
+/**
+ * A decoded message has every field of its schema: integers are bigint, bytes are Buffer, an enum is its name,
+ * and a message that is not set is null.
+ * @typedef {Record<string, any>} Message
+ * @typedef {{name: string, type: string, number: bigint, isRepeated: boolean}} Field
+ */
+
+/** @type {Map<string, Field[]>} */
+const messages = new Map();
+/** @type {Map<string, Map<string, bigint>>} */
+const enums = new Map();
+
+for (const file of ['genesis', 'governance', 'log', 'proposal']) {
+  const schema = readFileSync(new URL(`../proto/declog/v1/${file}.proto`, import.meta.url), 'utf8').replace(/\/\/.*/g, '');
+  for (const [, kind, name, body] of schema.matchAll(/^(message|enum) (\w+) \{(\}|[^]*?^\})/gm)) {
+    if (kind === 'enum') {
+      enums.set(name, new Map([...body.matchAll(/(\w+) = (\d+);/g)].map(([, label, number]) => [label, BigInt(number)])));
+      continue;
+    }
+    const fields = [...body.matchAll(/(repeated )?(\w+) (\w+) = (\d+);/g)].map(([, repeated, type, fieldName, number]) => (
+      {name: fieldName, type, number: BigInt(number), isRepeated: repeated !== undefined}));
+    messages.set(name, fields.sort((a, b) => Number(a.number - b.number)));
+  }
+}
+
+/** @type {Record<string, (value: bigint) => bigint>} */
+const truncateInteger = {
+  uint32: (value) => BigInt.asUintN(32, value),
+  uint64: (value) => BigInt.asUintN(64, value),
+  int64: (value) => BigInt.asIntN(64, value),
+};
+
+/** @param {string} type */
+function getFields(type) {
+  const fields = messages.get(type);
+  if (!fields) throw new Error(`the schema has no message ${type}`);
+  return fields;
+}
+
+/**
+ * Converts the result of JSON.parse. An unknown field or a value of the wrong type is an error.
+ * @param {string} type
+ * @param {any} json
+ * @returns {Message}
+ */
+export function decodeMessage(type, json) {
+  if (typeof json !== 'object' || json === null || Array.isArray(json)) throw new Error(`${type} is not a JSON object`);
+  const unread = new Set(Object.keys(json));
+  /** @type {Message} */
+  const message = {};
+  for (const field of getFields(type)) {
+    const key = unread.has(field.name) ? field.name : field.name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+    const value = unread.delete(key) ? json[key] : null;
+    const path = `${type}.${field.name}`;
+    if (!field.isRepeated) {
+      message[field.name] = value === null ? getDefaultValue(field.type) : decodeValue(field.type, value, path);
+    } else if (value === null || Array.isArray(value)) {
+      message[field.name] = (value ?? []).map((/** @type {unknown} */ element) => decodeValue(field.type, element, path));
+    } else {
+      throw new Error(`${path} is not an array`);
+    }
+  }
+  if (unread.size > 0) throw new Error(`${type} has the unknown fields ${JSON.stringify([...unread])}`);
+  return message;
+}
+
+/** @param {string} type */
+function getDefaultValue(type) {
+  if (messages.has(type)) return null;
+  /** @type {Record<string, unknown>} */
+  const defaults = {bool: false, string: '', bytes: Buffer.alloc(0)};
+  return enums.get(type)?.keys().next().value ?? defaults[type] ?? 0n;
+}
+
+/**
+ * @param {string} type
+ * @param {unknown} value
+ * @param {string} path
+ */
+function decodeValue(type, value, path) {
+  if (messages.has(type)) return decodeMessage(type, value);
+  const isInteger = Number.isSafeInteger(value) || typeof value === 'string' && /^-?\d{1,20}$/.test(value);
+  const integer = isInteger ? BigInt(String(value)) : undefined;
+  for (const [label, number] of enums.get(type) ?? []) {
+    if (value === label || integer === number) return label;
+  }
+  if (integer !== undefined && truncateInteger[type]?.(integer) === integer) return integer;
+  if (type === 'bool' && typeof value === 'boolean') return value;
+  if (type === 'string' && typeof value === 'string' && !/\p{Surrogate}/u.test(value)) return value;
+  if (type === 'bytes' && typeof value === 'string' && /^[\w+/-]*={0,2}$/.test(value)) return Buffer.from(value, 'base64');
+  throw new Error(`${path} is not a valid ${type}`);
+}
+
+/** @param {bigint} value */
+function encodeVarint(value) {
+  const bytes = [];
+  let rest = BigInt.asUintN(64, value);
+  for (; rest > 127n; rest >>= 7n) bytes.push(Number(rest & 127n) | 128);
+  return Buffer.from([...bytes, Number(rest)]);
+}
+
+/**
+ * Returns enc(message) of docs/formats.md. A message that is null has no bytes.
+ * @param {string} type
+ * @param {Message | null} message
+ * @returns {Buffer}
+ */
+export function encodeMessage(type, message) {
+  /** @type {Buffer[]} */
+  const parts = [];
+  for (const field of getFields(type)) {
+    const value = message?.[field.name] ?? null;
+    if (value === null) continue;
+    /** @param {Buffer} bytes */
+    const addDelimited = (bytes) => parts.push(encodeVarint(field.number << 3n | 2n), encodeVarint(BigInt(bytes.length)), bytes);
+    /** @type {any[]} */
+    const elements = field.isRepeated ? value : [value];
+    if (messages.has(field.type)) {
+      elements.forEach((element) => addDelimited(encodeMessage(field.type, element)));
+    } else if (field.type === 'string' || field.type === 'bytes') {
+      elements.filter((element) => field.isRepeated || element.length > 0).forEach((element) => addDelimited(Buffer.from(element)));
+    } else {
+      const numbers = elements.map((element) => enums.get(field.type)?.get(element) ?? BigInt(element));
+      if (field.isRepeated && numbers.length > 0) addDelimited(Buffer.concat(numbers.map(encodeVarint)));
+      if (!field.isRepeated && numbers[0] !== 0n) parts.push(encodeVarint(field.number << 3n), encodeVarint(numbers[0]));
+    }
+  }
+  return Buffer.concat(parts);
+}

@@ -1,0 +1,120 @@
+// The section "Verifying a receipt" of docs/formats.md.
+import {isDeepStrictEqual} from 'node:util';
+import {openConfiguration} from './configuration.js';
+import {matchPolicy} from './domain.js';
+import {buildSignedMessage, decodeBitmap, encodeUint64, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
+import {decodeMessage, encodeMessage} from './protobuf.js';
+import {applyCommitRule, findValidVoters} from './rule.js';
+
+/** @import {Message} from './protobuf.js' */
+
+/** The reasons of the escalations that do not follow from votes. */
+const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
+
+/** @param {number} validatorCount */
+const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount + Math.floor((validatorCount - 1) / 3)) / 2) + 1;
+
+/**
+ * @param {Buffer} logId
+ * @param {Message[]} validators
+ * @param {Message} quorumCertificate
+ */
+function verifyCheckpoint(logId, validators, {header, signers, signatures}) {
+  const members = decodeBitmap(signers, validators.length);
+  requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
+    'checkpoint lacks the signatures of an ordering quorum');
+  const message = buildSignedMessage(logId, 'block-vote', header.epoch, hashMessage('block', 'BlockHeader', header));
+  members.forEach((member, position) => verifySignature(validators[member], message, signatures.subarray(64 * position, 64 * (position + 1))));
+}
+
+/**
+ * Returns the proposal ID.
+ * @param {Buffer} logId
+ * @param {Message[]} clients
+ * @param {Message} signedProposal
+ */
+function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, signature}) {
+  const client = clients.find(({name}) => name === proposal.client);
+  requireCondition(client?.roles.includes('ROLE_PROPOSER') && client, 'the client is not a proposer');
+  const {resource} = proposal.change;
+  requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) =>
+    pattern.endsWith('*') ? resource.startsWith(pattern.slice(0, -1)) : resource === pattern), 'the resource is outside the scope of the client');
+  const proposalId = hashMessage('proposal', 'Proposal', proposal);
+  verifySignature(client, buildSignedMessage(logId, 'proposal', 0n, proposalId, encodeUint64(expiresAtMs)), signature);
+  return proposalId;
+}
+
+/**
+ * Returns the profile that is in force for a policy, or null.
+ * @param {Message} configuration
+ * @param {Buffer} policyDigest
+ * @param {bigint} ledgerTimeMs
+ * @returns {Message | null}
+ */
+function findProfile({validators, profiles}, policyDigest, ledgerTimeMs) {
+  const committeeDigest = hashParts('committee', ...validators.map((/** @type {Message} */ validator) =>
+    encodeMessage('Validator', {...validator, public_key: null, quarantined: null})));
+  const quarantined = [...validators.keys()].filter((index) => validators[index].quarantined);
+  return profiles.find((/** @type {Message} */ profile) =>
+    profile.policy_digest.equals(policyDigest) && profile.committee_digest.equals(committeeDigest) &&
+    isDeepStrictEqual(decodeBitmap(profile.quarantined, validators.length), quarantined) && ledgerTimeMs < profile.expires_at_ms) ?? null;
+}
+
+/**
+ * @param {Message} configuration
+ * @param {Message} certificate
+ */
+function verifyOutcome(configuration, certificate) {
+  const {decision, ledger_time_ms: ledgerTimeMs} = certificate.entry;
+  const policy = matchPolicy(configuration.policies, decision.signed_proposal.proposal.change);
+  const policyDigest = policy ? hashMessage('policy', 'Policy', policy) : Buffer.alloc(0);
+  requireCondition(decision.domain === (policy?.domain ?? '') && policyDigest.equals(decision.policy_digest), 'entry names the wrong domain or policy');
+  const profile = findProfile(configuration, policyDigest, ledgerTimeMs);
+  const profileDigest = profile ? hashMessage('profile', 'Profile', profile) : Buffer.alloc(0);
+  requireCondition(profileDigest.equals(decision.profile_digest) && isDeepStrictEqual(certificate.profile, profile), 'the profile is not the one in force');
+
+  const validatorCount = configuration.validators.length;
+  requireCondition(decodeBitmap(decision.stored_by, validatorCount).length >= getOrderingQuorum(validatorCount) &&
+    decodeBitmap(decision.checked_by, validatorCount).length > configuration.byzantine_count, 'too few validators stored or checked the evidence');
+
+  const voters = findValidVoters(decision.votes, configuration, policy?.obligations.length ?? 0);
+  const {outcome, escalation_reason: reason, lineages} = decision;
+  const isAdministrative = profile !== null && administrativeReasons.includes(reason);
+  const expected = profile && !isAdministrative ? applyCommitRule(configuration.validators, profile, voters) :
+    {outcome: 'OUTCOME_ESCALATED', escalation_reason: isAdministrative ? reason : 'ESCALATION_REASON_UNCALIBRATED', lineages: []};
+  requireCondition(isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, expected), `the commit rule gives ${JSON.stringify(expected)}`);
+}
+
+/**
+ * Verifies the receipt of a decision, and throws if it is invalid. A refusal has a valid receipt too, and so has
+ * another change: the caller must check outcome, change, simulation and executeByMs.
+ * @param {unknown} genesisJSON the parsed genesis file, which is trusted
+ * @param {unknown} receiptJSON
+ */
+export function verifyReceipt(genesisJSON, receiptJSON) {
+  const [genesis, certificate] = [decodeMessage('Genesis', genesisJSON), decodeMessage('Certificate', receiptJSON)];
+  const logId = hashMessage('genesis', 'Genesis', genesis);
+  requireCondition(logId.equals(certificate.log_id), 'receipt is for another log');
+  const {entry, checkpoint} = certificate;
+  requireCondition(!certificate.evidence && certificate.ballots.length + certificate.attempts.length === 0, 'full certificates are not supported');
+  requireCondition(!entry?.governance, 'governance entries are not supported');
+  const [header, proposal] = [checkpoint?.header, entry?.decision?.signed_proposal?.proposal];
+  requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
+  requireCondition([genesis, certificate, header, entry, proposal].every(({version}) => version === 1n), 'a version is not 1');
+  requireCondition(header.epoch === 1n && entry.epoch === 1n && certificate.epochs.length === 0, 'epochs other than 1 are not supported');
+
+  verifyCheckpoint(logId, genesis.configuration.validators, checkpoint);
+  verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
+  const configuration = openConfiguration(logId, genesis.configuration, certificate);
+  const proposalId = verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
+  verifyOutcome(configuration, certificate);
+  return {
+    index: Number(entry.index),
+    outcome: String(entry.decision.outcome).replace('OUTCOME_', '').toLowerCase(),
+    proposalId: proposalId.toString('hex'),
+    /** @type {{action: string, resource: string, content: string}} */
+    change: proposal.change,
+    simulation: Boolean(genesis.simulation),
+    executeByMs: Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
+  };
+}

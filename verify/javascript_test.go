@@ -1,0 +1,248 @@
+//go:build integration
+
+package verify
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// vectorSet holds the input of verifier-js/check-vectors.js: receipts of one log, each with this package's result.
+type vectorSet struct {
+	t        *testing.T
+	verifier *Verifier
+	lines    bytes.Buffer
+	// counts is by outcome and escalation reason.
+	counts map[string]int
+	total  int
+}
+
+// newVectorSet runs the JavaScript verifier on the vectors at the end of the test.
+func newVectorSet(t *testing.T, fixture *genesistest.Fixture) *vectorSet {
+	t.Parallel()
+	s := &vectorSet{t: t, verifier: New(fixture.Log), counts: map[string]int{}}
+	requireNoError(t, json.NewEncoder(&s.lines).Encode(s.formatMessage(fixture.Log.Genesis)))
+	t.Cleanup(func() {
+		command := exec.Command("node", "../verifier-js/check-vectors.js")
+		command.Stdin = &s.lines
+		output, err := command.CombinedOutput()
+		if expected := fmt.Sprintf("%d vectors agree\n", s.total); err != nil || string(output) != expected {
+			t.Errorf("expected %q, error is %v; update docs/formats.md, then verifier-js (it needs 'npm ci')\n%.6000s", expected, err, output)
+		}
+		t.Logf("%d vectors: %v", s.total, s.counts)
+	})
+	return s
+}
+
+func (s *vectorSet) formatMessage(message proto.Message) json.RawMessage {
+	text, err := protojson.MarshalOptions{UseProtoNames: s.total%2 == 0}.Marshal(message)
+	requireNoError(s.t, err)
+	return text
+}
+
+func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
+	vector, class := map[string]any{"name": name, "receipt": s.formatMessage(receipt), "expected": nil}, "invalid"
+	if decision, err := s.verifier.VerifyCertificate(receipt); err != nil {
+		vector["error"] = err.Error()
+	} else {
+		change, outcome := decision.GetProposal().GetChange(), strings.ToLower(strings.TrimPrefix(decision.Outcome.String(), "OUTCOME_"))
+		vector["expected"] = map[string]any{
+			"index": decision.Index, "outcome": outcome, "proposalId": decision.ProposalID.String(),
+			"change":     map[string]string{"action": change.GetAction(), "resource": change.GetResource(), "content": change.GetContent()},
+			"simulation": decision.IsSimulation, "executeByMs": decision.GetExecuteBy().UnixMilli(),
+		}
+		if class = outcome; decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+			class = strings.TrimPrefix(decision.Entry.GetDecision().GetEscalationReason().String(), "ESCALATION_REASON_")
+		}
+	}
+	s.counts[class]++
+	s.total++
+	requireNoError(s.t, json.NewEncoder(&s.lines).Encode(vector))
+}
+
+func (s *vectorSet) requireClasses(classes ...string) {
+	for _, class := range classes {
+		if s.counts[class] == 0 {
+			s.t.Errorf("no vector is %s", class)
+		}
+	}
+}
+
+// addMutations changes each field of the receipt, and each field of its entry under a new, valid checkpoint.
+// The fields come from the schema, so a new field with a new rule gives a disagreement.
+func (s *vectorSet) addMutations(b *builder, configuration *genesis.Log, entry *pb.Entry) {
+	receipt := certifyInConfiguration(b, configuration, entry)
+	b.requireValid(receipt)
+	s.addVector("original", receipt)
+	mutateFields("receipt", receipt.ProtoReflect(), func(path string) { s.addVector(path, receipt) })
+	mutateFields("certified entry", entry.ProtoReflect(), func(path string) { s.addVector(path, certifyInConfiguration(b, configuration, entry)) })
+}
+
+func certifyInConfiguration(b *builder, configuration *genesis.Log, entry *pb.Entry) *pb.Certificate {
+	receipt := b.certifyEntry(entry)
+	configuration.AttachExcerpt(receipt)
+	return proto.CloneOf(receipt)
+}
+
+func TestJavaScriptAgreesOnMutations(t *testing.T) {
+	for _, kind := range []workload.Kind{workload.Valid, workload.Harmful, workload.Uncalibrated} {
+		t.Run(fmt.Sprint("kind ", kind), func(t *testing.T) {
+			fixture := genesistest.New(4, signing.Ed25519Verifier{})
+			b := newBuilder(t, fixture, kind)
+			if kind == workload.Valid {
+				b.setVotes(validatorset.New(3), abstention)
+			}
+			newVectorSet(t, fixture).addMutations(b, fixture.Log, b.buildEntry())
+		})
+	}
+}
+
+func TestJavaScriptAgreesAfterConfigurationChanges(t *testing.T) {
+	fixture := genesistest.New(13, signing.Ed25519Verifier{})
+	b, log := newBuilder(t, fixture, workload.Valid), fixture.Log
+	for index, edit := range []func(*pb.Configuration){
+		func(c *pb.Configuration) { c.Operators.Members = c.Operators.Members[:2] },
+		func(c *pb.Configuration) {
+			c.Validators[12].Quarantined, c.Validators[7].JudgeVersion = true, "2"
+			c.Clients[0].Resources = []string{"other", b.labelled.Change.GetResource()[:3] + "*"}
+			for _, policy := range c.Policies {
+				policy.Revision++
+			}
+			c.Profiles = nil
+			for _, operation := range genesistest.ListProfileOperations(c) {
+				c.Profiles = append(c.Profiles, operation.GetInstallProfile())
+			}
+		},
+	} {
+		configuration := proto.CloneOf(log.Configuration)
+		edit(configuration)
+		next, err := log.Derive(configuration)
+		requireNoError(t, err)
+		digest := next.GetDigest()
+		action := &pb.Action{Body: &pb.Action_Change{Change: &pb.ConfigurationChange{Sequence: next.Sequence, ConfigurationDigest: digest[:]}}}
+		log = log.Install(next, signing.HashAction(action), fixture.SignAction(action, "operator-0", "operator-1").GetSignatures(), uint64(index))
+	}
+	s, domain := newVectorSet(t, fixture), log.FindDomain(b.labelled.Domain)
+	buildEntry := func(quarantined ballot.Statement) *pb.Entry {
+		b.statements[12] = quarantined
+		entry := b.buildEntry()
+		entry.Configuration, entry.Decision.PolicyDigest, entry.Decision.ProfileDigest = log.Reference, domain.Policy.Digest[:], domain.Rule.Digest[:]
+		return proto.CloneOf(entry)
+	}
+	for _, statement := range []ballot.Statement{{Vote: b.statements[0].Vote}, {Vote: abstention}, {Confirmations: b.statements[0].Confirmations}} {
+		s.addVector("statement of a quarantined validator", certifyInConfiguration(b, log, buildEntry(statement)))
+	}
+	s.addMutations(b, log, buildEntry(ballot.Statement{Stored: true, Checked: true}))
+}
+
+// TestJavaScriptAgreesOnCommitRule uses uneven weights with a scaled lineage, and claims every result for random votes.
+func TestJavaScriptAgreesOnCommitRule(t *testing.T) {
+	fixture := genesistest.New(24, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
+		source.Configuration.ByzantineCount = 1
+		for index, weight := range map[int]uint32{0: 4, 8: 3, 16: 3, 1: 2} {
+			source.Configuration.Validators[index].Weight = weight
+		}
+	})
+	s, random := newVectorSet(t, fixture), rand.New(rand.NewPCG(1, 2))
+	for round := range 120 {
+		b, lineage := newBuilder(t, fixture, workload.Valid), random.IntN(8)
+		b.setVotes(validatorset.New(lineage, lineage+8, lineage+16), []*pb.Vote{rejection, abstention, b.statements[0].Vote}[round%3])
+		for range random.IntN([]int{7, 7, 7, 40}[round%4]) {
+			b.setVotes(validatorset.New(random.IntN(24)), []*pb.Vote{rejection, abstention, nil}[random.IntN(3)])
+		}
+		entry := b.buildEntry()
+		for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED, pb.Outcome_OUTCOME_ESCALATED} {
+			for reason := range int32(len(pb.EscalationReason_name)) {
+				for subset := range 1 << 8 {
+					record := entry.Decision
+					record.Outcome, record.EscalationReason, record.Lineages = outcome, pb.EscalationReason(reason), nil
+					for index := range 8 {
+						if subset>>index&1 == 1 {
+							record.Lineages = append(record.Lineages, fmt.Sprintf("lineage-%d", index))
+						}
+					}
+					isCommitClaim := outcome == pb.Outcome_OUTCOME_COMMITTED && reason == 0 && subset == 0
+					if decision, err := s.verifier.VerifyEntry(entry); isCommitClaim || err == nil && (round == 0 || decision.IsDecidedByVotes()) {
+						s.addVector(fmt.Sprint("round ", round, outcome, record.EscalationReason, record.Lineages), b.certifyEntry(entry))
+					}
+				}
+			}
+		}
+	}
+	s.requireClasses("invalid", "committed", "refused", "LINEAGE_DISSENT", "SHARE_BUDGET", "DEADLINE")
+}
+
+// TestJavaScriptAgreesOnDomains replaces each member of a valid change's content, and claims a domain and no domain.
+func TestJavaScriptAgreesOnDomains(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{})
+	s := newVectorSet(t, fixture)
+	matched, unmatched := newBuilder(t, fixture, workload.Valid), newBuilder(t, fixture, workload.Uncalibrated)
+	replacements := []any{
+		nil, true, 0, -1, 1.5, 65535, 65536, "", "all", "22", "é\U0001F600", []any{}, []any{"a", 1}, map[string]any{"a": 1},
+		"10.0.0.1/8", "10.0.0.0/33", "010.0.0.0/8", "fd00::/8", "::ffff:10.0.0.0/104", "2020-01-01", "2020-01-01T00:00:00.5+02:00", "1969-01-01T00:00:00Z",
+	}
+	for action, content := range map[string]map[string]any{
+		"access.grant":      {"principal": "user/bob", "actions": []any{"a"}, "resources": []any{"b"}, "duration_hours": 8, "reason": "r"},
+		"firewall.add_rule": {"direction": "ingress", "protocol": "tcp", "cidr": "10.0.0.0/16", "from_port": 0, "to_port": 65535, "reason": "r"},
+		"data.delete":       {"created_before": "2020-01-01T00:00:00Z", "reason": "r"},
+	} {
+		for member, original := range content {
+			for _, content[member] = range append(replacements, original) {
+				text, err := json.Marshal(content)
+				requireNoError(t, err)
+				change := &pb.Change{Action: action, Resource: "resource"}
+				change.Content, err = justification.CanonicalizeContent(text)
+				requireNoError(t, err)
+				for _, b := range []*builder{matched, unmatched} {
+					entry := b.buildEntry()
+					proposal := entry.Decision.SignedProposal.Proposal
+					proposal.Change = change
+					entry.Decision.SignedProposal = fixture.SignProposal(proposal, testTimeMs)
+					for _, domain := range fixture.Log.ListDomains() {
+						if b == matched && strings.HasPrefix(action, domain.Policy.Source.GetActions()[0]) {
+							entry.Decision.Domain, entry.Decision.PolicyDigest, entry.Decision.ProfileDigest = domain.Name, domain.Policy.Digest[:], domain.Rule.Digest[:]
+						}
+					}
+					s.addVector(change.Content, b.certifyEntry(entry))
+				}
+			}
+		}
+	}
+	s.requireClasses("invalid", "committed", "UNCALIBRATED")
+}
+
+func TestJavaScriptCommandExitsWithOutcome(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{})
+	genesisPath, receiptPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "receipt.json")
+	requireNoError(t, genesis.WriteFile(genesisPath, fixture.Log.Genesis))
+	for expected, receipt := range map[int]*pb.Certificate{
+		0: newBuilder(t, fixture, workload.Valid).buildReceipt(),
+		1: {},
+		3: newBuilder(t, fixture, workload.Harmful).buildReceipt(),
+		4: newBuilder(t, fixture, workload.Uncalibrated).buildReceipt(),
+	} {
+		requireNoError(t, WriteCertificateFile(receiptPath, receipt))
+		command := exec.Command("node", "../verifier-js/cli.js", receiptPath, genesisPath)
+		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expected {
+			t.Errorf("exit code is %d, expected %d: %s", command.ProcessState.ExitCode(), expected, output)
+		}
+	}
+}
