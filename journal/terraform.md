@@ -44,3 +44,8 @@ client's scope, and what a vote table may say of a quarantined validator. Those 
 independent. The documents also left open which lineages an escalation names; the first guess agreed with Go. The first run of the vectors found one
 disagreement, a citation row without a verdict or members, in which JavaScript was stricter than the document.
 When membership changes were added, the vectors failed as intended, on a new certificate field and a new escalation reason.
+
+## From a clone to a gated plan
+
+The three commands of docs/terraform.md against `declog dev --validators 8`, on 2 cores of a shared machine under other load, with the modules downloaded
+and an empty build cache, took 159 s in one run: 157 s to clone and build, and 2 s for the rest.
