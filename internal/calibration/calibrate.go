@@ -66,10 +66,10 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 			Abstentions:       histograms.abstentions.buildMessage(),
 		})
 	}
+	supported := thinOperatingPoints(a.listOperatingPoints(min(profile.OutageReserve, a.weights.TotalWeight)))
 	budgets, err := policy.DeriveBudgets(profile, a.weights)
 	if err == nil && options.OutageReserve == nil && budgets.IsFeasible() {
-		maxSafeReserve := a.weights.TotalWeight - a.weights.ByzantineWeight - budgets.MinThreshold
-		profile.OutageReserve = min(a.measureOutageReserve(targetReserveRarity), maxSafeReserve)
+		profile.OutageReserve = a.raiseOutageReserve(budgets.WrongEndorsements.Weight)
 		budgets, err = policy.DeriveBudgets(profile, a.weights)
 	}
 	if err != nil {
@@ -77,15 +77,33 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	}
 	applyBudgets(profile, budgets)
 	report := newReport(profile, budgets, a.weights)
+	if report.Supported = supported; options.OutageReserve == nil {
+		a.applyRaisedReserve(report)
+	}
 	a.addDiagnostics(report)
 	return report, nil
+}
+
+// raiseOutageReserve returns the default reserve of a feasible domain whose budget e is wrongWeight.
+func (a *Accumulator) raiseOutageReserve(wrongWeight uint64) uint64 {
+	lowest, highest := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, wrongWeight, 0)
+	return min(a.measureOutageReserve(targetReserveRarity), highest-lowest)
+}
+
+// applyRaisedReserve gives each supported point the threshold that Calibrate derives at its risks.
+func (a *Accumulator) applyRaisedReserve(report *Report) {
+	for index := range report.Supported {
+		point := &report.Supported[index]
+		allowedCount := policy.CountAllowedExceedances(report.HarmfulCases, ConvertToPPB(point.Delta), policy.Billion)
+		reserve := a.raiseOutageReserve(max(policy.FindTailWeight(a.wrongEndorsements.buildMessage(), allowedCount), a.weights.FaultDomainWeight))
+		point.Threshold = min(point.Threshold, a.weights.TotalWeight-a.weights.ByzantineWeight-reserve)
+	}
 }
 
 // addDiagnostics sets the fields of report that the profile does not determine.
 func (a *Accumulator) addDiagnostics(report *Report) {
 	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
 	report.PlainQuorum = a.boundRisks(plainThreshold)
-	report.Supported = thinOperatingPoints(a.listOperatingPoints(report.OutageReserve))
 	report.WrongEndorsementCorrelation = a.wrongEndorsementMoments.buildCorrelations()
 	report.UnusableVoteCorrelation = a.unusableVoteMoments.buildCorrelations()
 	if report.IsFeasible {
