@@ -25,8 +25,15 @@ func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision
 }
 
 // GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
+// For a proposal outside the hot window it searches the archive, in a time proportional to history.
 func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
-	return c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)}, baseHedgeDelay)
+	decision, err := c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)}, baseHedgeDelay)
+	if errors.Is(err, ErrNotFound) {
+		for decision, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0) {
+			return decision, err
+		}
+	}
+	return decision, err
 }
 
 // WaitByIndex returns the decision at index as soon as it exists.
@@ -35,6 +42,7 @@ func (c *Client) WaitByIndex(ctx context.Context, index uint64) (*verify.Decisio
 }
 
 // WaitByID returns the decision on a proposal as soon as it exists, even if the proposal is not yet known.
+// It does not search the archive.
 func (c *Client) WaitByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
 	return c.waitForDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)})
 }

@@ -251,6 +251,22 @@ func (v *mockValidator) ReadLog(ctx context.Context, request *pb.ReadLogRequest)
 	return serveRequest(ctx, v, request, v.log.ReadLog)
 }
 
+// Search returns every entry, whatever the query, unless that names a proposal.
+func (l *mockLog) Search(_ context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	size := uint64(len(l.entries))
+	if request.GetQuery().GetProposalId() != nil {
+		return &pb.SearchResponse{NextIndex: size, EndIndex: size}, nil
+	}
+	index := request.GetFirstIndex()
+	return &pb.SearchResponse{Certificates: []*pb.Certificate{l.buildReceipt(index)}, NextIndex: index + 1, EndIndex: size}, nil
+}
+
+func (v *mockValidator) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	return serveRequest(ctx, v, request, v.log.Search)
+}
+
 func (v *mockValidator) GetEvidence(ctx context.Context, request *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
 	return serveRequest(ctx, v, request, v.log.GetEvidence)
 }

@@ -13,6 +13,8 @@ import (
 
 // RationaleReference names the free text behind one vote. Only the validator that voted stores the text.
 type RationaleReference struct {
+	// Index is the entry that the vote is about.
+	Index     uint64
 	Validator int
 	Verdict   pb.Verdict
 	Digest    signing.Digest
@@ -42,7 +44,7 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 		}
 		for index, statement := range statements { // A verified proof has one attempt ID per statement.
 			digest, err := signing.DecodeDigest(statement.Vote.GetRationaleDigest())
-			reference := RationaleReference{Validator: int(body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
+			reference := RationaleReference{Index: decision.Index, Validator: int(body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
 			if err == nil && isOwnAttempt[string(proof.GetAttemptIds()[index])] && !slices.Contains(references, reference) {
 				references = append(references, reference)
 			}
@@ -54,7 +56,7 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 // GetRationale returns the verified text. The voter is asked first if the endpoints are in the order of genesis.
 func (c *Client) GetRationale(ctx context.Context, reference RationaleReference) ([]byte, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) ([]byte, error) {
-		response, err := target.service.GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:]})
+		response, err := target.service.GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
 			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}

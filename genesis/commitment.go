@@ -56,6 +56,10 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		RouteCount: uint64(len(c.routes.records)), RouteRoot: c.routes.root,
 		MembershipDigest: IdentifyMembership(membership),
 	}
+	if holds := configuration.GetLegalHolds(); len(holds) > 0 {
+		digest := signing.Hash("legal-holds", signing.Marshal(&pb.Configuration{LegalHolds: holds}))
+		c.header.LegalHoldsDigest = digest[:]
+	}
 	for index, validator := range configuration.GetValidators() {
 		if validator.GetJudgeVersion() != membership.GetValidators()[index].GetJudgeVersion() && findJudgeVersion(c.header, validator.GetLineage()) == nil {
 			c.header.JudgeVersions = append(c.header.JudgeVersions, &pb.JudgeVersion{Lineage: validator.GetLineage(), Version: validator.GetJudgeVersion()})

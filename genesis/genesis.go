@@ -108,7 +108,7 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
 	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: l.Membership.GetEpoch()}, Verifier: verifier}
 	l.getCommitment = sync.OnceValue(l.buildCommitment)
-	if err := validateParameters(l.Parameters); err != nil {
+	if err := errors.Join(validateParameters(l.Parameters), l.validateArchive()); err != nil {
 		return err
 	}
 	if err := l.addMembers(configuration); err != nil {

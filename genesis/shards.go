@@ -19,9 +19,9 @@ func NewShardLayout(validatorCount int) ShardLayout {
 // A larger committee repeats shards, and a smaller one drops the last.
 func (s ShardLayout) GetShardIndex(validator int) int { return validator % s.Count }
 
-// countTolerableLosses returns how many of the validators, given by index, can lose their shards in the worst case
+// CountTolerableLosses returns how many of the validators, given by index, can lose their shards in the worst case
 // while the others still restore the data. It is negative if all together cannot.
-func (s ShardLayout) countTolerableLosses(validators []int) int {
+func (s ShardLayout) CountTolerableLosses(validators []int) int {
 	copyCounts := make([]int, s.Count)
 	for _, validator := range validators {
 		copyCounts[s.GetShardIndex(validator)]++
@@ -53,11 +53,11 @@ func (l *Log) checkRedundancy(next *Log) error {
 	}
 	for _, size := range next.Membership.GetEarlierSizes() {
 		layout := NewShardLayout(int(size))
-		if tolerance := next.Committee.GetFaultTolerance(); layout.countTolerableLosses(all) < tolerance {
+		if tolerance := next.Committee.GetFaultTolerance(); layout.CountTolerableLosses(all) < tolerance {
 			return fmt.Errorf("%d validators are too few to keep %d shards of the data of an earlier committee of %d after %d losses",
 				len(all), layout.DataCount, size, tolerance)
 		}
-		if layout.countTolerableLosses(continuing) < byzantineCount {
+		if layout.CountTolerableLosses(continuing) < byzantineCount {
 			return fmt.Errorf("the %d continuing validators would not keep %d shards of the data of a committee of %d if %d of them lie",
 				len(continuing), layout.DataCount, size, byzantineCount)
 		}

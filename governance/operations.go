@@ -113,6 +113,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.Attestors = setNamed(e.Attestors, body.RegisterAttestor, (*pb.Attestor).GetName)
 	case *pb.Operation_RevokeAttestor:
 		e.Attestors, err = removeNamed(e.Attestors, "attestor", body.RevokeAttestor, (*pb.Attestor).GetName)
+	case *pb.Operation_PlaceHold:
+		e.LegalHolds = setNamed(e.LegalHolds, body.PlaceHold, (*pb.LegalHold).GetName)
+	case *pb.Operation_ReleaseHold:
+		e.LegalHolds, err = removeNamed(e.LegalHolds, "legal hold", body.ReleaseHold, (*pb.LegalHold).GetName)
 	case *pb.Operation_Quarantine:
 		err = e.setQuarantined(body.Quarantine, true)
 	case *pb.Operation_Release:

@@ -62,19 +62,15 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 		return nil, errors.New("governance entry is malformed")
 	}
 	decision := &Decision{Index: entry.GetIndex(), ProposalID: signing.HashAction(action), Entry: entry, IsSimulation: log.Genesis.GetSimulation(), Configuration: log}
+	decision.Outcome = GetOutcome(entry)
 	switch body := action.GetBody().(type) {
 	case *pb.Action_Change:
-		decision.Outcome = pb.Outcome_OUTCOME_CONFIGURED
 		return decision, v.verifyChange(decision)
 	case *pb.Action_Suspension:
-		decision.Outcome = pb.Outcome_OUTCOME_SUSPENDED
 		if sequence := body.Suspension.GetSequence(); sequence != log.Sequence {
 			return nil, fmt.Errorf("suspension has sequence %d, expected %d", sequence, log.Sequence)
 		}
 	case *pb.Action_Resolution:
-		if decision.Outcome = pb.Outcome_OUTCOME_RESOLVED_DENIED; body.Resolution.GetApproved() {
-			decision.Outcome = pb.Outcome_OUTCOME_RESOLVED_APPROVED
-		}
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
 		}
@@ -143,4 +139,20 @@ func (d *Decision) describeAction() string {
 		return text
 	}
 	return text + ": " + action.GetReason()
+}
+
+// GetOutcome returns the outcome that an entry of any kind claims. It verifies nothing.
+func GetOutcome(entry *pb.Entry) pb.Outcome {
+	switch action := entry.GetGovernance().GetAction(); {
+	case action.GetChange() != nil:
+		return pb.Outcome_OUTCOME_CONFIGURED
+	case action.GetSuspension() != nil:
+		return pb.Outcome_OUTCOME_SUSPENDED
+	case action.GetResolution().GetApproved():
+		return pb.Outcome_OUTCOME_RESOLVED_APPROVED
+	case action.GetResolution() != nil:
+		return pb.Outcome_OUTCOME_RESOLVED_DENIED
+	default:
+		return entry.GetDecision().GetOutcome()
+	}
 }

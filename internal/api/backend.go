@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 var (
@@ -89,18 +89,16 @@ func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done fu
 	}
 }
 
+// readHistory runs operation on the local data, and through the archive if that does not suffice.
+func readHistory[T any](ctx context.Context, backend *Backend, operation func(*archive.Reader) (T, error)) (T, error) {
+	service := backend.Replica.GetArchive()
+	if result, err := operation(service.NewReader()); !errors.Is(err, archive.ErrNotFetched) {
+		return result, err
+	}
+	return callOnLoop(ctx, backend, func(done func(T, error)) { archive.Read(service, operation, done) })
+}
+
 // readEntry returns an entry that the caller knows to be covered by a view.
-func (b *Backend) readEntry(index uint64) (*pb.Entry, error) {
-	encoded, err := b.Store.GetEntries(index, 1, maxRangeBytes)
-	if err != nil {
-		return nil, fmt.Errorf("read entry %d: %w", index, err)
-	}
-	if len(encoded) == 0 {
-		return nil, fmt.Errorf("entry %d is missing", index)
-	}
-	entry := &pb.Entry{}
-	if err := signing.Unmarshal(encoded[0], entry); err != nil {
-		return nil, fmt.Errorf("decode entry %d: %w", index, err)
-	}
-	return entry, nil
+func (b *Backend) readEntry(ctx context.Context, index uint64) (*pb.Entry, error) {
+	return readHistory(ctx, b, func(r *archive.Reader) (*pb.Entry, error) { return r.GetEntry(index) })
 }

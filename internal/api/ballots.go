@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
@@ -23,7 +24,7 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err != nil {
 		return err
 	}
-	log, err := s.loadConfiguration(backend, certificate.GetEntry().GetConfiguration())
+	log, err := s.loadConfiguration(ctx, backend, certificate.GetEntry().GetConfiguration())
 	if err != nil {
 		return err
 	}
@@ -34,7 +35,10 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
 		return err
 	}
-	if err := collectBallots(ctx, log, backend.Store.GetBlock, certificate); err != nil {
+	getBlock := func(height uint64) (*pb.Block, error) {
+		return readHistory(ctx, backend, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+	}
+	if err := collectBallots(ctx, log, getBlock, certificate); err != nil {
 		return err
 	}
 	return verify.New(backend.Log).PruneCertificate(certificate)

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -28,7 +29,7 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id or resolution_of")
 	case *pb.GetDecisionRequest_ResolutionOf:
 		var err error
-		if index, err = s.findResolution(selector.ResolutionOf); err != nil {
+		if index, err = s.findResolution(ctx, selector.ResolutionOf); err != nil {
 			return nil, err
 		}
 	case *pb.GetDecisionRequest_ProposalId:
@@ -49,7 +50,7 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := s.buildReceipt(backend, view, index)
+	certificate, err := s.buildReceipt(ctx, backend, view, index)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +107,9 @@ func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest
 		return 0, 0, fmt.Errorf("find proposal %s: %w", proposalID, findErr)
 	case !view.HasAllEntries:
 		return 0, 0, fmt.Errorf("validator is restoring its history and cannot tell whether proposal %s exists", proposalID)
+	case backend.Store.GetFloor().Index > 0:
+		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither pending nor decided from index %d on; Search covers earlier entries",
+			proposalID, backend.Store.GetFloor().Index)
 	default:
 		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither decided nor pending", proposalID)
 	}
@@ -123,25 +127,14 @@ func getPendingState(replica *replica.Replica, proposalID signing.Digest) pb.Pro
 }
 
 // buildReceipt returns the certificate of an entry that view covers.
-func (s *service) buildReceipt(backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
-	entry, err := backend.readEntry(index)
+func (s *service) buildReceipt(ctx context.Context, backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
+	certificate, err := readHistory(ctx, backend, func(r *archive.Reader) (*pb.Certificate, error) { return r.GetReceipt(index, view.Certificate) })
 	if err != nil {
 		return nil, err
 	}
-	proof, err := backend.Store.ProveInclusion(index, getLogSize(view))
-	if err != nil {
-		return nil, fmt.Errorf("prove entry %d: %w", index, err)
-	}
-	log, err := s.loadConfiguration(backend, entry.GetConfiguration())
+	log, err := s.loadConfiguration(ctx, backend, certificate.GetEntry().GetConfiguration())
 	if err != nil {
 		return nil, err
-	}
-	certificate := &pb.Certificate{
-		Version:        signing.FormatVersion,
-		LogId:          backend.Log.ID[:],
-		Entry:          entry,
-		InclusionProof: proof,
-		Checkpoint:     view.Certificate,
 	}
 	log.AttachExcerpt(certificate)
 	return certificate, nil

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -24,6 +25,7 @@ var errorCodes = []struct {
 	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
 	{replica.ErrExpired, connect.CodeFailedPrecondition},
 	{replica.ErrOverloaded, connect.CodeResourceExhausted},
+	{archive.ErrPruned, connect.CodeNotFound},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
 }
 

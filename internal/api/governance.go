@@ -2,17 +2,16 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
-	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // cachedConfigurationCount earlier configurations stay compiled for the certificates of their entries.
@@ -39,7 +38,7 @@ func findCaller(config Config, publicKey []byte) (client *genesis.Client, isCurr
 }
 
 // loadConfiguration returns the configuration that an entry of this log names.
-func (s *service) loadConfiguration(backend *Backend, reference *pb.ConfigurationReference) (*genesis.Log, error) {
+func (s *service) loadConfiguration(ctx context.Context, backend *Backend, reference *pb.ConfigurationReference) (*genesis.Log, error) {
 	if reference == nil {
 		return backend.Log.GetRoot(), nil
 	}
@@ -49,7 +48,7 @@ func (s *service) loadConfiguration(backend *Backend, reference *pb.Configuratio
 	if log, isCached := s.configurations.Get(reference.GetSequence()); isCached {
 		return log, nil
 	}
-	entry, err := backend.readEntry(reference.GetEntryIndex())
+	entry, err := backend.readEntry(ctx, reference.GetEntryIndex())
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +79,7 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if index >= getLogSize(view) {
 		return nil, fmt.Errorf("no signed checkpoint covers entry %d yet", index)
 	}
-	certificate, err := s.buildReceipt(backend, view, index)
+	certificate, err := s.buildReceipt(ctx, backend, view, index)
 	if err != nil {
 		return nil, err
 	}
@@ -97,18 +96,28 @@ func (s *service) GetConfiguration(context.Context, *pb.GetConfigurationRequest)
 }
 
 // findResolution returns the index of the entry that resolves an escalation.
-func (s *service) findResolution(escalationIndex uint64) (uint64, error) {
+func (s *service) findResolution(ctx context.Context, escalationIndex uint64) (uint64, error) {
 	backend, view, err := getView(s.config)
 	if err != nil {
 		return 0, err
 	}
-	index, err := backend.Store.FindKey(signing.HashResolutionKey(escalationIndex))
+	query := &pb.SearchQuery{ResolutionOf: &escalationIndex}
+	if escalationIndex < backend.Store.GetFloor().Index { // The time range bounds the search of the archive.
+		escalation, err := backend.readEntry(ctx, escalationIndex)
+		if err != nil {
+			return 0, err
+		}
+		query.EndTimeMs = escalation.GetLedgerTimeMs() + governance.ResolutionWindowMs + 1
+	}
+	result, err := backend.searchLog(ctx, query, escalationIndex, getLogSize(view), 1, time.Now().Add(rpc.MaxWait))
 	switch {
-	case err == nil:
-		return index, nil
-	case errors.Is(err, storage.ErrNotFound) && view.HasAllEntries:
-		return 0, newError(connect.CodeNotFound, "entry %d has no resolution", escalationIndex)
-	default:
+	case err != nil:
 		return 0, fmt.Errorf("find the resolution of entry %d: %w", escalationIndex, err)
+	case len(result.Indexes) > 0:
+		return result.Indexes[0], nil
+	case result.NextIndex < getLogSize(view):
+		return 0, newError(connect.CodeDeadlineExceeded, "entry %d has no resolution below index %d; Search can go on from there", escalationIndex, result.NextIndex)
+	default:
+		return 0, newError(connect.CodeNotFound, "entry %d has no resolution", escalationIndex)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,7 +39,8 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 	}
 	response := &pb.ReadLogResponse{Checkpoint: view.Certificate}
 	if knownSize > 0 && knownSize < logSize {
-		if response.ConsistencyProof, err = backend.Store.ProveConsistency(knownSize, logSize); err != nil {
+		prove := func(r *archive.Reader) ([][]byte, error) { return r.ProveConsistency(knownSize, logSize) }
+		if response.ConsistencyProof, err = readHistory(ctx, backend, prove); err != nil {
 			return nil, fmt.Errorf("prove consistency from size %d: %w", knownSize, err)
 		}
 	}
@@ -47,7 +49,10 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 		if maxCount := request.GetMaxCount(); maxCount > 0 {
 			count = min(count, uint64(maxCount))
 		}
-		if response.Range, err = backend.Store.GetEntryRange(firstIndex, count, maxRangeBytes, logSize); err != nil {
+		read := func(r *archive.Reader) (*pb.EntryRange, error) {
+			return r.GetEntryRange(firstIndex, count, maxRangeBytes, logSize)
+		}
+		if response.Range, err = readHistory(ctx, backend, read); err != nil {
 			return nil, fmt.Errorf("read entries from index %d: %w", firstIndex, err)
 		}
 	}
@@ -59,7 +64,7 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 	if err != nil {
 		return nil, err
 	}
-	entry, err := backend.readEntry(request.GetIndex())
+	entry, err := backend.readEntry(ctx, request.GetIndex())
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +106,7 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 	return restored.GetEvidence(), nil
 }
 
-func (s *service) GetRationale(_ context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
+func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
 	digest, err := signing.DecodeDigest(request.GetDigest())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -111,8 +116,19 @@ func (s *service) GetRationale(_ context.Context, request *pb.GetRationaleReques
 		return nil, err
 	}
 	text, err := backend.Store.GetRationale(digest)
+	if err != nil && request.Index != nil {
+		text, err = backend.findArchivedRationale(ctx, request.GetIndex(), digest)
+	}
 	if errors.Is(err, storage.ErrNotFound) {
 		return nil, newError(connect.CodeNotFound, "this validator holds no rationale with digest %s", digest)
 	}
 	return &pb.GetRationaleResponse{Text: text}, err
+}
+
+func (b *Backend) findArchivedRationale(ctx context.Context, index uint64, digest signing.Digest) ([]byte, error) {
+	segmentNumbers, err := readHistory(ctx, b, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(index) })
+	if err != nil {
+		return nil, err
+	}
+	return b.Replica.GetArchive().FindRationale(segmentNumbers, digest)
 }

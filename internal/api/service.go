@@ -83,7 +83,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if view == nil {
 			return nil, errRecovering
 		}
-		if response.Certificate, err = s.buildReceipt(backend, view, result.index); err != nil {
+		if response.Certificate, err = s.buildReceipt(ctx, backend, view, result.index); err != nil {
 			return nil, err
 		}
 	}

@@ -109,8 +109,8 @@ func TestPendingBundleIsRebuiltAfterAClusterRestart(t *testing.T) {
 		c.requireFor(time.Second, s, c.getAllValidators(), false, c.nodes...)
 		for _, n := range c.nodes {
 			n.expectComplete(s)
-			if (n.appendCount == 1) != (n.index == 1) {
-				t.Fatalf("node %d appended %d shards, expected only node 1 to append one", n.index, n.appendCount)
+			if n.appendCount != 1 {
+				t.Fatalf("node %d appended %d shards, expected one for its new acknowledgement", n.index, n.appendCount)
 			}
 		}
 	}

@@ -150,9 +150,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 	isNewCheck := outcome.isChecked && !r.isChecked
 	r.isChecked = r.isChecked || isNewCheck
 	isNewShard := outcome.shard != nil && r.needsShard()
-	if isNewShard && outcome.isShardStored {
-		r.hasShard = true
-	} else if isNewShard {
+	if isNewShard { // A stored shard is appended again, because the store may be about to evict the old copy.
 		isNewShard = s.storeShard(r, sender, outcome.shard)
 	}
 

@@ -75,6 +75,9 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize()}
 	}
 	state.Successor = nil
+	if state.Archive != nil {
+		state.Archive.Acknowledgements = nil
+	}
 	state.Configurations = []*pb.SnapshotConfiguration{{Version: successor, VoteClocksMs: make([]int64, len(successor.GetConfiguration().GetPolicies()))}}
 	// As at genesis, every validator is awaited at first and none is responsive.
 	state.Validators = slices.Repeat([]*pb.SnapshotValidator{{OrderedAtSteadyClockMs: state.GetSteadyClockMs()}}, len(log.Validators))

@@ -46,6 +46,7 @@ type Ledger struct {
 
 	decidedKeys digestWindow
 	cooldown    digestWindow
+	archive     archiveState
 	positions   positionTable
 
 	// proposals holds the pending and the dormant proposals by idempotency key.
@@ -146,6 +147,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.fireTimers()
 	l.evaluateChanged()
 	l.advanceDrain()
+	l.applyAcknowledgements(batch)
 	l.positions.prune(l.steadyMs)
 	l.pruneConfigurations()
 

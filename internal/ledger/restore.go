@@ -76,7 +76,7 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	if err := l.restoreConfigurations(state); err != nil {
 		return err
 	}
-	if err := l.restoreClocks(state); err != nil {
+	if err := errors.Join(l.restoreClocks(state), l.restoreArchiveState(state.GetArchive())); err != nil {
 		return err
 	}
 	if err := l.restoreBuckets(state, buckets); err != nil {

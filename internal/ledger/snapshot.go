@@ -107,6 +107,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		}
 		state.Configurations = append(state.Configurations, message)
 	}
+	state.Archive = l.buildArchiveState()
 	for _, validator := range l.validators {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,

@@ -33,6 +33,7 @@ type Config struct {
 	Agents []remote.Config `toml:"agents,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
 	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
+	Archive        ArchiveConfig    `toml:"archive,omitempty"`
 	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
 	Seeds []string `toml:"seeds,omitempty"`
 	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after the first epoch.
@@ -53,6 +54,7 @@ func ReadConfig(path string) (Config, error) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
+	config.Archive.resolvePaths(filepath.Dir(path))
 	for index := range config.Agents {
 		config.Agents[index].ResolvePath(filepath.Dir(path))
 	}

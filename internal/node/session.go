@@ -49,8 +49,15 @@ func isDiskFailure(err error) bool {
 
 // runSession returns the reason for the session's end, after it has released all its resources.
 func (n *node) runSession(ctx context.Context, onStart func()) error {
+	ctx, endSession := context.WithCancelCause(ctx)
+	defer endSession(nil)
+	bucket, err := n.openBucket(ctx)
+	if err != nil {
+		return err
+	}
 	store, recovered, err := storage.Open(storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
+		HotBytes: n.config.Archive.HotWindowBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
@@ -58,6 +65,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	loop := runloop.Start()
 	defer func() {
 		n.backend.Store(nil)
+		endSession(nil) // Ends the requests to the object store, for which the loop waits.
 		loop.Stop()
 		loop.Wait()
 		if err := store.Close(); err != nil {
@@ -72,10 +80,9 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		return err
 	}
 
-	ctx, endSession := context.WithCancelCause(ctx)
-	defer endSession(nil)
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
+		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		Scheduler: loop, Network: peerTransport,
 		Fail: func(err error) {
 			loop.Stop()

@@ -52,6 +52,9 @@ func (in *ingress) checkCapacity() error {
 	if err := in.checkReadiness(); err != nil {
 		return err
 	}
+	if err := in.archiver.checkWindow(); err != nil {
+		return err
+	}
 	if heldBytes, _ := in.evidence.GetBacklog(); heldBytes > maxHeldEvidenceBytes {
 		return fmt.Errorf("%w: %d bytes of evidence await a decision", ErrOverloaded, heldBytes)
 	}

@@ -146,6 +146,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.config.Store.Finalize(header.GetHeight(), id, firstIndex, entries)
 	c.finalizedAt = c.getElapsed()
 
+	c.archiver.publishCatalog()
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
 	c.governor.handleExecuted(result)

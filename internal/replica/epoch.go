@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/consensus"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
@@ -56,11 +57,14 @@ func (r *Replica) verifyBlock(block *pb.Block) error {
 }
 
 // Departed is a validator that the last membership change removed. It serves its shards to the committee.
-type Departed struct{ evidence *evidence.Service }
+type Departed struct {
+	evidence *evidence.Service
+	archive  *archive.Service
+}
 
-// StartDeparted uses the log, store, scheduler, network and logger of config. Self is an index in Log.ListPeers.
+// StartDeparted uses the log, store, bucket, scheduler, network and logger of config. Self is an index in Log.ListPeers.
 func StartDeparted(config Config) *Departed {
-	return &Departed{evidence: evidence.NewService(evidence.Config{
+	return &Departed{archive: archive.NewService(newArchiveConfig(config), nil), evidence: evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network, Store: config.Store, Logger: config.Logger,
 	})}
 }
@@ -69,6 +73,8 @@ func StartDeparted(config Config) *Departed {
 func (d *Departed) HandleMessage(peer int, message *pb.PeerMessage) {
 	if message.GetEvidence().GetPullRequest() != nil {
 		d.evidence.HandleMessage(peer, message.GetEvidence())
+	} else if message.GetArchive().GetReadRequest() != nil {
+		d.archive.HandleMessage(peer, message.GetArchive())
 	}
 }
 

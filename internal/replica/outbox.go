@@ -94,14 +94,15 @@ func (o *outbox) sendBallot() {
 func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	sequence := max(o.sequence, o.ledger.GetSequence(o.config.Self)) + 1
 	action := o.governor.takeUnsent(sequence)
-	contentBytes := ballotContentBytes - len(action)
+	segment := o.archiver.takeUnsent(sequence)
+	contentBytes := ballotContentBytes - len(action) - len(segment)
 	maxAttemptBytes := contentBytes / 2
 	if !o.chain.quotas.allowsAttempts(o.config.Self) {
 		maxAttemptBytes = 0
 	}
 	attempts, attemptBytes := o.ingress.takeUnsent(sequence, maxAttemptBytes)
 	statements := o.voter.takeStatements(sequence, contentBytes-attemptBytes)
-	if len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && !allowsEmpty {
+	if len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && len(segment) == 0 && !allowsEmpty {
 		return nil
 	}
 	o.sequence, o.sentAt = sequence, o.getElapsed()
@@ -112,6 +113,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		TimestampMs:  o.watcher.getTimestampMs(),
 		Attempts:     attempts,
 		SignedAction: action,
+		Segment:      segment,
 	}, statements)
 }
 

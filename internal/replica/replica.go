@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/consensus"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
@@ -36,9 +36,12 @@ type Config struct {
 	Signer    signing.Signer
 	Store     *storage.Store
 	Recovered *storage.Recovered
-	Scheduler runloop.Scheduler
-	Network   runloop.Network
-	Judge     JudgeFunc
+	// Bucket is this validator's own object store.
+	Bucket         archive.Bucket
+	ArchiveOptions archive.Options
+	Scheduler      runloop.Scheduler
+	Network        runloop.Network
+	Judge          JudgeFunc
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
@@ -69,6 +72,7 @@ type Replica struct {
 	transfer    *transfer
 	history     *historyRepair
 	shardRepair *shardRepair
+	archiver    *archiver
 
 	// tickAt is the time of the earliest scheduled call of tickCore, or 0.
 	tickAt time.Duration
@@ -90,6 +94,7 @@ func Start(config Config) (*Replica, error) {
 	r.transfer = newTransfer(r)
 	r.history = &historyRepair{Replica: r}
 	r.shardRepair = &shardRepair{Replica: r}
+	r.archiver = &archiver{Replica: r}
 	r.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
 		Store: config.Store, Handler: r.voter, Logger: config.Logger,
@@ -118,7 +123,7 @@ func Start(config Config) (*Replica, error) {
 
 // HandleMessage processes a message from an authenticated peer.
 func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
-	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil {
+	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil && message.GetArchive().GetReadResponse() == nil {
 		return // A departed validator only serves shards.
 	}
 	switch body := message.GetBody().(type) {
@@ -127,6 +132,8 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.tickCore()
 	case *pb.PeerMessage_Evidence:
 		r.evidence.HandleMessage(peer, body.Evidence)
+	case *pb.PeerMessage_Archive:
+		r.archiver.service.HandleMessage(peer, body.Archive)
 	case *pb.PeerMessage_Ballot:
 		r.pool.add(peer, body.Ballot, r.getElapsed())
 		r.tickCore()
@@ -156,12 +163,6 @@ func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
 	return r.ledger.IsAvailable(proposalID)
 }
 
-// RetrieveBundle restores the evidence of a decision from its shards and runs done on the loop.
-func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	decision := entry.GetDecision()
-	r.evidence.Retrieve(entry.GetEpoch(), decision.GetEncoding(), decision.GetSignedProposal().GetProposal().GetManifestDigest(), done)
-}
-
 // GetStatus returns the replica's state. Of the usage counters it sets only judge_calls and stored_bytes.
 func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	validators := r.config.Log.Validators
@@ -169,7 +170,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            r.ingress.checkReadiness() == nil,
-		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete(),
+		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete() && r.archiver.service.IsComplete(),
 		MissingShards:    r.shardRepair.countQueued(),
 		EpochEnding:      r.ledger.IsEpochEnding(),
 		Term:             coreStatus.Term,
@@ -178,6 +179,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		LogSize:          r.GetView().getLogSize(),
 		LedgerTimeMs:     r.ledger.GetTimeMs(),
 		PendingProposals: uint64(r.ledger.CountPending()),
+		Archive:          r.archiver.service.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.judgeCallCount, StoredBytes: r.config.Store.GetStoredBytes()},
 	}
 	responsive := r.ledger.GetResponsive()
@@ -216,6 +218,7 @@ func (r *Replica) runMaintenance() {
 	r.syncer.flushDerivedData()
 	r.history.advance()
 	r.shardRepair.advance()
+	r.archiver.advance()
 	r.tickCore()
 	r.config.Scheduler.RunAfter(maintenanceInterval, r.runMaintenance)
 }

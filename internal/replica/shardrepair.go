@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	maxRepairRanges = 4096
 )
 
-// shardRepair rebuilds this validator's shards of decided bundles.
+// shardRepair rebuilds this validator's shards of decided bundles, until the archive has sealed them.
 // It works through the entries that were decided without a local shard, and otherwise scrubs all others in a cycle.
 type shardRepair struct {
 	*Replica
@@ -50,6 +51,18 @@ func (s *shardRepair) countQueued() (count uint64) {
 	return count
 }
 
+// getMissingRange returns a range that contains the entries whose shard is overdue, or nil.
+func (s *shardRepair) getMissingRange() (missing *pb.IndexRange) {
+	for _, queued := range append([]indexRange{s.active}, s.queue...) {
+		if queued.first == queued.end || s.isScrubbing && queued == s.active || s.getElapsed()-queued.queuedAt < shardRepairDelay {
+			continue
+		}
+		missing = cmp.Or(missing, &pb.IndexRange{First: queued.first})
+		missing.First, missing.End = min(missing.First, queued.first), max(missing.End, queued.end)
+	}
+	return missing
+}
+
 func (s *shardRepair) addRange(first, end uint64) {
 	if first >= end {
 		return
@@ -66,7 +79,7 @@ func (s *shardRepair) addRange(first, end uint64) {
 }
 
 func (s *shardRepair) encodeQueue() []byte {
-	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self)}
+	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self), Archive: s.archiver.service.GetProgress()}
 	for _, queued := range append([]indexRange{s.active}, s.queue...) {
 		queue.Ranges = append(queue.Ranges, &pb.IndexRange{First: queued.first, End: queued.end})
 	}
@@ -77,9 +90,12 @@ func (s *shardRepair) encodeQueue() []byte {
 func (s *shardRepair) decodeQueue(encoded []byte, logSize uint64) error {
 	var queue pb.ShardRepairQueue
 	err := signing.Unmarshal(encoded, &queue)
+	progress := cmp.Or(queue.GetArchive(), &pb.ArchiveProgress{})
 	if int(queue.GetValidator()) != s.config.Self {
 		s.addRange(0, logSize)
+		progress.UnverifiedSegments = &pb.IndexRange{End: progress.GetNextSegment()}
 	}
+	s.archiver.start(progress)
 	for _, queued := range queue.GetRanges() {
 		s.addRange(queued.GetFirst(), queued.GetEnd())
 	}
@@ -88,12 +104,17 @@ func (s *shardRepair) decodeQueue(encoded []byte, logSize uint64) error {
 
 // advance starts the next batch. Repairs follow each other without a pause; scrubbing takes one batch per call.
 func (s *shardRepair) advance() {
+	sealedSize := s.archiver.getSealedSize()
+	s.queue = slices.DeleteFunc(s.queue, func(queued indexRange) bool { return queued.end <= sealedSize })
+	for index := range s.queue {
+		s.queue[index].first = max(s.queue[index].first, sealedSize)
+	}
 	if s.startRepair() || s.active.first != s.active.end || !s.isParticipating() {
 		return
 	}
 	logSize := s.GetView().getLogSize()
-	if s.scrubIndex >= logSize {
-		s.scrubIndex = 0
+	if s.scrubIndex >= logSize || s.scrubIndex < sealedSize {
+		s.scrubIndex = sealedSize
 	}
 	if batch := (indexRange{first: s.scrubIndex, end: min(s.scrubIndex+shardScrubBatch, logSize)}); batch.first < batch.end {
 		s.scrubIndex, s.isScrubbing = batch.end, true

@@ -16,7 +16,7 @@ import (
 const servedSnapshotCount = 3
 
 // snapshots saves the ledger's snapshots, serves them, and installs a certified one when the replica is far behind.
-// The stored form has one more part than the ledger's: the shard repair queue.
+// The stored form has one more part than the ledger's: the shard repair queue and the archive's progress.
 type snapshots struct {
 	*Replica
 	// recent is in ascending order of height.
@@ -36,6 +36,7 @@ func (s *snapshots) restore(storedParts [][]byte) error {
 	// After the first epoch this ledger is a placeholder, until a snapshot replaces it.
 	s.ledger = ledger.New(s.config.Log)
 	if len(storedParts) == 0 {
+		s.archiver.start(nil)
 		return nil
 	}
 	lastIndex := len(storedParts) - 1
@@ -196,6 +197,7 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 		s.ledger, s.recent = restored, []*ledger.Snapshot{snapshot}
 		s.ingress.failAll(errCatchingUp)
 		s.governor.publishState()
+		s.archiver.publishCatalog()
 		s.voter.adoptLedger()
 		s.core.InstallSnapshot(s.getElapsed(), s.getBase())
 		s.tickCore()

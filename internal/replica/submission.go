@@ -128,7 +128,7 @@ func (r *Replica) findDecision(proposal *pb.Proposal) (*uint64, error) {
 	return &entry.Index, nil
 }
 
-// findEntry returns the entry of a proposal or an action by its key, or nil if the log has none.
+// findEntry returns the entry of a proposal or an action by its key, or nil if the idempotency window has none.
 func (r *Replica) findEntry(keyID signing.Digest) (*pb.Entry, error) {
 	if r.GetView() == nil {
 		return nil, errCatchingUp
@@ -136,15 +136,16 @@ func (r *Replica) findEntry(keyID signing.Digest) (*pb.Entry, error) {
 	store := r.config.Store
 	_, hadGap := store.GetEntryGap()
 	index, err := store.FindKey(keyID)
-	if errors.Is(err, storage.ErrNotFound) {
+	var entries []*pb.Entry
+	isAbsent := errors.Is(err, storage.ErrNotFound)
+	if err == nil {
+		entries, err = readEntries(store, index, 1)
+	}
+	if isAbsent || errors.Is(err, storage.ErrArchived) { // An archived entry is older than the idempotency window.
 		if _, hasGap := store.GetEntryGap(); hadGap || hasGap {
 			return nil, errRestoringEntries
 		}
 		return nil, nil
-	}
-	var entries []*pb.Entry
-	if err == nil {
-		entries, err = readEntries(store, index, 1)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -15,13 +15,14 @@ const (
 	// minOrderingWorkers keeps a worker free for computation while others block in fsync.
 	minOrderingWorkers = 4
 	diskWorkers        = 8
+	archiveWorkers     = 16
 )
 
 // Loop is the Scheduler of a validator process: one goroutine for callbacks, and workers for jobs.
 type Loop struct {
 	startTime time.Time
 	timers    timerHeap
-	pools     [PoolDisk + 1]*workerPool
+	pools     [PoolArchive + 1]*workerPool
 
 	mutex  sync.Mutex
 	posted [LaneBulk + 1][]func()
@@ -39,6 +40,7 @@ func Start() *Loop {
 	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, coreCount)
 	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
 	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
+	l.pools[PoolArchive] = startWorkerPool(l, LaneBulk, archiveWorkers)
 	l.goroutines.Go(l.run)
 	return l
 }

@@ -18,6 +18,8 @@ const (
 	PoolOrdering
 	// PoolDisk runs blocking reads and background writes.
 	PoolDisk
+	// PoolArchive runs requests to the object store, which can be slow or hang until their timeout.
+	PoolArchive
 )
 
 // Scheduler runs callbacks one at a time on the loop. Its methods are called only on the loop,

@@ -10,7 +10,7 @@ import (
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
-var unmeasuredTypes = []string{"storage.Store", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
+var unmeasuredTypes = []string{"storage.Store", "storage.ObjectDirectory", "archive.unitCaches", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
 
 // measureState returns the approximate number of bytes that are reachable from value without following
 // functions, or interfaces other than those of messages and lists.

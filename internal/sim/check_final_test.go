@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/archive"
+	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -85,7 +87,8 @@ func (n *node) findStatusError() error {
 	return nil
 }
 
-// findMissingHistory reads the first entryCount entries, their shards and the blocks up to height.
+// findMissingHistory reads the first entryCount entries, their shards and the blocks up to height,
+// as far as they are not archived.
 // A failed read starts a repair.
 func (n *node) findMissingHistory(entryCount int, height uint64) error {
 	if err := n.findStatusError(); err != nil {
@@ -97,20 +100,28 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		return fmt.Errorf("it has %d of %d entries and %d of %d blocks", status.GetLogSize(), entryCount, status.GetHeight(), height)
 	}
 	var lastErr error
+	floor := p.store.GetFloor()
 	for index, decision := range n.checker.entries[:entryCount] {
+		if uint64(index) < floor.Index {
+			continue
+		}
 		if encoded, err := p.store.GetEntries(uint64(index), 1, math.MaxInt32); err != nil {
 			lastErr = err
 		} else if !slices.Equal(encoded[0], signing.Marshal(decision.Entry)) {
 			n.failf("%v holds a wrong entry at index %d", n, index)
 		}
-		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil {
+		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil && !errors.Is(err, storage.ErrArchived) {
 			lastErr = err
 		}
-		if record := decision.Entry.GetDecision(); record != nil && !n.exceedsByzantineCount && !p.hasShard(p.store, decision.Entry.GetEpoch(), record.GetEncoding()) {
+		isSealed := uint64(index) < status.GetArchive().GetSealedLogSize()
+		if record := decision.Entry.GetDecision(); record != nil && !isSealed && !n.exceedsByzantineCount && !p.hasShard(p.store, decision.Entry.GetEpoch(), record.GetEncoding()) {
 			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
 		}
 	}
 	for index, id := range n.checker.finalizedIDs[:height] {
+		if uint64(index+1) < floor.Height {
+			continue
+		}
 		if block, err := p.store.GetBlock(uint64(index + 1)); err != nil {
 			lastErr = err
 		} else if signing.HashBlockHeader(block.GetHeader()) != id || !slices.Equal(block.GetPayload(), n.checker.blocks[id].GetPayload()) {
@@ -134,7 +145,9 @@ func (s *simulation) checkEvidenceIsRetrievable() {
 		outstandingCount++
 		n, expected := drawElement(s, runningNodes), s.requestsByID[decision.ProposalID].source.Bundle
 		n.process.replica.RetrieveBundle(decision.Entry, func(restored *bundle.Bundle, err error) {
-			if outstandingCount--; err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
+			if outstandingCount--; errors.Is(err, archive.ErrPruned) && s.committee.retention > 0 {
+				return
+			} else if err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
 				s.failf("the evidence of entry %d is lost or wrong at %v: %v", decision.Index, n, err)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -26,7 +27,8 @@ func (c *checker) checkServedEntries(p *process) {
 	if checkpoint.GetLogSize() < o.logSize {
 		c.failf("%v serves %d entries after it served %d", p, checkpoint.GetLogSize(), o.logSize)
 	}
-	if o.logSize = checkpoint.GetLogSize(); o.readCount == o.logSize {
+	o.readCount = max(o.readCount, min(p.store.GetFloor().Index, uint64(len(c.entries))))
+	if o.logSize = checkpoint.GetLogSize(); o.readCount >= o.logSize {
 		return
 	}
 	entries, err := p.store.GetEntryRange(o.readCount, o.logSize-o.readCount, math.MaxInt32, o.logSize)
@@ -53,7 +55,7 @@ func (c *checker) checkServedEntries(p *process) {
 }
 
 func (c *checker) checkReadError(p *process, view *replica.View, err error) {
-	if view.HasAllEntries && !p.disk.hasDamage {
+	if view.HasAllEntries && !p.disk.hasDamage && !errors.Is(err, storage.ErrArchived) {
 		c.failf("%v cannot read from an intact disk what its view covers: %v", p, err)
 	}
 }

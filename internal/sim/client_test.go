@@ -144,6 +144,9 @@ func (r *request) buildMessage() *pb.SubmitRequest {
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.
 func (r *request) sendAttempt() {
+	if r.adoptOldDecision() {
+		return
+	}
 	if r.ingress == nil {
 		r.ingress = drawElement(r.simulation, r.nodes)
 	}

@@ -26,6 +26,8 @@ type committee struct {
 	byzantineCount int
 	// heavyWeight, if not 0, is the configured weight of each member of lineage-0. All others have weight 1.
 	heavyWeight uint32
+	// retention, if not 0, also selects tiny segments and a tiny hot window.
+	retention time.Duration
 }
 
 type generatorKey struct {
@@ -48,6 +50,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			if c.retention > 0 {
+				shrinkArchive(configuration.Parameters, c.retention)
+			}
 			for _, validator := range configuration.GetValidators() {
 				if c.heavyWeight > 0 && validator.GetLineage() == "lineage-0" {
 					validator.Weight = c.heavyWeight

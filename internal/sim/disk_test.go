@@ -43,7 +43,7 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 func (n *node) openStore(files vfs.FS) (*storage.Store, *storage.Recovered, error) {
 	return storage.Open(storage.Options{
 		FS: unlockedFS{files}, Directory: dataDirectory, LogID: n.log.ID, Validator: n.validator,
-		SegmentBytes: segmentBytes, OpenIndex: storage.OpenMemoryIndex, Logger: n.logger,
+		SegmentBytes: segmentBytes, HotBytes: n.getHotBytes(), OpenIndex: storage.OpenMemoryIndex, Logger: n.logger,
 	})
 }
 

@@ -36,6 +36,7 @@ type node struct {
 	*simulation
 	index, validator int
 	logger           *slog.Logger
+	bucket           bucket
 	disk             disk
 	// process is nil while the node is down.
 	process *process
@@ -78,7 +79,7 @@ type process struct {
 }
 
 func (s *simulation) addNode(validator int) *node {
-	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}}
+	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}, bucket: bucket{files: vfs.NewMem()}}
 	n.logger = s.newLogger(n)
 	s.nodes = append(s.nodes, n)
 	s.nodesByValidator[validator] = append(s.nodesByValidator[validator], n)
@@ -104,7 +105,7 @@ func (n *node) start() {
 	}
 	p.store = store
 	if n.standby == p {
-		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Scheduler: p, Network: p, Logger: n.logger})
+		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
 		return
 	}
 	p.adversary = mustSucceed(adversary.New(adversary.Config{
@@ -112,6 +113,7 @@ func (n *node) start() {
 	}))
 	p.replica, err = replica.Start(replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p.adversary,
+		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(),
 		Judge: p.adversary.Judge, Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
 	})
 	if errors.Is(err, replica.ErrLaterEpoch) && n.disk.hasDamage {

@@ -52,7 +52,8 @@ func TestCatchUpUnderLoad(t *testing.T) {
 				victim.start()
 				victim.runUntilRepaired()
 				for _, decision := range s.checker.entries[:missedCount] {
-					if !victim.process.hasShard(victim.process.store, victim.process.epoch.GetEpoch(), decision.Entry.GetDecision().GetEncoding()) {
+					isSealed := decision.Index < victim.getArchiveStatus().GetSealedLogSize()
+					if !isSealed && !victim.process.hasShard(victim.process.store, victim.process.epoch.GetEpoch(), decision.Entry.GetDecision().GetEncoding()) {
 						s.failf("%v reports a complete history without the shard of entry %d", victim, decision.Index)
 					}
 				}

@@ -90,6 +90,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 		s.checkEvidenceIsRetrievable()
 	}
 	s.checkHistoryIsComplete()
+	s.checkSealedHistory()
 	return nil
 }
 

@@ -79,16 +79,20 @@ func (d directory) readSuffix(name string, offset int64) ([]byte, error) {
 }
 
 // writeChecksummed replaces the named file atomically with a version byte, payload and a checksum.
-// The replacement is durable after the next sync of the directory.
 func (d directory) writeChecksummed(name string, payload []byte) error {
 	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), formatVersion), payload...)
 	data = binary.BigEndian.AppendUint32(data, computeChecksum(0, data))
+	return d.replaceFile(name, data)
+}
+
+// replaceFile replaces the named file atomically. The replacement is durable after the next sync of the directory.
+func (d directory) replaceFile(name string, data []byte) error {
 	temporaryPath := d.getPath(name + temporarySuffix)
 	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.SyncData()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

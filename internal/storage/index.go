@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,8 @@ func isLess(a, b indexValue) bool { return bytes.Compare(a[:], b[:]) < 0 }
 type Index interface {
 	findValue(indexKey) (value indexValue, isFound bool, err error)
 	writeValues([]update[indexKey, indexValue]) error
+	// removeBelow deletes the keys that are smaller than end.
+	removeBelow(end indexKey) error
 	// sync makes all earlier writes durable. A crash keeps a prefix of the later ones.
 	sync() error
 	close() error
@@ -58,29 +61,54 @@ func (s *Store) deriveKey(kind keyKind, digest signing.Digest) indexKey {
 
 // putKey queues an index update. The caller holds s.mutex.
 func (s *Store) putKey(kind keyKind, digest signing.Digest, value indexValue) {
-	key := s.deriveKey(kind, digest)
+	key := makePartitionKey(s.window.Partitions[len(s.window.Partitions)-1].Number, s.deriveKey(kind, digest))
 	if existing, isBuffered := s.keys.values[key]; !isBuffered || isLess(value, existing) {
 		s.keys.putValue(key, value)
 		s.storedBytes += uint64(len(key) + len(value))
 	}
 }
 
-// findKey returns the smallest value in the buffer and the index, or ErrNotFound.
+// makePartitionKey replaces the first 32 bits of key, so that the keys of one partition are adjacent.
+func makePartitionKey(partitionNumber uint32, key indexKey) indexKey {
+	binary.BigEndian.PutUint32(key[:], partitionNumber)
+	return key
+}
+
+// findKey returns the smallest value in the first partition that has the key, or ErrNotFound.
+// It searches for an entry from the oldest partition on, and for anything else from the newest.
 func (s *Store) findKey(kind keyKind, digest signing.Digest) (indexValue, error) {
 	s.mutex.Lock()
-	key := s.deriveKey(kind, digest)
-	buffered, isBuffered := s.keys.values[key]
+	key, partitions := s.deriveKey(kind, digest), s.window.Partitions
 	s.mutex.Unlock()
-	stored, isStored, err := s.index.findValue(key)
-	switch {
-	case err != nil:
-		return indexValue{}, fmt.Errorf("look up %s: %w", digest, err)
-	case isStored && (!isBuffered || isLess(stored, buffered)):
-		return stored, nil
-	case isBuffered:
-		return buffered, nil
+	searchOrder := slices.Backward(partitions)
+	if kind == keyProposal || kind == keyIdempotency {
+		searchOrder = slices.All(partitions)
+	}
+	for _, searched := range searchOrder {
+		value, isFound, err := s.findValue(kind, makePartitionKey(searched.Number, key))
+		if err != nil {
+			return indexValue{}, fmt.Errorf("look up %s: %w", digest, err)
+		} else if isFound {
+			return value, nil
+		}
 	}
 	return indexValue{}, ErrNotFound
+}
+
+// findValue returns the smallest value in the buffer and the index.
+func (s *Store) findValue(kind keyKind, key indexKey) (indexValue, bool, error) {
+	s.mutex.Lock()
+	buffered, isBuffered := s.keys.values[key]
+	isLatest := isBuffered && kind == keyShard && s.unindexedSegments <= s.window.Partitions[0].FirstSegment
+	s.mutex.Unlock()
+	if isLatest {
+		return buffered, true, nil
+	}
+	stored, isStored, err := s.index.findValue(key)
+	if isStored && (!isBuffered || isLess(stored, buffered)) {
+		return stored, true, err
+	}
+	return buffered, isBuffered, err
 }
 
 func encodeNumber(number uint64) (value indexValue) {

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +54,21 @@ func (m *memoryIndex) writeValues(updates []update[indexKey, indexValue]) error 
 			m.pairs = append(append(m.pairs, pending.key[:]...), pending.value[:]...)
 		}
 	}
+	return nil
+}
+
+func (m *memoryIndex) removeBelow(end indexKey) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var kept []byte
+	for pair := range slices.Chunk(m.pairs, indexPairBytes) {
+		if bytes.Compare(pair, end[:]) < 0 {
+			delete(m.values, indexKey(pair))
+		} else {
+			kept = append(kept, pair...)
+		}
+	}
+	m.pairs = kept
 	return nil
 }
 

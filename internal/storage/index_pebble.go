@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -115,6 +116,12 @@ func (p *pebbleIndex) writeValues(updates []update[indexKey, indexValue]) error 
 		}
 	}
 	return batch.Commit(pebble.NoSync)
+}
+
+// removeBelow drops whole tables, and so frees their space without a compaction.
+func (p *pebbleIndex) removeBelow(end indexKey) error {
+	err := p.db.Excise(context.Background(), pebble.KeyRange{Start: make([]byte, len(end)), End: end[:]})
+	return errors.Join(p.guard.getFailure(), err)
 }
 
 func (p *pebbleIndex) sync() error {

@@ -35,6 +35,7 @@ type manifest struct {
 	// IndexIncarnation changes when the index is lost, so that no older manifest trusts the new one.
 	IndexIncarnation  uint64 `json:"index_incarnation"`
 	UnindexedSegments uint32 `json:"unindexed_segments"`
+	Window            window `json:"window"`
 }
 
 func formatManifestName(generation uint64) string {

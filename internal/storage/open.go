@@ -32,6 +32,8 @@ type Options struct {
 	Validator int
 	// SegmentBytes is the size at which a log segment ends; the default is 32 MiB. It may change between runs.
 	SegmentBytes int64
+	// HotBytes is the size of the hot window; the default is DefaultHotBytes. It may change between runs.
+	HotBytes uint64
 	// Logger defaults to discarding all messages.
 	Logger *slog.Logger
 	// OpenIndex defaults to OpenPebbleIndex.
@@ -101,6 +103,7 @@ func newStore(options *Options) (*Store, error) {
 	store := &Store{
 		logger:    options.Logger,
 		lock:      lock,
+		hotBytes:  cmp.Or(options.HotBytes, DefaultHotBytes),
 		files:     files,
 		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes},
 		snapshots: &snapshotDirectory{directory: root.getChild(snapshotDirectoryName)},
@@ -159,6 +162,9 @@ func (s *Store) applyManifest(base *manifest) error {
 	s.setTree(tree)
 	s.height, s.safety, s.storedBytes = base.Height, base.Safety, base.StoredBytes
 	s.entryGaps, s.blockGaps = base.EntryGaps, base.BlockGaps
+	if s.window = base.Window; len(s.window.Partitions) == 0 {
+		s.window.Partitions = []partition{{}}
+	}
 	s.indexIncarnation, s.unindexedSegments = base.IndexIncarnation, base.UnindexedSegments
 	return nil
 }

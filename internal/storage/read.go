@@ -41,7 +41,7 @@ func (s *Store) GetRationale(digest signing.Digest) ([]byte, error) {
 }
 
 // FindProposal returns the lowest index of an entry with the proposal ID. ErrNotFound is conclusive
-// only if GetEntryGap reported no gap before the call.
+// only for the entries above the floor, and only if GetEntryGap reported no gap before the call.
 func (s *Store) FindProposal(id signing.Digest) (uint64, error) { return s.findEntry(keyProposal, id) }
 
 // FindKey is FindProposal for the digest of a client and an idempotency key.
@@ -96,7 +96,7 @@ func (s *Store) readBlock(height uint64) (*pb.Block, error) {
 		err = fmt.Errorf("%w: record has height %d", ErrCorrupt, block.GetHeader().GetHeight())
 	}
 	if err != nil {
-		return nil, s.registerLoss(&s.blockGaps, "block", height, err)
+		return nil, s.registerBlockLoss(height, err)
 	}
 	return block, nil
 }
@@ -135,7 +135,7 @@ func (s *Store) readEntry(index uint64) ([]byte, error) {
 		payload, err = cutKey(payload, binary.BigEndian.AppendUint64(nil, index))
 	}
 	if err != nil {
-		return nil, s.registerLoss(&s.entryGaps, "entry", index, err)
+		return nil, s.registerEntryLoss(index, err)
 	}
 	return payload, nil
 }
@@ -175,10 +175,21 @@ func markCorrupt(err error) error {
 	return err
 }
 
-// registerLoss classifies a failed read of the entry or block with the given number. Data loss
-// inside a gap is ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
-func (s *Store) registerLoss(gaps *gapSet, noun string, number uint64, cause error) error {
+func (s *Store) registerEntryLoss(index uint64, cause error) error {
+	return s.registerLoss(&s.entryGaps, s.GetFloor().Index, "entry", index, cause)
+}
+
+func (s *Store) registerBlockLoss(height uint64, cause error) error {
+	return s.registerLoss(&s.blockGaps, s.GetFloor().Height, "block", height, cause)
+}
+
+// registerLoss classifies a failed read of the entry or block with the given number. Data loss below
+// floor is ErrArchived, and inside a gap ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
+func (s *Store) registerLoss(gaps *gapSet, floor uint64, noun string, number uint64, cause error) error {
 	if isDataLoss(cause) {
+		if number < floor {
+			return fmt.Errorf("%s %d: %w", noun, number, ErrArchived)
+		}
 		s.mutex.Lock()
 		isKnown := gaps.containsValue(number)
 		gaps.addRange(number, number+1)

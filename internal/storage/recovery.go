@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxMissingSegments is the number of consecutive absent segments that ends the scan. Listing the
-	// directory instead would take time proportional to history.
+	// directory instead would take time proportional to the hot window.
 	maxMissingSegments = 16
 	// maxRecoveredBytes bounds Recovered.Blocks when the scan is long because every manifest is lost.
 	// The oldest blocks are dropped; peers have them.
@@ -67,6 +67,14 @@ func (r *logRecovery) scanSegments() (nextSegment uint32, err error) {
 		nextSegment = r.base.LogEnd.getSegment() + 1
 	}
 	start := r.base.ScanStart
+	if r.base.Generation == 0 { // No manifest says which segments were evicted.
+		numbers, err := r.store.log.directory.listFileNumbers()
+		if err != nil {
+			return 0, err
+		} else if len(numbers) > 0 {
+			start, nextSegment = makeAddress(uint32(numbers[0]), 0), uint32(numbers[0])
+		}
+	}
 	for missingCount := 0; missingCount < maxMissingSegments; start = makeAddress(start.getSegment()+1, 0) {
 		hasData, err := r.scanSegment(start)
 		switch {

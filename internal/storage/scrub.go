@@ -19,17 +19,17 @@ const (
 // ScrubCursor is the next entry index and block height to verify. The zero value is the beginning.
 type ScrubCursor struct{ Index, Height uint64 }
 
-// Scrub verifies a bounded run of entries, tree nodes and blocks, and returns the next cursor, whose
+// Scrub verifies a bounded run of entries, tree nodes and blocks above the floor, and returns the next cursor, whose
 // fields wrap to 0 at the end of the log. Damage becomes a gap, not an error; data in a gap that
 // proves intact leaves the gap. After the loss of the index, each call also restores the keys of the
 // shards and rationales in one log segment.
 func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	height, logSize := s.getProgress()
-	next := cursor
+	next, floor := cursor, s.GetFloor()
 	err := s.runWrite(func() error {
 		var entryErr, blockErr error
-		next.Index, entryErr = scrubRange(cursor.Index, logSize, scrubEntryCount, s.scrubEntry)
-		next.Height, blockErr = scrubRange(max(cursor.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
+		next.Index, entryErr = scrubRange(max(cursor.Index, floor.Index), logSize, scrubEntryCount, s.scrubEntry)
+		next.Height, blockErr = scrubRange(max(cursor.Height, floor.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
 		return errors.Join(entryErr, blockErr, s.reindexSegment())
 	})
 	return next, err
@@ -62,7 +62,7 @@ func (s *Store) scrubEntry(index uint64) error {
 		return err
 	}
 	if !bytes.Equal(hashes[0], hashLeaf(encoded)) {
-		return s.registerLoss(&s.entryGaps, "entry", index, fmt.Errorf("%w: leaf hash mismatch", ErrCorrupt))
+		return s.registerEntryLoss(index, fmt.Errorf("%w: leaf hash mismatch", ErrCorrupt))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -90,9 +90,9 @@ func (s *Store) scrubBlock(height uint64) error {
 // reindexSegment indexes the newest log segment that the index does not cover, if there is one.
 func (s *Store) reindexSegment() error {
 	s.mutex.Lock()
-	count := s.unindexedSegments
+	count, firstSegment := s.unindexedSegments, s.window.Partitions[0].FirstSegment
 	s.mutex.Unlock()
-	if count == 0 {
+	if count <= firstSegment {
 		return nil
 	}
 	if _, _, err := s.log.scanSegment(makeAddress(count-1, 0), s.indexRecord); err != nil && !isDataLoss(err) {

@@ -35,7 +35,11 @@ func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {
 	if err := s.syncDerived(); err != nil {
 		return err
 	}
+	previous := s.snapshots.current
 	if err := s.snapshots.writeSnapshot(captured, parts); err != nil {
+		return err
+	}
+	if err := s.removeEvicted(previous.Window); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -73,6 +77,7 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 			captured.ScanStart = min(captured.ScanStart, block.address)
 		}
 	}
+	s.advanceWindow(captured)
 	s.putKey(keyGeneration, makeGenerationDigest(s.indexIncarnation), encodeNumber(^captured.Generation))
 	return captured, nil
 }

@@ -16,6 +16,8 @@ import (
 var (
 	// ErrNotFound means that the store never had the data, or that the data lies in a known gap.
 	ErrNotFound = errors.New("not found in storage")
+	// ErrArchived is the ErrNotFound of data below the floor.
+	ErrArchived = fmt.Errorf("%w: it is in the archive", ErrNotFound)
 	// ErrCorrupt means that stored data is damaged or lost. For entries, tree nodes and blocks the
 	// store has registered a gap; a shard or rationale is repaired by appending it again.
 	ErrCorrupt = errors.New("stored data is corrupt")
@@ -23,8 +25,12 @@ var (
 	ErrClosed = errors.New("storage is closed")
 )
 
-// cachedSlotCount is the number of written slots that stay in memory: three per entry.
-const cachedSlotCount = 3 * 2048
+// The latest written slots and keys stay in memory, three of each per entry. The keys spare the archive an index
+// lookup for each shard.
+const (
+	cachedSlotCount = 3 * 2048
+	cachedKeyCount  = 3 * 8192
+)
 
 // storedBlock describes a block above the latest snapshot.
 type storedBlock struct {
@@ -43,15 +49,17 @@ type Store struct {
 	index     Index
 	snapshots *snapshotDirectory
 	keyCipher cipher.Block
+	hotBytes  uint64
 
 	// The mutexes are listed in locking order.
 	closeMutex    sync.RWMutex // read-locked by every blocking method
 	isClosed      bool
-	snapshotMutex sync.Mutex // guards snapshots and indexIncarnation
+	snapshotMutex sync.Mutex // guards snapshots and the next two fields
 	flushMutex    sync.Mutex // serializes writes of derived data
 	syncMutex     sync.Mutex // serializes writes of the log
 
-	indexIncarnation uint64
+	indexIncarnation      uint64
+	removedPartitionCount uint32
 
 	mutex             sync.Mutex // guards the fields below; never held during I/O
 	failure           error
@@ -67,6 +75,8 @@ type Store struct {
 	blockGaps         gapSet
 	unindexedSegments uint32 // the index may lack the shards and rationales of segments below this
 	storedBytes       uint64
+	window            window
+	archived          Position
 }
 
 // runRead runs a blocking operation unless the store is closed, and delays Close until it returns.
@@ -149,7 +159,7 @@ func (s *Store) flushDerived() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.slots.markWritten(len(slots), cachedSlotCount)
-		s.keys.markWritten(len(keys), 0)
+		s.keys.markWritten(len(keys), cachedKeyCount)
 		return nil
 	})
 }
@@ -162,8 +172,8 @@ func (s *Store) writeBuffered() error {
 	return s.flushDerived()
 }
 
-// GetStoredBytes returns the size of the log, the slots and the index pairs, without snapshots and
-// Pebble's overhead. It does not block.
+// GetStoredBytes returns the bytes ever written to the log, the slots and the index pairs, without
+// snapshots and Pebble's overhead. It does not block.
 func (s *Store) GetStoredBytes() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

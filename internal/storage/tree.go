@@ -57,12 +57,30 @@ func (s *Store) readNodes(nodes []compact.NodeID) ([][]byte, error) {
 	values, hashes := make([]slotValue, len(nodes)), make([][]byte, len(nodes))
 	for i, node := range nodes {
 		var err error
-		if values[i], err = s.readSlot(getNodeSlot(node)); err != nil {
-			return nil, s.registerLoss(&s.entryGaps, "entry", getLastLeaf(node), fmt.Errorf("tree level %d: %w", node.Level, err))
+		if values[i], err = s.readSlot(getNodeSlot(node)); err == nil {
+			hashes[i] = values[i][:]
+			continue
 		}
-		hashes[i] = values[i][:]
+		s.mutex.Lock()
+		hashes[i] = s.findEvictedNode(node)
+		s.mutex.Unlock()
+		if hashes[i] == nil {
+			return nil, s.registerEntryLoss(getLastLeaf(node), fmt.Errorf("tree level %d: %w", node.Level, err))
+		}
 	}
 	return hashes, nil
+}
+
+// GetNodes returns the hashes of tree nodes.
+func (s *Store) GetNodes(nodes []compact.NodeID) ([][]byte, error) {
+	return runRead(s, func() ([][]byte, error) {
+		for _, node := range nodes {
+			if err := s.checkLogSize(getLastLeaf(node) + 1); err != nil {
+				return nil, err
+			}
+		}
+		return s.readNodes(nodes)
+	})
 }
 
 func (s *Store) checkLogSize(logSize uint64) error {

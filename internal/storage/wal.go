@@ -54,14 +54,26 @@ func (w *writeAheadLog) appendRecord(kind recordKind, appendPayload func([]byte)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.current.start.getOffset()+int64(len(w.current.data)) >= w.segmentBytes {
-		w.sealChunk()
-		w.current.start = makeAddress(w.current.start.getSegment()+1, 0)
+		w.endSegment()
 	}
 	offset := len(w.current.data)
 	w.current.data = appendPayload(append(w.current.data, make([]byte, recordHeaderBytes)...))
 	start, encoded := w.current.start+address(offset), w.current.data[offset:]
 	w.marker.sealRecord(encoded, start, kind)
 	return location{start, uint32(len(encoded))}
+}
+
+// startSegment directs later appends to a new segment, and returns its number.
+func (w *writeAheadLog) startSegment() uint32 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.endSegment()
+	return w.current.start.getSegment()
+}
+
+func (w *writeAheadLog) endSegment() {
+	w.sealChunk()
+	w.current.start = makeAddress(w.current.start.getSegment()+1, 0)
 }
 
 func (w *writeAheadLog) sealChunk() {

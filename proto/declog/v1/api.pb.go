@@ -671,6 +671,138 @@ func (x *ReadLogResponse) GetRange() *EntryRange {
 	return nil
 }
 
+type SearchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Query *SearchQuery           `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// Half-open range of entries. An end_index of 0 is the end of the validator's log.
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndIndex   uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// Upper bound of the number of results; 0 leaves it to the validator, which returns at most 64.
+	MaxCount      uint32 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchRequest) Reset() {
+	*x = SearchRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchRequest) ProtoMessage() {}
+
+func (x *SearchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
+func (*SearchRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SearchRequest) GetQuery() *SearchQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+type SearchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of index.
+	Certificates []*Certificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The first_index of the next request. The search is complete once it reaches end_index.
+	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	EndIndex      uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResponse) Reset() {
+	*x = SearchResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResponse) ProtoMessage() {}
+
+func (x *SearchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
+func (*SearchResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SearchResponse) GetCertificates() []*Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 type GetEvidenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -684,7 +816,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +828,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +841,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEvidenceRequest) GetIndex() uint64 {
@@ -744,7 +876,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +888,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +901,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetEvidenceResponse) GetManifest() *Manifest {
@@ -789,14 +921,16 @@ func (x *GetEvidenceResponse) GetContents() [][]byte {
 type GetRationaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Vote.rationale_digest.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The index of the vote's entry. Without it, only the hot window is searched.
+	Index         *uint64 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRationaleRequest) Reset() {
 	*x = GetRationaleRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +942,7 @@ func (x *GetRationaleRequest) String() string {
 func (*GetRationaleRequest) ProtoMessage() {}
 
 func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +955,7 @@ func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleRequest.ProtoReflect.Descriptor instead.
 func (*GetRationaleRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRationaleRequest) GetDigest() []byte {
@@ -829,6 +963,13 @@ func (x *GetRationaleRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *GetRationaleRequest) GetIndex() uint64 {
+	if x != nil && x.Index != nil {
+		return *x.Index
+	}
+	return 0
 }
 
 type GetRationaleResponse struct {
@@ -840,7 +981,7 @@ type GetRationaleResponse struct {
 
 func (x *GetRationaleResponse) Reset() {
 	*x = GetRationaleResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +993,7 @@ func (x *GetRationaleResponse) String() string {
 func (*GetRationaleResponse) ProtoMessage() {}
 
 func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1006,7 @@ func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleResponse.ProtoReflect.Descriptor instead.
 func (*GetRationaleResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRationaleResponse) GetText() []byte {
@@ -892,7 +1033,7 @@ type JudgeCaseRequest struct {
 
 func (x *JudgeCaseRequest) Reset() {
 	*x = JudgeCaseRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1045,7 @@ func (x *JudgeCaseRequest) String() string {
 func (*JudgeCaseRequest) ProtoMessage() {}
 
 func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1058,7 @@ func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseRequest.ProtoReflect.Descriptor instead.
 func (*JudgeCaseRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JudgeCaseRequest) GetChange() *Change {
@@ -967,7 +1108,7 @@ type JudgeCaseResponse struct {
 
 func (x *JudgeCaseResponse) Reset() {
 	*x = JudgeCaseResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1120,7 @@ func (x *JudgeCaseResponse) String() string {
 func (*JudgeCaseResponse) ProtoMessage() {}
 
 func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1133,7 @@ func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseResponse.ProtoReflect.Descriptor instead.
 func (*JudgeCaseResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JudgeCaseResponse) GetVote() *Vote {
@@ -1018,7 +1159,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1171,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1184,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetFaultsRequest) GetFaults() *Faults {
@@ -1061,7 +1202,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1214,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1227,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 type GetEpochsRequest struct {
@@ -1099,7 +1240,7 @@ type GetEpochsRequest struct {
 
 func (x *GetEpochsRequest) Reset() {
 	*x = GetEpochsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1252,7 @@ func (x *GetEpochsRequest) String() string {
 func (*GetEpochsRequest) ProtoMessage() {}
 
 func (x *GetEpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1265,7 @@ func (x *GetEpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetEpochsRequest) GetKnownEpoch() uint64 {
@@ -1142,7 +1283,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1295,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1308,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 type GetStatusResponse struct {
@@ -1191,14 +1332,15 @@ type GetStatusResponse struct {
 	// A membership change is ordered, so no proposal is admitted until the next epoch.
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
 	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
-	MissingShards uint64 `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	MissingShards uint64         `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1352,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1365,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -1324,6 +1466,13 @@ func (x *GetStatusResponse) GetMissingShards() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 // ResourceUsage holds the counters of a validator process since its start.
 type ResourceUsage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1338,7 +1487,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1499,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1512,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -1419,7 +1568,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[22]
+	mi := &file_declog_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1580,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[22]
+	mi := &file_declog_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1593,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -1486,7 +1635,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1526,16 +1675,29 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\n" +
 	"checkpoint\x12+\n" +
 	"\x11consistency_proof\x18\x02 \x03(\fR\x10consistencyProof\x12+\n" +
-	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"l\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"\x98\x01\n" +
+	"\rSearchRequest\x12,\n" +
+	"\x05query\x18\x01 \x01(\v2\x16.declog.v1.SearchQueryR\x05query\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x1b\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\x88\x01\n" +
+	"\x0eSearchResponse\x12:\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x16.declog.v1.CertificateR\fcertificates\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x1b\n" +
+	"\tend_index\x18\x03 \x01(\x04R\bendIndex\"l\n" +
 	"\x12GetEvidenceRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +
 	"\rmanifest_only\x18\x03 \x01(\bR\fmanifestOnly\"b\n" +
 	"\x13GetEvidenceResponse\x12/\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
-	"\bcontents\x18\x02 \x03(\fR\bcontents\"-\n" +
+	"\bcontents\x18\x02 \x03(\fR\bcontents\"R\n" +
 	"\x13GetRationaleRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\"*\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x19\n" +
+	"\x05index\x18\x02 \x01(\x04H\x00R\x05index\x88\x01\x01B\b\n" +
+	"\x06_index\"*\n" +
 	"\x14GetRationaleResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\"\xe2\x01\n" +
 	"\x10JudgeCaseRequest\x12)\n" +
@@ -1553,7 +1715,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xed\x03\n" +
+	"\x10GetStatusRequest\"\xa1\x04\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1569,7 +1731,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
 	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
-	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\"\xc6\x01\n" +
+	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x122\n" +
+	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\"\xc6\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -1588,11 +1751,12 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xc6\x06\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x85\a\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
-	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12L\n" +
+	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12=\n" +
+	"\x06Search\x12\x18.declog.v1.SearchRequest\x1a\x19.declog.v1.SearchResponse\x12L\n" +
 	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
 	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12O\n" +
 	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12[\n" +
@@ -1617,7 +1781,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
@@ -1630,79 +1794,88 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*GetDecisionResponse)(nil),      // 8: declog.v1.GetDecisionResponse
 	(*ReadLogRequest)(nil),           // 9: declog.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),          // 10: declog.v1.ReadLogResponse
-	(*GetEvidenceRequest)(nil),       // 11: declog.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),      // 12: declog.v1.GetEvidenceResponse
-	(*GetRationaleRequest)(nil),      // 13: declog.v1.GetRationaleRequest
-	(*GetRationaleResponse)(nil),     // 14: declog.v1.GetRationaleResponse
-	(*JudgeCaseRequest)(nil),         // 15: declog.v1.JudgeCaseRequest
-	(*JudgeCaseResponse)(nil),        // 16: declog.v1.JudgeCaseResponse
-	(*SetFaultsRequest)(nil),         // 17: declog.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 18: declog.v1.SetFaultsResponse
-	(*GetEpochsRequest)(nil),         // 19: declog.v1.GetEpochsRequest
-	(*GetStatusRequest)(nil),         // 20: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 21: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),            // 22: declog.v1.ResourceUsage
-	(*Faults)(nil),                   // 23: declog.v1.Faults
-	(*SignedProposal)(nil),           // 24: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 25: declog.v1.Evidence
-	(*Certificate)(nil),              // 26: declog.v1.Certificate
-	(*SignedAction)(nil),             // 27: declog.v1.SignedAction
-	(*ConfigurationVersion)(nil),     // 28: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 29: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 30: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 31: declog.v1.EntryRange
-	(*Manifest)(nil),                 // 32: declog.v1.Manifest
-	(*Change)(nil),                   // 33: declog.v1.Change
-	(*Policy)(nil),                   // 34: declog.v1.Policy
-	(*Vote)(nil),                     // 35: declog.v1.Vote
-	(*EpochChain)(nil),               // 36: declog.v1.EpochChain
+	(*SearchRequest)(nil),            // 11: declog.v1.SearchRequest
+	(*SearchResponse)(nil),           // 12: declog.v1.SearchResponse
+	(*GetEvidenceRequest)(nil),       // 13: declog.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 14: declog.v1.GetEvidenceResponse
+	(*GetRationaleRequest)(nil),      // 15: declog.v1.GetRationaleRequest
+	(*GetRationaleResponse)(nil),     // 16: declog.v1.GetRationaleResponse
+	(*JudgeCaseRequest)(nil),         // 17: declog.v1.JudgeCaseRequest
+	(*JudgeCaseResponse)(nil),        // 18: declog.v1.JudgeCaseResponse
+	(*SetFaultsRequest)(nil),         // 19: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 20: declog.v1.SetFaultsResponse
+	(*GetEpochsRequest)(nil),         // 21: declog.v1.GetEpochsRequest
+	(*GetStatusRequest)(nil),         // 22: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 23: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),            // 24: declog.v1.ResourceUsage
+	(*Faults)(nil),                   // 25: declog.v1.Faults
+	(*SignedProposal)(nil),           // 26: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 27: declog.v1.Evidence
+	(*Certificate)(nil),              // 28: declog.v1.Certificate
+	(*SignedAction)(nil),             // 29: declog.v1.SignedAction
+	(*ConfigurationVersion)(nil),     // 30: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 31: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 32: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 33: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 34: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 35: declog.v1.Manifest
+	(*Change)(nil),                   // 36: declog.v1.Change
+	(*Policy)(nil),                   // 37: declog.v1.Policy
+	(*Vote)(nil),                     // 38: declog.v1.Vote
+	(*ArchiveStatus)(nil),            // 39: declog.v1.ArchiveStatus
+	(*EpochChain)(nil),               // 40: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	24, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	25, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	26, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	27, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	26, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	28, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	29, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	26, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	27, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	28, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	29, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	28, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	30, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	31, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
 	0,  // 7: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	26, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	30, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	31, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	32, // 11: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	33, // 12: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	25, // 13: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	34, // 14: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	35, // 15: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	23, // 16: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	22, // 17: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	1,  // 18: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	7,  // 19: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	9,  // 20: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	11, // 21: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	13, // 22: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 23: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 24: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	20, // 25: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	15, // 26: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	19, // 27: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	17, // 28: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 29: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	8,  // 30: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	10, // 31: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	12, // 32: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	14, // 33: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 34: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 35: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	21, // 36: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	16, // 37: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	36, // 38: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	18, // 39: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	28, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	32, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	33, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	34, // 11: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	28, // 12: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	35, // 13: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	36, // 14: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	27, // 15: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	37, // 16: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	38, // 17: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	25, // 18: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	24, // 19: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	39, // 20: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	1,  // 21: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	7,  // 22: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	9,  // 23: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	11, // 24: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	13, // 25: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	15, // 26: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 27: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 28: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	22, // 29: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	17, // 30: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	21, // 31: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	19, // 32: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 33: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	8,  // 34: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	10, // 35: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	12, // 36: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	14, // 37: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	16, // 38: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 39: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 40: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	23, // 41: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	18, // 42: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	40, // 43: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	20, // 44: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1710,6 +1883,7 @@ func file_declog_v1_api_proto_init() {
 	if File_declog_v1_api_proto != nil {
 		return
 	}
+	file_declog_v1_archive_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
@@ -1720,13 +1894,14 @@ func file_declog_v1_api_proto_init() {
 		(*GetDecisionRequest_ProposalId)(nil),
 		(*GetDecisionRequest_ResolutionOf)(nil),
 	}
+	file_declog_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

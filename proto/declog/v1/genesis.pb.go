@@ -165,6 +165,7 @@ type Configuration struct {
 	Parameters     *Parameters `protobuf:"bytes,7,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	// Without operators, the configuration never changes.
 	Operators     *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
+	LegalHolds    []*LegalHold `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +252,13 @@ func (x *Configuration) GetParameters() *Parameters {
 func (x *Configuration) GetOperators() *OperatorSet {
 	if x != nil {
 		return x.Operators
+	}
+	return nil
+}
+
+func (x *Configuration) GetLegalHolds() []*LegalHold {
+	if x != nil {
+		return x.LegalHolds
 	}
 	return nil
 }
@@ -688,8 +696,10 @@ type Parameters struct {
 	LeaderTimeoutMs int64 `protobuf:"varint,12,opt,name=leader_timeout_ms,json=leaderTimeoutMs,proto3" json:"leader_timeout_ms,omitempty"`
 	// An entry authorizes its change for this time after its ledger time.
 	ExecutionWindowMs int64 `protobuf:"varint,13,opt,name=execution_window_ms,json=executionWindowMs,proto3" json:"execution_window_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent for the default values.
+	Archive       *ArchiveParameters `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Parameters) Reset() {
@@ -811,6 +821,13 @@ func (x *Parameters) GetExecutionWindowMs() int64 {
 		return x.ExecutionWindowMs
 	}
 	return 0
+}
+
+func (x *Parameters) GetArchive() *ArchiveParameters {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // Policy defines one domain: which changes belong to it and what an endorsement must cite.
@@ -1308,6 +1325,122 @@ func (x *LineageProfile) GetAbstentionBudget() uint64 {
 	return 0
 }
 
+type ArchiveParameters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of one validator's object, before compression, at which a segment ends.
+	SegmentBytes uint64 `protobuf:"varint,1,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	// How long after a decision its idempotency key is recognized, if that exceeds max_proposal_lifetime_ms.
+	IdempotencyWindowMs int64 `protobuf:"varint,2,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3" json:"idempotency_window_ms,omitempty"`
+	// At least three years, unless the log is a simulation.
+	RetentionMs   int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveParameters) Reset() {
+	*x = ArchiveParameters{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveParameters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveParameters) ProtoMessage() {}
+
+func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
+func (*ArchiveParameters) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ArchiveParameters) GetSegmentBytes() uint64 {
+	if x != nil {
+		return x.SegmentBytes
+	}
+	return 0
+}
+
+func (x *ArchiveParameters) GetIdempotencyWindowMs() int64 {
+	if x != nil {
+		return x.IdempotencyWindowMs
+	}
+	return 0
+}
+
+func (x *ArchiveParameters) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+// LegalHold keeps retention from deleting the entry at first_index and all later ones.
+type LegalHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegalHold) Reset() {
+	*x = LegalHold{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegalHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegalHold) ProtoMessage() {}
+
+func (x *LegalHold) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
+func (*LegalHold) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LegalHold) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LegalHold) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
@@ -1320,7 +1453,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\x9a\x03\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xd1\x03\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -1333,7 +1466,9 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\a \x01(\v2\x15.declog.v1.ParametersR\n" +
 	"parameters\x124\n" +
-	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\"Z\n" +
+	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\x125\n" +
+	"\vlegal_holds\x18\x14 \x03(\v2\x14.declog.v1.LegalHoldR\n" +
+	"legalHolds\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"=\n" +
@@ -1370,7 +1505,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\bAttestor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xfe\x04\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xb6\x05\n" +
 	"\n" +
 	"Parameters\x12(\n" +
 	"\x10max_bundle_bytes\x18\x01 \x01(\x04R\x0emaxBundleBytes\x127\n" +
@@ -1387,7 +1522,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	" \x01(\x04R\x16snapshotIntervalBlocks\x12*\n" +
 	"\x11block_interval_ms\x18\v \x01(\x03R\x0fblockIntervalMs\x12*\n" +
 	"\x11leader_timeout_ms\x18\f \x01(\x03R\x0fleaderTimeoutMs\x12.\n" +
-	"\x13execution_window_ms\x18\r \x01(\x03R\x11executionWindowMs\"\xc7\x01\n" +
+	"\x13execution_window_ms\x18\r \x01(\x03R\x11executionWindowMs\x126\n" +
+	"\aarchive\x18\x14 \x01(\v2\x1c.declog.v1.ArchiveParametersR\aarchive\"\xc7\x01\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12 \n" +
@@ -1435,7 +1571,15 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x10wrong_rejections\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x0fwrongRejections\x126\n" +
 	"\vabstentions\x18\x04 \x01(\v2\x14.declog.v1.HistogramR\vabstentions\x12)\n" +
 	"\x10rejection_budget\x18\x05 \x01(\x04R\x0frejectionBudget\x12+\n" +
-	"\x11abstention_budget\x18\x06 \x01(\x04R\x10abstentionBudget*S\n" +
+	"\x11abstention_budget\x18\x06 \x01(\x04R\x10abstentionBudget\"\x8f\x01\n" +
+	"\x11ArchiveParameters\x12#\n" +
+	"\rsegment_bytes\x18\x01 \x01(\x04R\fsegmentBytes\x122\n" +
+	"\x15idempotency_window_ms\x18\x02 \x01(\x03R\x13idempotencyWindowMs\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\"@\n" +
+	"\tLegalHold\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex*S\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_PROPOSER\x10\x01\x12\x0f\n" +
@@ -1457,23 +1601,25 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_declog_v1_genesis_proto_goTypes = []any{
-	(Role)(0),              // 0: declog.v1.Role
-	(*Genesis)(nil),        // 1: declog.v1.Genesis
-	(*Configuration)(nil),  // 2: declog.v1.Configuration
-	(*OperatorSet)(nil),    // 3: declog.v1.OperatorSet
-	(*Operator)(nil),       // 4: declog.v1.Operator
-	(*Validator)(nil),      // 5: declog.v1.Validator
-	(*Membership)(nil),     // 6: declog.v1.Membership
-	(*Client)(nil),         // 7: declog.v1.Client
-	(*Attestor)(nil),       // 8: declog.v1.Attestor
-	(*Parameters)(nil),     // 9: declog.v1.Parameters
-	(*Policy)(nil),         // 10: declog.v1.Policy
-	(*Obligation)(nil),     // 11: declog.v1.Obligation
-	(*Histogram)(nil),      // 12: declog.v1.Histogram
-	(*Profile)(nil),        // 13: declog.v1.Profile
-	(*LineageProfile)(nil), // 14: declog.v1.LineageProfile
+	(Role)(0),                 // 0: declog.v1.Role
+	(*Genesis)(nil),           // 1: declog.v1.Genesis
+	(*Configuration)(nil),     // 2: declog.v1.Configuration
+	(*OperatorSet)(nil),       // 3: declog.v1.OperatorSet
+	(*Operator)(nil),          // 4: declog.v1.Operator
+	(*Validator)(nil),         // 5: declog.v1.Validator
+	(*Membership)(nil),        // 6: declog.v1.Membership
+	(*Client)(nil),            // 7: declog.v1.Client
+	(*Attestor)(nil),          // 8: declog.v1.Attestor
+	(*Parameters)(nil),        // 9: declog.v1.Parameters
+	(*Policy)(nil),            // 10: declog.v1.Policy
+	(*Obligation)(nil),        // 11: declog.v1.Obligation
+	(*Histogram)(nil),         // 12: declog.v1.Histogram
+	(*Profile)(nil),           // 13: declog.v1.Profile
+	(*LineageProfile)(nil),    // 14: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil), // 15: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),         // 16: declog.v1.LegalHold
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -1484,21 +1630,23 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	4,  // 8: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	5,  // 9: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	0,  // 10: declog.v1.Client.roles:type_name -> declog.v1.Role
-	11, // 11: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	12, // 12: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 13: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	14, // 14: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	12, // 15: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 16: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 17: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	4,  // 9: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	5,  // 10: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	0,  // 11: declog.v1.Client.roles:type_name -> declog.v1.Role
+	15, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	11, // 13: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	12, // 14: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 15: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	14, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	12, // 17: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 18: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 19: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1512,7 +1660,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -218,6 +218,8 @@ type Operation struct {
 	//	*Operation_Resume
 	//	*Operation_SetOperators
 	//	*Operation_SetMembership
+	//	*Operation_PlaceHold
+	//	*Operation_ReleaseHold
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +379,24 @@ func (x *Operation) GetSetMembership() *MembershipChange {
 	return nil
 }
 
+func (x *Operation) GetPlaceHold() *LegalHold {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_PlaceHold); ok {
+			return x.PlaceHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetReleaseHold() string {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_ReleaseHold); ok {
+			return x.ReleaseHold
+		}
+	}
+	return ""
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -440,6 +460,15 @@ type Operation_SetMembership struct {
 	SetMembership *MembershipChange `protobuf:"bytes,20,opt,name=set_membership,json=setMembership,proto3,oneof"`
 }
 
+type Operation_PlaceHold struct {
+	// Adds a legal hold, or replaces the one with its name.
+	PlaceHold *LegalHold `protobuf:"bytes,21,opt,name=place_hold,json=placeHold,proto3,oneof"`
+}
+
+type Operation_ReleaseHold struct {
+	ReleaseHold string `protobuf:"bytes,22,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+}
+
 func (*Operation_SetPolicy) isOperation_Body() {}
 
 func (*Operation_InstallProfile) isOperation_Body() {}
@@ -465,6 +494,10 @@ func (*Operation_Resume) isOperation_Body() {}
 func (*Operation_SetOperators) isOperation_Body() {}
 
 func (*Operation_SetMembership) isOperation_Body() {}
+
+func (*Operation_PlaceHold) isOperation_Body() {}
+
+func (*Operation_ReleaseHold) isOperation_Body() {}
 
 // MembershipChange is the complete committee of the next epoch.
 type MembershipChange struct {
@@ -1191,6 +1224,8 @@ type ConfigurationHeader struct {
 	DomainsDigest []byte `protobuf:"bytes,9,opt,name=domains_digest,json=domainsDigest,proto3" json:"domains_digest,omitempty"`
 	// Empty in the first epoch.
 	MembershipDigest []byte `protobuf:"bytes,20,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
+	// Empty without legal holds.
+	LegalHoldsDigest []byte `protobuf:"bytes,21,opt,name=legal_holds_digest,json=legalHoldsDigest,proto3" json:"legal_holds_digest,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1291,6 +1326,13 @@ func (x *ConfigurationHeader) GetDomainsDigest() []byte {
 func (x *ConfigurationHeader) GetMembershipDigest() []byte {
 	if x != nil {
 		return x.MembershipDigest
+	}
+	return nil
+}
+
+func (x *ConfigurationHeader) GetLegalHoldsDigest() []byte {
+	if x != nil {
+		return x.LegalHoldsDigest
 	}
 	return nil
 }
@@ -1579,7 +1621,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xd8\x05\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xb4\x06\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -1597,7 +1639,10 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	" \x01(\v2\x17.declog.v1.JudgeVersionH\x00R\x0fsetJudgeVersion\x125\n" +
 	"\x06resume\x18\v \x01(\v2\x1b.declog.v1.SuspensionRecordH\x00R\x06resume\x12=\n" +
 	"\rset_operators\x18\f \x01(\v2\x16.declog.v1.OperatorSetH\x00R\fsetOperators\x12D\n" +
-	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembershipB\x06\n" +
+	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembership\x125\n" +
+	"\n" +
+	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
+	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHoldB\x06\n" +
 	"\x04body\"h\n" +
 	"\x10MembershipChange\x12+\n" +
 	"\amembers\x18\x01 \x03(\v2\x11.declog.v1.MemberR\amembers\x12'\n" +
@@ -1654,7 +1699,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x96\x03\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xc4\x03\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -1668,7 +1713,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"route_root\x18\b \x01(\fR\trouteRoot\x12%\n" +
 	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\x12+\n" +
-	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\"Q\n" +
+	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\x12,\n" +
+	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"Y\n" +
@@ -1730,10 +1776,11 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*Client)(nil),                 // 22: declog.v1.Client
 	(*Attestor)(nil),               // 23: declog.v1.Attestor
 	(*OperatorSet)(nil),            // 24: declog.v1.OperatorSet
-	(*Validator)(nil),              // 25: declog.v1.Validator
-	(*Proposal)(nil),               // 26: declog.v1.Proposal
-	(*Configuration)(nil),          // 27: declog.v1.Configuration
-	(*Membership)(nil),             // 28: declog.v1.Membership
+	(*LegalHold)(nil),              // 25: declog.v1.LegalHold
+	(*Validator)(nil),              // 26: declog.v1.Validator
+	(*Proposal)(nil),               // 27: declog.v1.Proposal
+	(*Configuration)(nil),          // 28: declog.v1.Configuration
+	(*Membership)(nil),             // 29: declog.v1.Membership
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -1749,32 +1796,33 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	8,  // 10: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
 	24, // 11: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
 	3,  // 12: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	4,  // 13: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	25, // 14: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	26, // 15: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 16: declog.v1.Governance.action:type_name -> declog.v1.Action
-	10, // 17: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	12, // 18: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	27, // 19: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	13, // 20: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	28, // 21: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	24, // 22: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	10, // 23: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	6,  // 24: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	17, // 25: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	15, // 26: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	13, // 27: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	22, // 28: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	19, // 29: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	16, // 30: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	19, // 31: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	20, // 32: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	23, // 33: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 13: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	4,  // 14: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	26, // 15: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	27, // 16: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 17: declog.v1.Governance.action:type_name -> declog.v1.Action
+	10, // 18: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	12, // 19: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	28, // 20: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	13, // 21: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	29, // 22: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	24, // 23: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	10, // 24: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	6,  // 25: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	17, // 26: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	15, // 27: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	13, // 28: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	22, // 29: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	19, // 30: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	16, // 31: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	19, // 32: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	20, // 33: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	23, // 34: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -1803,6 +1851,8 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_Resume)(nil),
 		(*Operation_SetOperators)(nil),
 		(*Operation_SetMembership)(nil),
+		(*Operation_PlaceHold)(nil),
+		(*Operation_ReleaseHold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

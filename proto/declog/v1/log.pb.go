@@ -169,7 +169,9 @@ type Ballot struct {
 	// Digest of the IDs of the attempts that the statements refer to, in order.
 	AttemptIdsDigest []byte `protobuf:"bytes,7,opt,name=attempt_ids_digest,json=attemptIdsDigest,proto3" json:"attempt_ids_digest,omitempty"`
 	// An encoded SignedAction, or empty.
-	SignedAction  []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	SignedAction []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
+	// An encoded Segment of which the validator has stored its shard, or empty.
+	Segment       []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *Ballot) GetAttemptIdsDigest() []byte {
 func (x *Ballot) GetSignedAction() []byte {
 	if x != nil {
 		return x.SignedAction
+	}
+	return nil
+}
+
+func (x *Ballot) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
 	}
 	return nil
 }
@@ -1513,7 +1522,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xa2\x02\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbc\x02\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1524,7 +1533,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"statements\x18\x06 \x01(\fR\n" +
 	"statements\x12,\n" +
 	"\x12attempt_ids_digest\x18\a \x01(\fR\x10attemptIdsDigest\x12#\n" +
-	"\rsigned_action\x18\b \x01(\fR\fsignedAction\"\xaf\x01\n" +
+	"\rsigned_action\x18\b \x01(\fR\fsignedAction\x12\x18\n" +
+	"\asegment\x18\t \x01(\fR\asegment\"\xaf\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +

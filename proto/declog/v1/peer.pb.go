@@ -32,6 +32,7 @@ type PeerMessage struct {
 	//	*PeerMessage_OverdueBallot
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
+	//	*PeerMessage_Archive
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *PeerMessage) GetSyncResponse() *SyncResponse {
 	return nil
 }
 
+func (x *PeerMessage) GetArchive() *ArchiveMessage {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -158,6 +168,10 @@ type PeerMessage_SyncResponse struct {
 	SyncResponse *SyncResponse `protobuf:"bytes,6,opt,name=sync_response,json=syncResponse,proto3,oneof"`
 }
 
+type PeerMessage_Archive struct {
+	Archive *ArchiveMessage `protobuf:"bytes,10,opt,name=archive,proto3,oneof"`
+}
+
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -169,6 +183,8 @@ func (*PeerMessage_OverdueBallot) isPeerMessage_Body() {}
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
+
+func (*PeerMessage_Archive) isPeerMessage_Body() {}
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
@@ -587,14 +603,16 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xfe\x02\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xb5\x03\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\x06ballot\x12@\n" +
 	"\x0eoverdue_ballot\x18\x04 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\roverdueBallot\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
-	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponseB\x06\n" +
+	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
+	"\aarchive\x18\n" +
+	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchiveB\x06\n" +
 	"\x04body\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
@@ -657,7 +675,8 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 7: declog.v1.ConsensusMessage
 	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
 	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
-	(*Block)(nil),                // 10: declog.v1.Block
+	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
+	(*Block)(nil),                // 11: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -666,16 +685,17 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	9,  // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
 	1,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
 	5,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	2,  // 6: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 7: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 8: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 9: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	10, // 10: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	2,  // 7: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 8: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 9: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 10: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	11, // 11: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -683,6 +703,7 @@ func file_declog_v1_peer_proto_init() {
 	if File_declog_v1_peer_proto != nil {
 		return
 	}
+	file_declog_v1_archive_proto_init()
 	file_declog_v1_consensus_proto_init()
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_log_proto_init()
@@ -693,6 +714,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_OverdueBallot)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
+		(*PeerMessage_Archive)(nil),
 	}
 	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),

@@ -27,7 +27,8 @@ type ShardRepairQueue struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Ranges  []*IndexRange          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The validator's index when it saved the queue. Under another index, it keeps other shards.
-	Validator     uint32 `protobuf:"varint,3,opt,name=validator,proto3" json:"validator,omitempty"`
+	Validator     uint32           `protobuf:"varint,3,opt,name=validator,proto3" json:"validator,omitempty"`
+	Archive       *ArchiveProgress `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,7 +84,14 @@ func (x *ShardRepairQueue) GetValidator() uint32 {
 	return 0
 }
 
-// IndexRange is the half-open range of entry indexes from first to end.
+func (x *ShardRepairQueue) GetArchive() *ArchiveProgress {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// IndexRange is the half-open range of entry indexes or segment numbers from first to end.
 type IndexRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -136,19 +144,97 @@ func (x *IndexRange) GetEnd() uint64 {
 	return 0
 }
 
+// ArchiveProgress is stored with each snapshot. Its loss only causes work to be repeated.
+type ArchiveProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next segment to build from local data.
+	NextSegment uint64 `protobuf:"varint,1,opt,name=next_segment,json=nextSegment,proto3" json:"next_segment,omitempty"`
+	// Segments whose object may be missing.
+	UnverifiedSegments  *IndexRange `protobuf:"bytes,2,opt,name=unverified_segments,json=unverifiedSegments,proto3" json:"unverified_segments,omitempty"`
+	NextScrubbedSegment uint64      `protobuf:"varint,3,opt,name=next_scrubbed_segment,json=nextScrubbedSegment,proto3" json:"next_scrubbed_segment,omitempty"`
+	// The object store has no segment below this one.
+	FirstUnprunedSegment uint64 `protobuf:"varint,4,opt,name=first_unpruned_segment,json=firstUnprunedSegment,proto3" json:"first_unpruned_segment,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ArchiveProgress) Reset() {
+	*x = ArchiveProgress{}
+	mi := &file_declog_v1_repair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveProgress) ProtoMessage() {}
+
+func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_repair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
+func (*ArchiveProgress) Descriptor() ([]byte, []int) {
+	return file_declog_v1_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveProgress) GetNextSegment() uint64 {
+	if x != nil {
+		return x.NextSegment
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetUnverifiedSegments() *IndexRange {
+	if x != nil {
+		return x.UnverifiedSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetNextScrubbedSegment() uint64 {
+	if x != nil {
+		return x.NextScrubbedSegment
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetFirstUnprunedSegment() uint64 {
+	if x != nil {
+		return x.FirstUnprunedSegment
+	}
+	return 0
+}
+
 var File_declog_v1_repair_proto protoreflect.FileDescriptor
 
 const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x16declog/v1/repair.proto\x12\tdeclog.v1\"y\n" +
+	"\x16declog/v1/repair.proto\x12\tdeclog.v1\"\xaf\x01\n" +
 	"\x10ShardRepairQueue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.declog.v1.IndexRangeR\x06ranges\x12\x1c\n" +
-	"\tvalidator\x18\x03 \x01(\rR\tvalidator\"4\n" +
+	"\tvalidator\x18\x03 \x01(\rR\tvalidator\x124\n" +
+	"\aarchive\x18\x04 \x01(\v2\x1a.declog.v1.ArchiveProgressR\aarchive\"4\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03endB\x9b\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe6\x01\n" +
+	"\x0fArchiveProgress\x12!\n" +
+	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
+	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
+	"\x15next_scrubbed_segment\x18\x03 \x01(\x04R\x13nextScrubbedSegment\x124\n" +
+	"\x16first_unpruned_segment\x18\x04 \x01(\x04R\x14firstUnprunedSegmentB\x9b\x01\n" +
 	"\rcom.declog.v1B\vRepairProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -164,18 +250,21 @@ func file_declog_v1_repair_proto_rawDescGZIP() []byte {
 	return file_declog_v1_repair_proto_rawDescData
 }
 
-var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_declog_v1_repair_proto_goTypes = []any{
 	(*ShardRepairQueue)(nil), // 0: declog.v1.ShardRepairQueue
 	(*IndexRange)(nil),       // 1: declog.v1.IndexRange
+	(*ArchiveProgress)(nil),  // 2: declog.v1.ArchiveProgress
 }
 var file_declog_v1_repair_proto_depIdxs = []int32{
 	1, // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
+	1, // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
@@ -189,7 +278,7 @@ func file_declog_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_repair_proto_rawDesc), len(file_declog_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -111,6 +111,7 @@ type SnapshotState struct {
 	Proposals         []*SnapshotProposal `protobuf:"bytes,12,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Suspensions       []*SuspensionRecord `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	ResolutionBuckets []*SnapshotBucket   `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
+	Archive           *ArchiveState       `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Set while a membership change waits for the pending proposals.
 	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// Set if the block is the last of its epoch: the first configuration of the next.
@@ -243,6 +244,13 @@ func (x *SnapshotState) GetSuspensions() []*SuspensionRecord {
 func (x *SnapshotState) GetResolutionBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.ResolutionBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetArchive() *ArchiveState {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -760,12 +768,12 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xf3\x06\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa6\a\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -784,7 +792,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x129\n" +
 	"\tproposals\x18\f \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12=\n" +
 	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
-	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x12.\n" +
+	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x121\n" +
+	"\aarchive\x18\x14 \x01(\v2\x17.declog.v1.ArchiveStateR\aarchive\x12.\n" +
 	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
 	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\"\xc3\x01\n" +
 	"\rSnapshotDrain\x12<\n" +
@@ -857,12 +866,13 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotAttempt)(nil),       // 7: declog.v1.SnapshotAttempt
 	(*BlockHeader)(nil),           // 8: declog.v1.BlockHeader
 	(*SuspensionRecord)(nil),      // 9: declog.v1.SuspensionRecord
-	(*ConfigurationVersion)(nil),  // 10: declog.v1.ConfigurationVersion
-	(*SignedAction)(nil),          // 11: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 12: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 13: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 14: declog.v1.VoteTable
-	(*Encoding)(nil),              // 15: declog.v1.Encoding
+	(*ArchiveState)(nil),          // 10: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),  // 11: declog.v1.ConfigurationVersion
+	(*SignedAction)(nil),          // 12: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 13: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 14: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 15: declog.v1.VoteTable
+	(*Encoding)(nil),              // 16: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	8,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -874,21 +884,22 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
 	9,  // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
 	5,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	2,  // 9: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	10, // 10: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	11, // 11: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	10, // 12: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	12, // 13: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	13, // 14: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	14, // 15: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	7,  // 16: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	13, // 17: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	15, // 18: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	2,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	11, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	12, // 12: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	11, // 13: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	13, // 14: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	14, // 15: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	15, // 16: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	7,  // 17: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	14, // 18: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	16, // 19: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -896,6 +907,7 @@ func file_declog_v1_snapshot_proto_init() {
 	if File_declog_v1_snapshot_proto != nil {
 		return
 	}
+	file_declog_v1_archive_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_proposal_proto_init()

@@ -40,6 +40,8 @@ const (
 	DecisionServiceGetDecisionProcedure = "/declog.v1.DecisionService/GetDecision"
 	// DecisionServiceReadLogProcedure is the fully-qualified name of the DecisionService's ReadLog RPC.
 	DecisionServiceReadLogProcedure = "/declog.v1.DecisionService/ReadLog"
+	// DecisionServiceSearchProcedure is the fully-qualified name of the DecisionService's Search RPC.
+	DecisionServiceSearchProcedure = "/declog.v1.DecisionService/Search"
 	// DecisionServiceGetEvidenceProcedure is the fully-qualified name of the DecisionService's
 	// GetEvidence RPC.
 	DecisionServiceGetEvidenceProcedure = "/declog.v1.DecisionService/GetEvidence"
@@ -74,6 +76,8 @@ type DecisionServiceClient interface {
 	GetDecision(context.Context, *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error)
 	// ReadLog returns consecutive entries with the proofs that tie them to a signed checkpoint.
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// Search returns the receipts of the matching entries in a bounded part of the log.
+	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
@@ -120,6 +124,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+DecisionServiceReadLogProcedure,
 			connect.WithSchema(decisionServiceMethods.ByName("ReadLog")),
+			connect.WithClientOptions(opts...),
+		),
+		search: connect.NewClient[v1.SearchRequest, v1.SearchResponse](
+			httpClient,
+			baseURL+DecisionServiceSearchProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("Search")),
 			connect.WithClientOptions(opts...),
 		),
 		getEvidence: connect.NewClient[v1.GetEvidenceRequest, v1.GetEvidenceResponse](
@@ -178,6 +188,7 @@ type decisionServiceClient struct {
 	submit           *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	getDecision      *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
 	readLog          *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	search           *connect.Client[v1.SearchRequest, v1.SearchResponse]
 	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
 	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
@@ -209,6 +220,15 @@ func (c *decisionServiceClient) GetDecision(ctx context.Context, req *v1.GetDeci
 // ReadLog calls declog.v1.DecisionService.ReadLog.
 func (c *decisionServiceClient) ReadLog(ctx context.Context, req *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
 	response, err := c.readLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Search calls declog.v1.DecisionService.Search.
+func (c *decisionServiceClient) Search(ctx context.Context, req *v1.SearchRequest) (*v1.SearchResponse, error) {
+	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -295,6 +315,8 @@ type DecisionServiceHandler interface {
 	GetDecision(context.Context, *v1.GetDecisionRequest) (*v1.GetDecisionResponse, error)
 	// ReadLog returns consecutive entries with the proofs that tie them to a signed checkpoint.
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// Search returns the receipts of the matching entries in a bounded part of the log.
+	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
@@ -337,6 +359,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		DecisionServiceReadLogProcedure,
 		svc.ReadLog,
 		connect.WithSchema(decisionServiceMethods.ByName("ReadLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceSearchHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceSearchProcedure,
+		svc.Search,
+		connect.WithSchema(decisionServiceMethods.ByName("Search")),
 		connect.WithHandlerOptions(opts...),
 	)
 	decisionServiceGetEvidenceHandler := connect.NewUnaryHandlerSimple(
@@ -395,6 +423,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetDecisionHandler.ServeHTTP(w, r)
 		case DecisionServiceReadLogProcedure:
 			decisionServiceReadLogHandler.ServeHTTP(w, r)
+		case DecisionServiceSearchProcedure:
+			decisionServiceSearchHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEvidenceProcedure:
 			decisionServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case DecisionServiceGetRationaleProcedure:
@@ -430,6 +460,10 @@ func (UnimplementedDecisionServiceHandler) GetDecision(context.Context, *v1.GetD
 
 func (UnimplementedDecisionServiceHandler) ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.ReadLog is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.Search is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {

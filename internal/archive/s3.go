@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	s3ReadTimeout = 10 * time.Second
+	// s3TransferTimeout covers a whole object.
+	s3TransferTimeout = 2 * time.Minute
+)
+
+// S3Config locates one validator's objects in a store with the S3 API.
+type S3Config struct {
+	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
+	URL    string `toml:"url"`
+	Region string `toml:"region,omitempty"`
+	// CredentialsFile is in the format of AWS's shared credentials file. Without it, the credentials are
+	// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+	CredentialsFile string `toml:"credentials_file,omitempty"`
+}
+
+type s3Bucket struct {
+	ctx          context.Context
+	client       *minio.Client
+	name, prefix string
+}
+
+// OpenS3Bucket returns a Bucket whose calls fail once ctx ends. It sends no request.
+func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
+	location, err := url.Parse(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(location.Path, "/"), "/")
+	if location.Scheme != "http" && location.Scheme != "https" || location.Host == "" || name == "" {
+		return nil, fmt.Errorf("url is %q, expected https://HOST/BUCKET or https://HOST/BUCKET/PREFIX", location.Redacted())
+	}
+	source := credentials.NewEnvAWS()
+	if config.CredentialsFile != "" {
+		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
+	}
+	if value, err := source.GetWithContext(nil); err != nil {
+		return nil, fmt.Errorf("credentials_file: %w", err)
+	} else if value.AccessKeyID == "" {
+		return nil, errors.New("no access key: set credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	// The callers retry, and a read asks another validator instead.
+	client, err := minio.New(location.Host, &minio.Options{Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1})
+	if err != nil {
+		return nil, err
+	}
+	return &s3Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
+}
+
+func (b *s3Bucket) Put(key string, data []byte) error {
+	ctx, cancel := context.WithTimeout(b.ctx, s3TransferTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b *s3Bucket) Get(key string) ([]byte, error) {
+	return b.download(key, minio.GetObjectOptions{}, s3TransferTimeout)
+}
+
+func (b *s3Bucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if length == 0 || offset > 1<<62 {
+		return nil, io.ErrUnexpectedEOF
+	}
+	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
+		return nil, err
+	}
+	data, err := b.download(key, options, s3ReadTimeout)
+	if err == nil && uint64(len(data)) != length {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return data, err
+}
+
+func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, timeout)
+	defer cancel()
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey:
+		return nil, fmt.Errorf("object %s: %w", key, fs.ErrNotExist)
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, fmt.Errorf("object %s: %w", key, io.ErrUnexpectedEOF)
+	case err != nil:
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+func (b *s3Bucket) List(directoryKey string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, s3TransferTimeout)
+	defer cancel()
+	var keys []string
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directoryKey) + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		keys = append(keys, path.Join(directoryKey, path.Base(object.Key)))
+	}
+	return keys, ctx.Err()
+}
+
+func (b *s3Bucket) Delete(key string) error {
+	ctx, cancel := context.WithTimeout(b.ctx, s3ReadTimeout)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, key), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/archive"
+	"github.com/pilgrim-cloud/declog/internal/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// evidenceTimeoutsPerSettlement exceeds the time for which package evidence remembers an attempt that is not in the
+// ledger, as a record and then as a tombstone. After it, acknowledging the attempt appends its shard again.
+const evidenceTimeoutsPerSettlement = 4
+
+// archiver connects the archive to the ledger, and tells the store when a partition's shards are no longer awaited.
+type archiver struct {
+	*Replica
+	service *archive.Service
+	// sentSequence is the latest ballot that carried an acknowledgement, or 0.
+	sentSequence uint64
+	// settlement is nil unless a partition awaits SettlePartitions.
+	settlement *settlement
+}
+
+type settlement struct {
+	partitionNumber uint32
+	startAt         time.Duration
+	// height is the highest block at startAt, or 0 before. No later block has an attempt that relies on the partition.
+	height uint64
+}
+
+func newArchiveConfig(config Config) archive.Config {
+	return archive.Config{
+		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
+		Network: config.Network, Store: config.Store, Bucket: config.Bucket, Nonce: config.Nonce, Logger: config.Logger,
+	}
+}
+
+func (a *archiver) start(progress *pb.ArchiveProgress) {
+	config := newArchiveConfig(a.config)
+	config.RepairShard = func(entry *pb.Entry, done func(error)) {
+		a.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
+	}
+	a.service = archive.NewService(config, progress)
+	a.publishCatalog()
+}
+
+// GetArchive returns the service through which all history is read. It is safe for concurrent use.
+func (r *Replica) GetArchive() *archive.Service { return r.archiver.service }
+
+func (a *archiver) publishCatalog() { a.service.SetCatalog(a.ledger.GetCatalog()) }
+
+func (a *archiver) getSealedSize() uint64 {
+	return archive.Catalog(a.ledger.GetCatalog()).GetEnd().Index
+}
+
+func (a *archiver) advance() {
+	if !a.isParticipating() {
+		return
+	}
+	checkpoint := a.ledger.GetCheckpoint()
+	a.service.Advance(archive.State{
+		Finalized:    storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
+		LedgerTimeMs: a.ledger.GetTimeMs(), MissingEntries: a.shardRepair.getMissingRange(),
+	})
+	a.settlePartitions()
+	if a.findUnsent() != nil {
+		a.outbox.requestBallot()
+	}
+}
+
+// findUnsent returns the encoded acknowledgement that neither the ledger nor a ballot in flight has, or nil.
+func (a *archiver) findUnsent() []byte {
+	segment := a.service.GetAcknowledgement()
+	if segment == nil || !a.outbox.isSettled(a.sentSequence) {
+		return nil
+	}
+	if encoded := signing.Marshal(segment); !a.ledger.HasAcknowledgement(a.config.Self, encoded) {
+		return encoded
+	}
+	return nil
+}
+
+// takeUnsent returns the acknowledgement for the ballot with this sequence, or nil.
+func (a *archiver) takeUnsent(sequence uint64) []byte {
+	encoded := a.findUnsent()
+	if encoded != nil {
+		a.sentSequence = sequence
+	}
+	return encoded
+}
+
+// settlePartitions waits until each attempt whose shard a closed partition may hold is decided or dropped.
+func (a *archiver) settlePartitions() {
+	store := a.config.Store
+	if a.settlement == nil {
+		if number, isFound := store.GetUnsettledPartition(); isFound {
+			delay := evidenceTimeoutsPerSettlement * time.Duration(a.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+			a.settlement = &settlement{partitionNumber: number, startAt: a.getElapsed() + delay}
+		}
+	}
+	if a.settlement == nil || a.getElapsed() < a.settlement.startAt {
+		return
+	}
+	if a.settlement.height == 0 {
+		a.settlement.height = store.GetHighestBlockHeight()
+	}
+	isSettled := a.getFinalizedHeight() >= a.settlement.height
+	for oldest := range a.ledger.ListAttempts() {
+		isSettled = isSettled && oldest.Position.Height > a.settlement.height
+		break
+	}
+	if isSettled {
+		store.SettlePartitions(a.settlement.partitionNumber)
+		a.settlement = nil
+	}
+}
+
+func (a *archiver) checkWindow() error {
+	if usage := a.config.Store.GetWindowUsage(); usage.IsFull {
+		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, or is within the idempotency window",
+			ErrUnavailable, usage.LimitBytes)
+	}
+	return nil
+}
+
+// RetrieveBundle restores the evidence of a decision from the shards in either tier, and runs done on the loop.
+func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	decision := entry.GetDecision()
+	manifestDigest := decision.GetSignedProposal().GetProposal().GetManifestDigest()
+	first := func(done func(*bundle.Bundle, error)) {
+		r.evidence.Retrieve(entry.GetEpoch(), decision.GetEncoding(), manifestDigest, done)
+	}
+	second := func(done func(*bundle.Bundle, error)) {
+		archive.Read(r.archiver.service, func(reader *archive.Reader) (*bundle.Bundle, error) {
+			packed, err := reader.GetPackedBundle(entry.GetIndex())
+			if err != nil {
+				return nil, err
+			}
+			return r.evidence.Unpack(packed, manifestDigest)
+		}, done)
+	}
+	if entry.GetIndex() < r.config.Store.GetFloor().Index {
+		first, second = second, first
+	}
+	first(func(restored *bundle.Bundle, firstErr error) {
+		if firstErr == nil || entry.GetIndex() >= r.archiver.getSealedSize() {
+			done(restored, firstErr)
+			return
+		}
+		second(func(restored *bundle.Bundle, err error) {
+			if err != nil {
+				err = errors.Join(firstErr, err)
+			}
+			done(restored, err)
+		})
+	})
+}

@@ -1,0 +1,211 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/transparency-dev/merkle/compact"
+)
+
+// DefaultHotBytes is the default size of the hot window.
+const DefaultHotBytes = 64 << 30
+
+// The hot window is managed in eighths.
+const (
+	partitionsPerWindow = 8
+	// evictionThreshold is the usage above which the store deletes what this validator has archived.
+	evictionThreshold = 6
+	// admissionThreshold is the usage, without what the store may delete, above which the window is full.
+	admissionThreshold = 7
+)
+
+// Position is a prefix of history: the entries below Index and the blocks below Height.
+type Position struct{ Index, Height uint64 }
+
+func (p Position) contains(other Position) bool {
+	return other.Index <= p.Index && other.Height <= p.Height
+}
+
+// partition is the unit of eviction: a run of log segments and the index keys that were written with them.
+type partition struct {
+	Number       uint32 `json:"number"`
+	FirstSegment uint32 `json:"first_segment"`
+	// FirstByte is the store's byte count at the start of the partition.
+	FirstByte uint64 `json:"first_byte"`
+	// End contains every entry and block that depends on a record of the partition. It is nil until SettlePartitions.
+	End *Position `json:"end"`
+	// Frontier is the compact range [0, End.Index).
+	Frontier [][]byte `json:"frontier"`
+}
+
+// window describes the data that the store holds locally. Its slices are replaced, never modified.
+type window struct {
+	// Partitions is in ascending order. Appends go to the last one.
+	Partitions []partition `json:"partitions"`
+	// Floor is the history that the store neither repairs nor has to keep.
+	Floor Position `json:"floor"`
+	// Evicted is the last deleted partition. Proofs for later entries need its frontier.
+	Evicted partition `json:"evicted"`
+}
+
+// SetFloor declares that the cluster has archived the history in floor, and that this validator's own part of it
+// is complete for the history in archived. Later snapshots delete that history as the hot window requires.
+func (s *Store) SetFloor(floor, archived Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.window.Floor = Position{max(s.window.Floor.Index, floor.Index), max(s.window.Floor.Height, floor.Height)}
+	s.archived = archived
+}
+
+// GetFloor returns the history that the store may lack without reporting a gap. It does not block.
+func (s *Store) GetFloor() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.window.Floor
+}
+
+// GetUnsettledPartition returns the latest partition that takes no more appends, if it awaits SettlePartitions.
+func (s *Store) GetUnsettledPartition() (number uint32, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if partitions := s.window.Partitions; len(partitions) > 1 && partitions[len(partitions)-2].End == nil {
+		return partitions[len(partitions)-2].Number, true
+	}
+	return 0, false
+}
+
+// GetHighestBlockHeight returns the height of the highest appended block, finalized or not.
+func (s *Store) GetHighestBlockHeight() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	height := s.height
+	for _, block := range s.blocks {
+		height = max(height, block.height)
+	}
+	return height
+}
+
+// SettlePartitions declares that no future entry or block depends on a record of the partitions up to number.
+func (s *Store) SettlePartitions(number uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.window.Partitions = slices.Clone(s.window.Partitions)
+	for i := range s.window.Partitions {
+		if settled := &s.window.Partitions[i]; settled.Number <= number && settled.End == nil {
+			settled.End, settled.Frontier = &Position{s.tree.End(), s.height + 1}, slices.Clone(s.tree.Hashes())
+		}
+	}
+}
+
+// WindowUsage is the state of the hot window.
+type WindowUsage struct {
+	UsedBytes, LimitBytes uint64
+	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
+	IsFull bool
+}
+
+// GetWindowUsage does not block.
+func (s *Store) GetWindowUsage() WindowUsage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	partitions := s.window.Partitions
+	pinned := slices.IndexFunc(partitions, func(p partition) bool { return !s.isArchived(p) })
+	return WindowUsage{
+		UsedBytes: s.storedBytes - partitions[0].FirstByte, LimitBytes: s.hotBytes,
+		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold),
+	}
+}
+
+// The caller of the next four methods holds s.mutex.
+
+func (s *Store) isArchived(p partition) bool {
+	return p.End != nil && s.window.Floor.contains(*p.End) && s.archived.contains(*p.End)
+}
+
+// exceedsWindow reports whether the data from first on exceeds eighthCount eighths of the hot window.
+func (s *Store) exceedsWindow(first partition, eighthCount uint64) bool {
+	return s.storedBytes-first.FirstByte > s.hotBytes/partitionsPerWindow*eighthCount
+}
+
+// advanceWindow starts a partition if the last one is large enough, and drops those that captured does not need.
+// Above the window's size it also drops history that only other validators have archived.
+func (s *Store) advanceWindow(captured *manifest) {
+	w := &s.window
+	if last := w.Partitions[len(w.Partitions)-1]; s.exceedsWindow(last, 1) {
+		next := partition{Number: last.Number + 1, FirstSegment: s.log.startSegment(), FirstByte: s.storedBytes}
+		w.Partitions = append(slices.Clip(w.Partitions), next)
+	}
+	snapshot := Position{captured.LogSize, captured.Height + 1}
+	for oldest := w.Partitions[0]; oldest.End != nil; oldest = w.Partitions[0] {
+		isSafe := w.Floor.contains(*oldest.End) && snapshot.contains(*oldest.End) &&
+			w.Partitions[1].FirstSegment <= captured.ScanStart.getSegment()
+		isDue := s.exceedsWindow(oldest, partitionsPerWindow) || s.isArchived(oldest) && s.exceedsWindow(oldest, evictionThreshold)
+		if !isSafe || !isDue {
+			break
+		}
+		w.Evicted, w.Partitions = oldest, w.Partitions[1:]
+	}
+	captured.Window = *w
+}
+
+// findEvictedNode returns the hash of node if it is in the frontier of the deleted entries, or nil.
+func (s *Store) findEvictedNode(node compact.NodeID) []byte {
+	if evicted := s.window.Evicted; evicted.End != nil {
+		if position := slices.Index(compact.RangeNodes(0, evicted.End.Index, nil), node); position >= 0 {
+			return evicted.Frontier[position]
+		}
+	}
+	return nil
+}
+
+// removeEvicted deletes the files and keys below a window that both remaining manifests have passed.
+// The caller holds s.snapshotMutex.
+func (s *Store) removeEvicted(w window) error {
+	if w.Evicted.End == nil || w.Partitions[0].Number <= s.removedPartitionCount {
+		return nil
+	}
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	defer s.files.close() // An open descriptor would keep the disk space.
+	end := *w.Evicted.End
+	firstSlots := [tableCount]uint64{
+		entryTable: end.Index, blockTable: end.Height, nodeTable: getNodeSlot(compact.NewNodeID(0, end.Index)).getNumber(),
+	}
+	for id, firstSlot := range firstSlots {
+		if err := s.tables[id].directory.removeFilesBelow(firstSlot / slotsPerFile); err != nil {
+			return err
+		}
+	}
+	if err := s.log.directory.removeFilesBelow(uint64(w.Partitions[0].FirstSegment)); err != nil {
+		return err
+	}
+	if err := s.index.removeBelow(makePartitionKey(w.Partitions[0].Number, indexKey{})); err != nil {
+		return fmt.Errorf("delete index keys: %w", err)
+	}
+	s.removedPartitionCount = w.Partitions[0].Number
+	return nil
+}
+
+// listFileNumbers returns the numbered files in ascending order.
+func (d directory) listFileNumbers() ([]uint64, error) {
+	names, err := d.fs.List(d.path)
+	var numbers []uint64
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (d directory) removeFilesBelow(end uint64) error {
+	numbers, err := d.listFileNumbers()
+	for _, number := range numbers {
+		if err == nil && number < end {
+			err = d.fs.Remove(d.getPath(formatFileNumber(number)))
+		}
+	}
+	return err
+}
