@@ -254,8 +254,8 @@ func (v *mockValidator) ReadLog(ctx context.Context, request *pb.ReadLogRequest)
 // Search returns every entry, whatever the query, unless that names a proposal.
 func (l *mockLog) Search(_ context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	size := uint64(len(l.entries))
+	l.mutex.Unlock()
 	if request.GetQuery().GetProposalId() != nil {
 		return &pb.SearchResponse{NextIndex: size, EndIndex: size}, nil
 	}

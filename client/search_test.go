@@ -10,7 +10,7 @@ import (
 
 func TestSearchChecksEachResult(t *testing.T) {
 	t.Parallel()
-	ctx, shared := newContext(t, testTimeout), newMockLog("a", "a", "b")
+	ctx, shared := newContext(t, testTimeout), newMockLog("a", "b", "c")
 	for name, test := range map[string]struct {
 		behavior        behavior
 		query           *pb.SearchQuery
@@ -18,7 +18,7 @@ func TestSearchChecksEachResult(t *testing.T) {
 		expectedErr     error
 	}{
 		"all pages":       {answerHonestly, nil, []uint64{0, 1, 2}, nil},
-		"other resource":  {answerHonestly, &pb.SearchQuery{Resource: "a"}, []uint64{0, 1}, ErrVerification},
+		"other resource":  {answerHonestly, &pb.SearchQuery{Resource: "a"}, []uint64{0}, ErrVerification},
 		"no progress":     {alterResponse(func(r *pb.SearchResponse) { r.NextIndex = 0 }), nil, nil, ErrVerification},
 		"repeated result": {alterResponse(func(r *pb.SearchResponse) { r.Certificates = slices.Repeat(r.Certificates, 2) }), nil, nil, ErrVerification},
 		"altered entry":   {alterResponse(func(r *pb.SearchResponse) { r.Certificates[0].InclusionProof = nil }), nil, nil, ErrVerification},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -170,7 +171,12 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 		// Rival blocks can have different attempts at one position.
 		isDurable := slices.ContainsFunc(c.blocksByHeight[record.Position.Height], func(block *proposedBlock) bool {
 			attempts := ledger.DecodeBatch(block.GetPayload()).Attempts
-			return int(record.Position.Offset) < len(attempts) && p.hasShard(store, p.epoch.GetEpoch(), attempts[record.Position.Offset].Attempt.GetEncoding())
+			if int(record.Position.Offset) >= len(attempts) {
+				return false
+			}
+			// A faulty leader's attempt can name a real root with another size, which no stored shard matches.
+			isOwn, err := p.checkShard(store, p.epoch.GetEpoch(), attempts[record.Position.Offset].Attempt.GetEncoding())
+			return isOwn && err == nil
 		})
 		if !isDurable {
 			c.failf("%v acknowledged the shard at %+v before it was durable", p, record.Position)
@@ -180,22 +186,31 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 
 // hasShard fails if the store returns a shard that does not match its root.
 func (p *process) hasShard(store *storage.Store, epoch uint64, encoding *pb.Encoding) bool {
+	isOwn, err := p.checkShard(store, epoch, encoding)
+	if err != nil {
+		p.failf("%v holds a wrong shard for root %x: %v", p, encoding.GetShardRoot(), err)
+	}
+	return isOwn
+}
+
+// checkShard returns an error if the store has a shard of the root that it should not have.
+func (p *process) checkShard(store *storage.Store, epoch uint64, encoding *pb.Encoding) (isOwn bool, err error) {
 	root, err := signing.DecodeDigest(encoding.GetShardRoot())
 	if err != nil {
-		return false
+		return false, nil
 	}
 	shard, err := store.GetShard(root)
 	if err != nil {
-		return false
+		return false, nil
 	}
 	layout := genesis.NewShardLayout(len(p.epoch.FindEpoch(epoch).Validators))
 	coder := loadOrBuild(&coders, layout, func() *erasure.Coder { return mustSucceed(erasure.NewCoder(layout.Count, layout.DataCount)) })
 	// A validator whose index has changed keeps its earlier shard until it has the new one.
-	isOwn := int(shard.GetIndex()) == layout.GetShardIndex(p.self)
-	if coder.VerifyShard(encoding, shard, int(shard.GetIndex())) != nil || !isOwn && epoch == p.epoch.GetEpoch() {
-		p.failf("%v holds a wrong shard for root %s", p, root)
+	isOwn = int(shard.GetIndex()) == layout.GetShardIndex(p.self)
+	if !isOwn && epoch == p.epoch.GetEpoch() {
+		return false, fmt.Errorf("it has index %d", shard.GetIndex())
 	}
-	return isOwn
+	return isOwn, coder.VerifyShard(encoding, shard, int(shard.GetIndex()))
 }
 
 // checkFinalizedChain fails if the last block that the process finalized conflicts with any that another did.
