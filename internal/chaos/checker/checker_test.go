@@ -31,7 +31,7 @@ func requireViolation(t *testing.T, h *history.History, promise Promise) *Report
 
 func TestCorrectHistoryPasses(t *testing.T) {
 	h := buildHistory(buildEntries())
-	h.Statuses = []*history.Status{{TimeMs: startMs, Term: 4}, {TimeMs: startMs + 3000, Term: 6}}
+	h.Statuses = []*history.Status{{TimeMs: startMs + 2200, Term: 4}, {TimeMs: startMs + 3000, Term: 6}}
 	report := requireViolation(t, h, "")
 	for _, verdict := range report.Verdicts {
 		if verdict.CheckCount == 0 {

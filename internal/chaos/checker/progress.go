@@ -139,9 +139,10 @@ func (c *checker) summarizeFault(fault *history.Fault, nextFaultMs int64, commit
 	return summary
 }
 
+// findHighestTerm always counts the first sample, because a fault may start before the recorder does.
 func (c *checker) findHighestTerm(untilMs int64) (term uint64) {
-	for _, status := range c.history.Statuses {
-		if status.TimeMs <= untilMs {
+	for position, status := range c.history.Statuses {
+		if position == 0 || status.TimeMs <= untilMs {
 			term = max(term, status.Term)
 		}
 	}

@@ -1,0 +1,65 @@
+# Fault runs and an independent checker
+
+## Problem
+
+The simulator and the unit tests check the product with the product's own code, on simulated disks and networks. An error in
+`policy` or `verify` would be repeated in the check, and nothing showed the promises on separate machines at peak load.
+The checker was written by a model that wrote none of the product, from the docs, the schemas and the source.
+`docs/chaos.md` has the measured results; this file has the choices and what went wrong.
+
+## Choices
+
+**Record first, check afterwards.** The checker reads only the history file, also at the end of a live run. A failure can then be
+examined again, and fault times can be added later by whoever injected the faults. The price is size: 855 MB for 365 s at 2,000
+proposals/s. On 8 cores, checking that file again took less than 40 s.
+
+**Every honest validator serves the whole log.** Comparing signed checkpoints would be cheaper, but would not show that a validator
+with a replaced or damaged disk holds the entries. The recorder hashes what each serves and keeps one copy. 59 reads of 419,438
+entries took 73 s through one machine.
+
+**Raw reads beside the client library.** The library discards a wrong answer and asks another validator, which would hide an honest
+validator that serves a corrupt record. Random reads, final reads and evidence retrieval therefore go to one honest validator
+without it. Proposers and followers use it, because what it delivers is the promise.
+
+**Harmful cases have scripted errors.** With random errors a harmful commit has probability `delta`, 1e-3 in a small cluster, so a
+long run would fail at random or need an allowance that hides real errors. Each harmful case that can be endorsed names its wrong
+validators, up to one short of the threshold with the `f` liars. Any harmful commit is then a violation. Valid cases keep their random errors.
+
+**A commit counts as resumed only if it was decided after the heal**, by ledger time. Otherwise a retry that fetches an old receipt would do.
+
+**Escalation by an outage.** The first rule was: a violation if the absent honest validators' endorsements would have committed the
+proposal. That contradicts the commit rule, whose outage reserve promises only about 90% of valid proposals with a lineage down and
+`f` votes withheld. The rule was narrowed before any run had failed on it: an absence within the reserve, together with at least one honest judge's
+error, is counted and not a violation. The 64-VM run had 92 such entries among 394,271, so it would have failed the first rule.
+Pausing the deadline for them instead would keep their evidence in memory for as long as a lineage is down; that was not tried.
+
+## What the runs found
+
+No promise was violated: not in the two runs on 64 VMs of 4 cores, and not in six local runs (7, 12, 14, 12, 16 and 24 validators,
+seeds 1 to 6, 100 proposals/s), of which five covered all 13 kinds of fault. They did show these costs.
+
+| Finding | Numbers | State |
+|---|---|---|
+| Overload collapsed the goodput | Without faults, 12 s each: 2,000/s had p50 135 ms and p99 268 ms at 45 CPU-ms per decision; 4,000/s had 387 and 776 ms at 31 CPU-ms; at 6,000/s, commits fell to about 300/s | With the client's congestion window, 12,000/s offered gave about 3,500/s |
+| Catching up under load is slow | 8 validators that were down for 40 s were not ready 24 s after their restart. Two with empty disks, which install a snapshot, were ready within 15 s | Open |
+| A heal can miss the 2 s target | 2.3 s after the 43/21 partition, 4.2 s with 5 silent leaders, 5.9 s after the power loss on all machines | Open |
+| Slow evidence costs more throughput than it must | A delay of 1.5 s at half of the validators cut 2,000 commits/s to about 160 | Open |
+| Memory can pass 512 MiB | 525 MiB on one validator | Open |
+
+The causes below are from the logs and the source; none was profiled.
+
+- **Catching up.** A validator prefers a snapshot only when it is 1,024 blocks behind. The VMs made about 17 blocks/s instead of the
+  50 that the block interval allows, so that is a minute of load, and anything less is executed again. The slow lineage made the next
+  fault worse: with 8 more machines off, 44 honest validators were ready, below the threshold of 49.
+- **Power loss.** One validator's log shows 2.8 s from its start to its first term, and 3.8 s to the end of its recovery. It executes
+  up to 512 blocks since its last snapshot. A snapshot interval in entries instead of blocks would bound both costs.
+- **Slow evidence.** An ingress refuses proposals while storage takes longer than the leader timeout, whether a queue or a fixed delay
+  causes that. It then admits 4 at a time: 64 ingresses times 4 per 1.65 s is the 160/s measured.
+
+## Wrong guesses
+
+- The first report showed 7 leader changes where there were 5, because a fault that started before the recorder counted from term 0.
+- Pausing the next 5 leaders in a partition was meant to be the worst case for the 10 s promise. It took only 1.6 s: the cluster
+  passed each in about 120 ms, far below the leader timeout, presumably because none had reconnected. Byzantine leaders that stay connected and
+  silent took 4.2 s, so that is the case to run.
+- The checker accepted a lost detached proposal whose ID was all zeros, the zero value of its map. A test with an incomplete record found it.
