@@ -144,8 +144,10 @@ func (f *changeFlags) buildDraft(app *application, state governance.State, reaso
 		switch {
 		case result.Profile != nil:
 			operations = append(operations, &pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: result.Profile}})
-		case !f.allowsUncalibrated || next.Log.FindDomain(result.Domain).Rule != nil:
-			return nil, fmt.Errorf("by these votes, domain %q is %s", result.Domain, result.Report.Summarize())
+		case next.Log.FindDomain(result.Domain).Rule != nil:
+			return nil, fmt.Errorf("by these votes, domain %q is %s; its profile stays in force unless you suspend the domain", result.Domain, result.Report.Summarize())
+		case !f.allowsUncalibrated:
+			return nil, fmt.Errorf("by these votes, domain %q is %s; see --outage-reserve, --delta, --epsilon and --allow-uncalibrated", result.Domain, result.Report.Summarize())
 		default:
 			fmt.Fprintf(app.stderr, "Domain %q is %s\n", result.Domain, result.Report.Summarize())
 		}
