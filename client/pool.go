@@ -51,6 +51,7 @@ type pool struct {
 	mutex        sync.Mutex
 	nextIndex    int
 	hedgeCredits int
+	burst        burst
 
 	retryCount, hedgeCount, overloadCount, verificationFailureCount atomic.Uint64
 }

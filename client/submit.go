@@ -137,7 +137,9 @@ func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 			return nil, fmt.Errorf("%w; the cluster is overloaded", err)
 		}
 		s.startedAt.Store(new(time.Now()))
-		op := operation[*verify.Decision]{send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), window: pool.window}
+		op := operation[*verify.Decision]{
+			send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), first: pool.selectIngress(), window: pool.window,
+		}
 		decision, err := execute(ctx, pool, op)
 		pool.window.release(err == nil || errors.Is(err, ErrPending))
 		if !errors.Is(err, errYield) {

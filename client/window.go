@@ -95,6 +95,12 @@ func (w *window) signalCongestion(source *endpoint, now time.Time) {
 	}
 }
 
+func (w *window) countActive() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.activeCount
+}
+
 // isExceeded reports whether a submission that has failed for now should give up its slot.
 func (w *window) isExceeded() bool {
 	w.mutex.Lock()

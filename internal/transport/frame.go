@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -149,29 +150,5 @@ func (r *frameReader) readLargeBody(size int, message *pb.PeerMessage) error {
 		}
 		chunks = append(chunks, chunk)
 	}
-	body := bytes.Join(chunks, nil)
-	if count := countFields(body, message.ProtoReflect().Descriptor()); count > maxFieldCount {
-		return fmt.Errorf("frame has %d fields, expected at most %d", count, maxFieldCount)
-	}
-	return signing.Unmarshal(body, message)
-}
-
-// countFields counts the fields of an encoded message and its submessages, up to the first malformed one.
-// No message type contains itself, so the schema bounds the recursion.
-func countFields(encoded []byte, descriptor protoreflect.MessageDescriptor) int {
-	count := 0
-	for len(encoded) > 0 {
-		number, wireType, fieldSize := protowire.ConsumeField(encoded)
-		if fieldSize < 0 {
-			break
-		}
-		count++
-		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			submessage, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			count += countFields(submessage, field.Message())
-		}
-		encoded = encoded[fieldSize:]
-	}
-	return count
+	return wire.Unmarshal(bytes.Join(chunks, nil), message, maxFieldCount)
 }

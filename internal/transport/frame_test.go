@@ -44,9 +44,6 @@ func FuzzFrame(f *testing.F) {
 		Blocks:    []*pb.Block{{}, {Header: &pb.BlockHeader{Height: 5}, Payload: make([]byte, 70)}},
 	}}}, bufferBytes))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if count := countFields(encoded, (&pb.PeerMessage{}).ProtoReflect().Descriptor()); count > len(encoded)/2 {
-			t.Fatalf("countFields found %d fields in %d bytes", count, len(encoded))
-		}
 		message, err := decodeFrame(encoded)
 		if err != nil || proto.Size(message) == 0 {
 			return
