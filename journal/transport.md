@@ -46,7 +46,9 @@ So bulk connections left the runtime's poller, which wakes the process for each 
 (`declog bench --validators 64 --rate 1000 --duration 5s`, overloaded, alternating runs) CPU per decision went from 43.8 and 44.4 ms to
 34.9 and 40.0 ms. The direction was the same in every comparison, but its size is within the noise, and so is the choice of 4 ms.
 
-Not adopted:
+[batching.md](batching.md) later replaced this poller by batching at the sender, and adopted `RawSyscall`.
+
+Not adopted at that time:
 
 - `RawSyscall` needs `unsafe` and won three of four comparisons.
 - `SCHED_BATCH` won three of four. It would also delay the ordering lane, and it matters only when validators share cores.

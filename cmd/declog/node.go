@@ -30,7 +30,7 @@ func newNodeCommand(app *application) *cobra.Command {
 				config.DataDirectory = dataDirectory
 			}
 			runtime.GOMAXPROCS(coreCount)
-			node.TuneGarbageCollector()
+			go node.TuneGarbageCollector(command.Context())
 			return node.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
 		},
 	}

@@ -150,9 +150,7 @@ func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHand
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := slow.Run(t.Context(), listener.(*net.TCPListener), handler); err != nil {
-			t.Error(err)
-		}
+		slow.Run(t.Context(), listener.(*net.TCPListener), handler)
 	})
 }
 

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -10,18 +12,33 @@ import (
 )
 
 const (
-	gcPercent        = 400
-	memoryLimitBytes = 400 << 20
+	gcPercent           = 400
+	minMemoryLimitBytes = 400 << 20
+	memoryLimitInterval = 250 * time.Millisecond
 )
 
-// TuneGarbageCollector suits a small live heap with a high allocation rate: it collects rarely,
-// and more often as the process nears 512 MiB. GOGC and GOMEMLIMIT take precedence.
-func TuneGarbageCollector() {
+// TuneGarbageCollector suits a small live heap with a high allocation rate: it collects rarely, and more often
+// as the process nears 512 MiB. While slow judges keep more evidence alive, the limit follows the live heap,
+// because the collector would otherwise run continuously. It returns when ctx ends. GOGC and GOMEMLIMIT take precedence.
+func TuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimitBytes)
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for ticks, limit := time.Tick(memoryLimitInterval), int64(0); ; {
+		metrics.Read(liveHeap)
+		if next := max(2*int64(liveHeap[0].Value.Uint64()), minMemoryLimitBytes); next != limit {
+			limit = next
+			debug.SetMemoryLimit(limit)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

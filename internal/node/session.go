@@ -102,9 +102,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		return err
 	}
 	onStart()
-	if err := peerTransport.Run(ctx, listener.(*net.TCPListener), handler); err != nil {
-		return err
-	}
+	peerTransport.Run(ctx, listener.(*net.TCPListener), handler)
 	return context.Cause(ctx)
 }
 

@@ -84,9 +84,7 @@ func (n *testNode) startRunning(t testing.TB) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := n.Run(ctx, n.listener, n); err != nil {
-			t.Error(err)
-		}
+		n.Run(ctx, n.listener, n)
 	}()
 	n.stop = func() {
 		cancel()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 )
 
 // maxRecordOverheadBytes covers what TLS adds to one buffer of plaintext: 22 bytes for each 16 KiB.
@@ -19,10 +20,9 @@ var ciphertextWriterPool = sync.Pool{
 
 // socket buffers beneath crypto/tls, which otherwise makes a system call for each 16 KiB record.
 type socket struct {
-	// Conn supplies the addresses. All I/O uses rawConn and closer, which a poller may replace.
+	// Conn supplies the addresses and deadlines. All I/O uses rawConn.
 	net.Conn
 	rawConn   syscall.RawConn
-	closer    io.Closer
 	sentBytes *atomic.Uint64
 
 	// writeMutex is needed because crypto/tls writes alerts and key updates from the reading goroutine.
@@ -42,7 +42,7 @@ type socket struct {
 
 func newSocket(conn *net.TCPConn, sentBytes *atomic.Uint64) (*socket, error) {
 	rawConn, err := conn.SyscallConn()
-	s := &socket{Conn: conn, rawConn: rawConn, closer: conn, sentBytes: sentBytes}
+	s := &socket{Conn: conn, rawConn: rawConn, sentBytes: sentBytes}
 	s.tryRead = s.readDescriptor
 	return s, err
 }
@@ -72,7 +72,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 // readDescriptor returns false if the socket has no data. It then holds no buffer while the goroutine waits.
 func (s *socket) readDescriptor(descriptor uintptr) bool {
 	pooled := bufferPool.Get().(*buffer)
-	size, err := syscall.Read(int(descriptor), pooled[:])
+	size, err := callWithoutBlocking(syscall.SYS_READ, descriptor, pooled[:])
 	if size > 0 {
 		s.readBuffer, s.unread = pooled, pooled[:size]
 		return true
@@ -105,7 +105,7 @@ func (s *socket) Close() error {
 	_ = s.rawConn.Control(func(descriptor uintptr) { // Both calls fail only on a closed socket.
 		_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	})
-	return s.closer.Close()
+	return s.Conn.Close()
 }
 
 func (s *socket) beginBatch() {
@@ -133,10 +133,20 @@ func (w *descriptorWriter) Write(data []byte) (int, error) {
 	err := w.rawConn.Write(func(descriptor uintptr) bool {
 		for writeErr = nil; writeErr == nil && len(unwritten) > 0; {
 			var size int
-			size, writeErr = syscall.Write(int(descriptor), unwritten)
-			unwritten = unwritten[max(size, 0):]
+			size, writeErr = callWithoutBlocking(syscall.SYS_WRITE, descriptor, unwritten)
+			unwritten = unwritten[size:]
 		}
 		return writeErr != syscall.EAGAIN
 	})
 	return len(data) - len(unwritten), cmp.Or(err, writeErr)
+}
+
+// callWithoutBlocking reads or writes a non-blocking descriptor. Unlike syscall.Read and syscall.Write it does not
+// tell the scheduler, whose monitor thread would otherwise wake up and poll for a millisecond after each idle period.
+func callWithoutBlocking(trap, descriptor uintptr, data []byte) (int, error) {
+	size, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
 }

@@ -77,7 +77,6 @@ type Transport struct {
 	maxFrameBytes [laneCount]int
 	connections   [][laneCount]atomic.Pointer[connection]
 	handler       Handler
-	poller        *poller
 	goroutines    sync.WaitGroup
 }
 
@@ -99,20 +98,9 @@ func New(config Config) (*Transport, error) {
 
 // Run dials and accepts peers until ctx ends.
 // It closes listener and all connections before it returns.
-func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler Handler) (err error) {
+func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler Handler) {
 	defer listener.Close()
-	if t.poller, err = newPoller(); err != nil {
-		return err
-	}
-	defer t.poller.close()
 	t.handler = handler
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	t.goroutines.Go(func() {
-		if err = t.poller.run(ctx); err != nil {
-			cancel()
-		}
-	})
 	t.goroutines.Go(func() { t.acceptConnections(ctx, listener) })
 	for peer := range t.config.Peers {
 		for lane := range laneCount {
@@ -124,7 +112,6 @@ func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler 
 	t.checkConnections(ctx)
 	listener.Close()
 	t.goroutines.Wait()
-	return err
 }
 
 // Send implements runloop.Network. The connection's goroutine encodes the message, not the caller.
@@ -177,13 +164,6 @@ func (t *Transport) checkConnections(ctx context.Context) {
 
 // serveConnection makes c the connection of its peer and lane, and returns when it has ended.
 func (t *Transport) serveConnection(ctx context.Context, c *connection) {
-	if c.lane == runloop.LaneBulk {
-		if err := t.poller.adoptSocket(c.socket); err != nil {
-			t.config.Logger.Warn("polling a peer connection failed", "peer", t.config.Peers[c.peer].Name, "error", err)
-			c.socket.Close()
-			return
-		}
-	}
 	c.loop = t.config.Loop
 	c.queue.maxBytes = maxQueueBytes[c.lane]
 	c.queued, c.handled = make(chan struct{}, 1), make(chan struct{}, 1)
