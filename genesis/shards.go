@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // ShardLayout is the erasure code of the data that one committee stored: any DataCount of Count shards restore it.
@@ -34,13 +35,32 @@ func (s ShardLayout) CountTolerableLosses(validators []int) int {
 	return fatalCount - 1
 }
 
-// checkRedundancy refuses a committee that could not keep the data of earlier epochs. It does not count on departing
-// validators, whose disks or keys may be the reason for the change.
-func (l *Log) checkRedundancy(next *Log) error {
+// CheckHandover returns an error if the change to next is unsafe while some of l's validators are down or lack history.
+// Nobody can tell whether a new node, key or address works, so the unchanged validators must be a quorum of next.
+func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
+	unchangedCount := 0
+	for index, validator := range l.Validators {
+		nextIndex, isFound := next.FindValidatorByKey(validator.GetPublicKey())
+		if !isFound || incomplete.Contains(index) {
+			continue
+		}
+		if address := validator.GetPeerAddress(); address == "" || address == next.Validators[nextIndex].GetPeerAddress() {
+			unchangedCount++
+		}
+	}
+	if quorumSize := next.Committee.GetQuorumSize(); unchangedCount < quorumSize {
+		return fmt.Errorf("%d working validators keep their key and address, but the next committee needs %d to order blocks", unchangedCount, quorumSize)
+	}
+	return l.checkRedundancy(next, incomplete)
+}
+
+// checkRedundancy refuses a committee that could not keep the data of earlier epochs. It counts neither on the
+// incomplete validators nor on the departing ones, whose disks or keys may be the reason for the change.
+func (l *Log) checkRedundancy(next *Log, incomplete validatorset.Set) error {
 	var all, continuing []int
 	for index, validator := range next.Validators {
 		all = append(all, index)
-		if currentIndex, isContinuing := l.FindValidatorByName(validator.GetName()); isContinuing {
+		if currentIndex, isContinuing := l.FindValidatorByName(validator.GetName()); isContinuing && !incomplete.Contains(currentIndex) {
 			continuing = append(continuing, currentIndex)
 		}
 	}
@@ -48,7 +68,7 @@ func (l *Log) checkRedundancy(next *Log) error {
 	byzantineCount := max(l.ByzantineCount, next.ByzantineCount)
 	departingCount := len(l.Validators) - len(continuing)
 	if limit := max(l.Committee.GetQuorumSize()-NewShardLayout(len(l.Validators)).DataCount-l.ByzantineCount, 0); departingCount > limit {
-		return fmt.Errorf("%d of %d validators would depart, limit is %d per change with byzantine_count %d",
+		return fmt.Errorf("%d of %d validators would not carry their data into the next epoch, limit is %d with byzantine_count %d",
 			departingCount, len(l.Validators), limit, l.ByzantineCount)
 	}
 	for _, size := range next.Membership.GetEarlierSizes() {

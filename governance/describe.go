@@ -30,6 +30,8 @@ func DescribeAction(action *pb.Action) []string {
 	for _, operation := range action.GetChange().GetOperations() {
 		if source := operation.GetSetPolicy(); source != nil {
 			lines = append(lines, describePolicy(source)...)
+		} else if change := operation.GetSetMembership(); change != nil {
+			lines = append(lines, describeMembership(change)...)
 		} else {
 			lines = append(lines, describeOperation(operation))
 		}

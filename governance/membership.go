@@ -11,7 +11,7 @@ import (
 )
 
 // EditMembership returns the committee of log without the departing validators and with the given members.
-// A member with a current name replaces that validator's record. The others take the indexes of the departing
+// A member with a current name updates the fields that it sets. The others take the indexes of the departing
 // validators in order, and with them their shards. The last validators move to any index that stays vacant.
 func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) (*pb.MembershipChange, error) {
 	change := &pb.MembershipChange{ByzantineCount: uint32(log.ByzantineCount)}
@@ -35,7 +35,12 @@ func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) 
 		isNamed[name] = true
 		switch index, isCurrent := log.FindValidatorByName(name); {
 		case isCurrent:
-			change.Members[index] = member
+			updated := proto.CloneOf(change.Members[index])
+			if len(member.GetValidator().GetSources()) > 0 {
+				updated.Validator.Sources = nil
+			}
+			proto.Merge(updated, member)
+			change.Members[index] = updated
 		case len(vacancies) > 0:
 			change.Members[vacancies[0]], vacancies = member, vacancies[1:]
 		default:
@@ -57,4 +62,21 @@ func OmitEpochs(signed *pb.SignedAction) *pb.SignedAction {
 		signed.Escalation.Epochs = nil
 	}
 	return signed
+}
+
+func describeMembership(change *pb.MembershipChange) []string {
+	lines := []string{fmt.Sprintf("End the epoch. The next has these %d validators and no others, of which %d may lie:", len(change.GetMembers()), change.GetByzantineCount())}
+	for _, member := range change.GetMembers() {
+		v := member.GetValidator()
+		line := fmt.Sprintf("  %q: lineage %q, judge %q, weight %d, sources %q, key %s, at %s and %s", v.GetName(), v.GetLineage(), v.GetJudgeVersion(),
+			v.GetWeight(), v.GetSources(), formatKey(v.GetPublicKey()), v.GetPeerAddress(), v.GetApiAddress())
+		if v.GetQuarantined() {
+			line += ", quarantined"
+		}
+		if len(member.GetKeyProof()) > 0 {
+			line += " (new or updated)"
+		}
+		lines = append(lines, line)
+	}
+	return lines
 }

@@ -93,6 +93,5 @@ func runDevCluster(ctx context.Context, app *application, deployment *devnet.Dep
 	if err := s.Run(ctx, target, duration, app.newLogger(slog.LevelInfo)); err != nil {
 		return err
 	}
-	<-ctx.Done()
-	return nil
+	return cluster.StartJoiningNodes(ctx)
 }

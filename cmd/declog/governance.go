@@ -38,6 +38,7 @@ type actionFlags struct {
 	reason      string
 	keyPaths    []string
 	draftPath   string
+	isForced    bool
 }
 
 func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool) {
@@ -78,7 +79,7 @@ func (f *actionFlags) runAction(command *cobra.Command, app *application, buildD
 		if f.draftPath != "" {
 			return app.saveDraft(draft, f.draftPath)
 		}
-		return app.submitDraft(ctx, cluster, draft, &f.certificate)
+		return app.submitDraft(ctx, cluster, draft, &f.certificate, f.isForced)
 	})
 }
 
@@ -112,12 +113,15 @@ func (app *application) saveDraft(draft *governance.Draft, path string) error {
 	return app.printDraft(draft)
 }
 
-func (app *application) submitDraft(ctx context.Context, cluster *client.Client, draft *governance.Draft, certificate *certificateFlags) error {
+func (app *application) submitDraft(ctx context.Context, cluster *client.Client, draft *governance.Draft, certificate *certificateFlags, isForced bool) error {
 	if err := certificate.checkOutputPath(); err != nil {
 		return err
 	}
 	if missingCount := draft.CountMissingSignatures(); missingCount > 0 {
 		return fmt.Errorf("the action has the signatures of %q and needs %d more", draft.ListSigners(), missingCount)
+	}
+	if err := checkMembershipChange(ctx, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
+		return err
 	}
 	decision, err := cluster.SubmitAction(ctx, draft.Signed)
 	if err != nil && ctx.Err() != nil {
@@ -193,6 +197,7 @@ func newSignDraftCommand(app *application) *cobra.Command {
 func newSubmitDraftCommand(app *application) *cobra.Command {
 	var flags clusterFlags
 	var certificate certificateFlags
+	var isForced bool
 	command := &cobra.Command{
 		Use:   "submit DRAFT... --config C",
 		Short: "Submit a signed draft",
@@ -212,11 +217,12 @@ func newSubmitDraftCommand(app *application) *cobra.Command {
 						return fmt.Errorf("%s and %s: %w", arguments[0], path, err)
 					}
 				}
-				return app.submitDraft(ctx, cluster, merged, &certificate)
+				return app.submitDraft(ctx, cluster, merged, &certificate, isForced)
 			})
 		},
 	}
 	flags.addFlags(command, defaultDecisionTimeout)
 	certificate.addOutputFlag(command)
+	addForceFlag(command, &isForced)
 	return command
 }

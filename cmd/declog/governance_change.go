@@ -27,6 +27,7 @@ type changeFlags struct {
 	roles              []string
 	operatorThreshold  uint32
 	allowsUncalibrated bool
+	members            memberFlags
 
 	votesPaths, retainedPaths []string
 	risks                     riskFlags
@@ -95,6 +96,7 @@ A new policy, judge version or quarantine needs new profiles in the same change:
 		command.Use, command.Short = "draft OPERATIONS --config C --output FILE", "Write a configuration change to a file, for the operators to sign"
 		command.Example += " --output change.json"
 	} else {
+		addForceFlag(command, &action.isForced)
 		command.Example += " --key D/operators/operator-0.key --key D/operators/operator-1.key"
 	}
 	action.addFlags(command, name != "draft", name == "draft")
@@ -116,6 +118,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.validity, "valid-for", defaultProfileValidity, "time until the profiles of --votes expire")
 	flags.BoolVar(&f.allowsUncalibrated, "allow-uncalibrated", false, "proceed although a domain is left without a profile, and escalates every proposal")
 	f.risks.addFlags(flags)
+	f.members.addFlags(flags)
 }
 
 func (f *changeFlags) listValues(name string) []string {
@@ -164,7 +167,10 @@ func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, e
 	if f.Changed("roles") && !f.Changed("register-client") {
 		return nil, newUsageError("--roles requires --register-client")
 	}
-	var operations []*pb.Operation
+	operations, err := f.members.listOperations(f.FlagSet, state.Log)
+	if err != nil {
+		return nil, err
+	}
 	for _, flag := range operationFlags {
 		for _, value := range f.listValues(flag.name) {
 			operation, err := flag.parse(f, state, value)
@@ -266,7 +272,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 	var all []calibration.Recalibrated
 	for index, path := range slices.Concat(f.retainedPaths, f.votesPaths) {
 		var results []calibration.Recalibrated
-		votes, err := readVotesFile(path, after.Validators)
+		votes, err := readVotesFile(path, after.Validators, f.members.departing...)
 		if err != nil {
 			return nil, err
 		}
@@ -283,13 +289,13 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 	return all, nil
 }
 
-func readVotesFile(path string, committee []*pb.Validator) (*calibration.Votes, error) {
+func readVotesFile(path string, committee []*pb.Validator, ignored ...string) (*calibration.Votes, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	votes, err := calibration.ReadVotes(file, committee)
+	votes, err := calibration.ReadVotes(file, committee, ignored...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

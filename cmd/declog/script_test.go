@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,8 +72,10 @@ func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 	if err != nil {
 		t.Fatal(err)
 	}
+	joined := make(chan error, 1)
+	go func() { joined <- cluster.StartJoiningNodes(t.Context()) }()
 	t.Cleanup(func() {
-		if err := cluster.Stop(); err != nil {
+		if err := errors.Join(<-joined, cluster.Stop()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -52,13 +52,20 @@ type votesReader struct {
 
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
 // optionally weight, source, judge_version and policy_digest. If committee is not nil, the file must agree with it.
-func ReadVotes(source io.Reader, committee []*pb.Validator) (*Votes, error) {
+// It skips the rows of the ignored validators.
+func ReadVotes(source io.Reader, committee []*pb.Validator, ignored ...string) (*Votes, error) {
 	r := &votesReader{hasFixedCommittee: committee != nil, validatorIndexes: map[string]int{}, casesByKey: map[caseKey]*labelledCase{}}
 	r.policyDigests = map[string]string{}
 	for _, validator := range committee {
 		r.addValidator(validator, "in genesis")
 	}
-	if err := readRows(source, r.addRow); err != nil {
+	addRow := func(source row) error {
+		if slices.Contains(ignored, source.cells[columnValidator]) {
+			return nil
+		}
+		return r.addRow(source)
+	}
+	if err := readRows(source, addRow); err != nil {
 		return nil, err
 	}
 	if len(r.cases) == 0 {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -17,11 +19,13 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
-	readyTimeout       = 2 * time.Minute
-	statusPollInterval = 100 * time.Millisecond
+	readyTimeout          = 2 * time.Minute
+	statusPollInterval    = 100 * time.Millisecond
+	directoryPollInterval = 250 * time.Millisecond
 	// minCoresPerNode lets a validator's loop run while another thread is in a system call or a long job.
 	minCoresPerNode = 2
 )
@@ -39,6 +43,7 @@ type Cluster struct {
 	// Client has all roles.
 	Client     *client.Client
 	deployment *Deployment
+	executable string
 
 	mutex     sync.Mutex
 	nodes     []NodeInfo
@@ -51,11 +56,11 @@ func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, err
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{deployment: d}
+	c := &Cluster{deployment: d, executable: executable}
 	if c.Client, err = client.Open(clientConfig); err != nil {
 		return nil, err
 	}
-	if err = c.startNodes(executable); err == nil {
+	if err = c.startNodes(); err == nil {
 		err = c.WaitReady(ctx)
 	}
 	if err != nil {
@@ -64,27 +69,41 @@ func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, err
 	return c, nil
 }
 
-func (c *Cluster) startNodes(executable string) error {
-	validators := c.deployment.Log.Validators
+// startNodes starts each node that has a directory and no process yet.
+func (c *Cluster) startNodes() error {
+	names, err := c.deployment.listNodeNames()
+	if err != nil {
+		return err
+	}
 	// More threads than a validator's share of the cores only add scheduler and garbage collector overhead.
-	coreCount := max(runtime.GOMAXPROCS(0)/len(validators), minCoresPerNode)
-	for index, validator := range validators {
-		configPath := c.deployment.GetNodeConfigPath(index)
+	coreCount := max(runtime.GOMAXPROCS(0)/len(names), minCoresPerNode)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var added []NodeInfo
+	for _, name := range names {
+		if slices.ContainsFunc(c.nodes, func(info NodeInfo) bool { return info.Name == name }) {
+			continue
+		}
+		configPath := c.deployment.getNodePath(name, nodeConfigFile)
 		config, err := node.ReadConfig(configPath)
 		if err != nil {
 			return err
 		}
 		// Otherwise WaitReady could take the answer of a validator that is already running for that of the child.
 		if err := checkAddress(config.APIListen); err != nil {
-			return fmt.Errorf("%s cannot start; is the cluster still running? %w", validator.GetName(), err)
+			return fmt.Errorf("%s cannot start; is the cluster still running? %w", name, err)
 		}
-		c.nodes = append(c.nodes, NodeInfo{
-			Name: validator.GetName(), DataDirectory: config.DataDirectory,
-			Argv: []string{executable, "node", "--config", configPath, "--cores", strconv.Itoa(coreCount)},
+		added = append(added, NodeInfo{
+			Name: name, DataDirectory: config.DataDirectory,
+			Argv: []string{c.executable, "node", "--config", configPath, "--cores", strconv.Itoa(coreCount)},
 		})
 	}
-	for index := range c.nodes {
-		started, err := c.startNode(index)
+	if len(added) == 0 {
+		return nil
+	}
+	for _, info := range added {
+		c.nodes = append(c.nodes, info)
+		started, err := c.startNode(len(c.nodes) - 1)
 		if err != nil {
 			return err
 		}
@@ -93,9 +112,23 @@ func (c *Cluster) startNodes(executable string) error {
 	return c.writeClusterFile()
 }
 
+// StartJoiningNodes starts the nodes whose directories appear, until ctx ends.
+func (c *Cluster) StartJoiningNodes(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(directoryPollInterval):
+		}
+		if err := c.startNodes(); err != nil {
+			return err
+		}
+	}
+}
+
 func (c *Cluster) startNode(validator int) (*process, error) {
 	info := &c.nodes[validator]
-	started, err := startProcess(info.Argv, filepath.Join(c.deployment.GetNodeDirectory(validator), nodeLogFile))
+	started, err := startProcess(info.Argv, c.deployment.getNodePath(info.Name, nodeLogFile))
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", info.Name, err)
 	}
@@ -122,29 +155,39 @@ func (c *Cluster) getProcess(validator int) *process {
 	return c.processes[validator]
 }
 
-// WaitReady returns when every validator has reported that it is ready, or fails as soon as one has exited.
+// WaitReady returns when every node that is in the latest committee has reported that it is ready, or fails as soon as one has exited.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	for index, validator := range c.deployment.Log.Validators {
-		group.Go(func() error {
-			p := c.getProcess(index)
-			for {
-				if status, err := c.Client.GetStatus(ctx, index); err == nil && status.GetReady() {
-					return nil
-				}
-				select {
-				case <-time.After(statusPollInterval):
-				case <-p.exited:
-					return fmt.Errorf("%s stopped with %s", validator.GetName(), p.describeExit())
-				case <-ctx.Done():
-					return fmt.Errorf("%s did not finish its recovery; see %s: %w", validator.GetName(), p.logPath, ctx.Err())
-				}
+	for {
+		survey := c.Client.SurveyValidators(ctx)
+		var waiting *NodeInfo
+		for index, info := range c.listNodes() {
+			validator, isMember := survey.Epoch.FindValidatorByName(info.Name)
+			if !isMember || survey.Statuses[validator].GetReady() {
+				continue
 			}
-		})
+			if p := c.getProcess(index); p.hasExited() {
+				return fmt.Errorf("%s stopped with %s", info.Name, p.describeExit())
+			}
+			waiting = &info
+		}
+		if waiting == nil && slices.ContainsFunc(survey.Statuses, (*pb.GetStatusResponse).GetReady) {
+			return nil
+		}
+		select {
+		case <-time.After(statusPollInterval):
+		case <-ctx.Done():
+			name := cmp.Or(waiting, &c.listNodes()[0]).Name
+			return fmt.Errorf("%s did not finish its recovery; see %s: %w", name, c.deployment.getNodePath(name, nodeLogFile), ctx.Err())
+		}
 	}
-	return group.Wait()
+}
+
+func (c *Cluster) listNodes() []NodeInfo {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.nodes)
 }
 
 // GetDataDirectory returns the path of a validator's data directory.

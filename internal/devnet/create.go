@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/identity"
@@ -86,7 +85,7 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if len(options.Judges) > 0 {
 		err = applyJudges(source, options.Judges)
 	} else {
-		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario)
+		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario.Judge, options.Scenario.Cluster.GetMaxSharePPB(options.ValidatorCount))
 	}
 	if err != nil {
 		return nil, err
@@ -97,7 +96,7 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if err := d.writeNodeFiles(keys, addresses, options); err != nil {
 		return nil, err
 	}
-	if err := d.writeClientFiles(keys, addresses); err != nil {
+	if err := d.writeClientFiles(keys); err != nil {
 		return nil, err
 	}
 	if len(cases) > 0 {
@@ -160,13 +159,6 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 // writeNodeFiles gives each validator a self-contained directory with no secret but its own.
 func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, options Options) error {
 	for index, key := range keys.validators {
-		directory := d.GetNodeDirectory(index)
-		if err := writeKey(filepath.Join(directory, nodeKeyFile), key); err != nil {
-			return err
-		}
-		if err := genesis.WriteFile(filepath.Join(directory, genesisFile), d.Log.Genesis); err != nil {
-			return err
-		}
 		config := node.Config{
 			Genesis: genesisFile, KeyFile: nodeKeyFile, DataDirectory: dataDirectory,
 			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen, NextKeyFile: nodeNextKeyFile,
@@ -176,14 +168,29 @@ func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, op
 		} else {
 			config.SimulatedJudge = options.Scenario.Judge
 		}
-		if err := tomlfile.Write(d.GetNodeConfigPath(index), config); err != nil {
+		if err := d.writeNodeDirectory(d.Log.Validators[index].GetName(), key, config); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Deployment) writeClientFiles(keys *secrets, addresses []nodeAddresses) error {
+// writeNodeDirectory makes node.toml appear last and at once, because a running Cluster starts each node that has one.
+func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, config node.Config) error {
+	if err := writeKey(d.getNodePath(name, nodeKeyFile), key); err != nil {
+		return err
+	}
+	if err := genesis.WriteFile(d.getNodePath(name, genesisFile), d.Log.Genesis); err != nil {
+		return err
+	}
+	path := d.getNodePath(name, nodeConfigFile)
+	if err := tomlfile.Write(path+".tmp", config); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+func (d *Deployment) writeClientFiles(keys *secrets) error {
 	for subdirectory, namedKeys := range map[string]map[string]signing.PrivateKey{
 		clientsDirectory: keys.clients, attestorsDirectory: keys.attestors, operatorsDirectory: keys.operators,
 	} {
@@ -201,11 +208,7 @@ func (d *Deployment) writeClientFiles(keys *secrets, addresses []nodeAddresses) 
 	if err := os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644); err != nil {
 		return err
 	}
-	config := client.Config{Genesis: genesisFile, Client: AdminName, KeyFile: getKeyPath("", clientsDirectory, AdminName)}
-	for _, address := range addresses {
-		config.Endpoints = append(config.Endpoints, address.api)
-	}
-	if err := client.WriteConfig(d.GetClientConfigPath(), config); err != nil {
+	if err := d.WriteEndpoints(d.Log); err != nil {
 		return err
 	}
 	return d.RefreshExamples()

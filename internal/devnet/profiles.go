@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/internal/calibration"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -39,15 +38,15 @@ type calibrationRun struct {
 }
 
 // measureProfiles returns a profile for each policy of source, and for a small committee the votes behind them.
-func measureProfiles(ctx context.Context, source *pb.Genesis, s *scenario.Scenario) ([]*pb.Profile, []judgedCase, error) {
+func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64) ([]*pb.Profile, []judgedCase, error) {
 	generator, err := workload.NewUnsigned(calibrationSeed, source.GetCreatedAtMs())
 	if err != nil {
 		return nil, nil, err
 	}
 	validators := source.GetConfiguration().GetValidators()
 	run := &calibrationRun{
-		configuration: source.GetConfiguration(), maxSharePPB: s.Cluster.GetMaxSharePPB(len(validators)),
-		caseCount: 2 * smallCommitteeLabelCases, generator: generator, judges: simulated.NewCommittee(s.Judge, validators),
+		configuration: source.GetConfiguration(), maxSharePPB: maxSharePPB,
+		caseCount: 2 * smallCommitteeLabelCases, generator: generator, judges: simulated.NewCommittee(judges, validators),
 	}
 	if len(validators) >= largeCommitteeSize {
 		run.caseCount = 2 * largeCommitteeLabelCases

@@ -66,6 +66,9 @@ func (s *Shape) GetMaxSharePPB(validatorCount int) uint64 {
 	return min(uint64(math.Ceil(share*policy.Billion)), policy.Billion)
 }
 
+// FormatValidatorName returns the name of the validator that joins as the given number.
+func FormatValidatorName(number int) string { return fmt.Sprintf("validator-%02d", number) }
+
 // BuildValidators returns validators without keys. Lineages and ordinary sources form a Latin square,
 // so each source has users in every lineage once there are enough validators.
 func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
@@ -77,7 +80,7 @@ func (s *Shape) BuildValidators(validatorCount int) ([]*pb.Validator, error) {
 	members := map[string][]*pb.Validator{}
 	for index := range validators {
 		validator := &pb.Validator{
-			Name:         fmt.Sprintf("validator-%02d", index),
+			Name:         FormatValidatorName(index),
 			Lineage:      fmt.Sprintf("lineage-%d", index%lineageCount),
 			Sources:      []string{fmt.Sprintf("source-%d", (index+index/lineageCount)%lineageCount)},
 			Weight:       1,

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	surveyTimeout  = 3 * time.Second
+	surveyInterval = 250 * time.Millisecond
+)
+
+// Survey is the validators' own, unverified accounts of their state.
+type Survey struct {
+	// Epoch is the start of the latest epoch.
+	Epoch *genesis.Log
+	// Statuses is parallel to its validators. An element is nil if that validator gave no answer in this epoch.
+	Statuses []*pb.GetStatusResponse
+}
+
+// SurveyValidators asks each validator once.
+func (c *Client) SurveyValidators(ctx context.Context) Survey {
+	epoch, endpoints := c.GetLatestEpoch(), c.pool.listEndpoints()
+	requestCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	answers := make([]*pb.GetStatusResponse, len(endpoints))
+	var group sync.WaitGroup
+	for index, target := range endpoints {
+		group.Go(func() { answers[index], _ = target.service.GetStatus(requestCtx, &pb.GetStatusRequest{}) })
+	}
+	group.Wait()
+	if c.GetLatestEpoch() != epoch { // The endpoints have changed.
+		return c.SurveyValidators(ctx)
+	}
+	survey := Survey{Epoch: epoch, Statuses: make([]*pb.GetStatusResponse, len(epoch.Validators))}
+	for _, status := range answers {
+		if index, isFound := epoch.FindValidatorByName(status.GetValidator()); isFound && status.GetEpoch() == epoch.GetEpoch() {
+			survey.Statuses[index] = status
+		}
+	}
+	return survey
+}
+
+// FindIncomplete returns the validators that did not report that they are ready and hold all history.
+func (s Survey) FindIncomplete() (incomplete validatorset.Set) {
+	for index, status := range s.Statuses {
+		if !status.GetReady() || !status.GetHistoryComplete() {
+			incomplete.Add(index)
+		}
+	}
+	return incomplete
+}
+
+// ListNames returns the names of some of the validators.
+func (s Survey) ListNames(validators validatorset.Set) (names []string) {
+	for index := range validators.All() {
+		names = append(names, s.Epoch.Validators[index].GetName())
+	}
+	return names
+}
+
+// surveyUntil repeats the survey until findObstacle returns nil, or returns its last error when ctx ends.
+// A validator counts as complete from its first such report in an epoch, because under load each lacks a recent shard at times.
+func (c *Client) surveyUntil(ctx context.Context, findObstacle func(survey Survey, incomplete validatorset.Set) error) error {
+	var epoch *genesis.Log
+	var incomplete validatorset.Set
+	for {
+		survey := c.SurveyValidators(ctx)
+		if survey.Epoch != epoch {
+			epoch, incomplete = survey.Epoch, survey.FindIncomplete()
+		}
+		incomplete = incomplete.Intersect(survey.FindIncomplete())
+		err := findObstacle(survey, incomplete)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		case <-time.After(surveyInterval):
+		}
+	}
+}
+
+// WaitForHandover returns once every validator of the given or a later epoch has reported a complete history.
+// Departed validators are then no longer needed. It calls observe with each survey and the validators still awaited.
+func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func(survey Survey, incomplete validatorset.Set)) error {
+	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
+		if survey.Epoch.GetEpoch() < epoch {
+			return fmt.Errorf("epoch %d has not begun", epoch)
+		}
+		if observe(survey, incomplete); !incomplete.IsEmpty() {
+			return fmt.Errorf("the validators %q are unreachable or lack history", survey.ListNames(incomplete))
+		}
+		return nil
+	})
+}
+
+// WaitUntilSafeToChange returns once the validators' reports show that the membership change from current to next
+// endangers neither stored data nor ordering. It returns nil at once if the epoch of current has ended.
+func (c *Client) WaitUntilSafeToChange(ctx context.Context, current, next *genesis.Log) error {
+	if err := current.CheckHandover(next, validatorset.Set{}); err != nil {
+		return err
+	}
+	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
+		if survey.Epoch.GetEpoch() > current.GetEpoch() {
+			return nil
+		}
+		if survey.Epoch.GetEpoch() < current.GetEpoch() {
+			return fmt.Errorf("no validator of epoch %d answers", current.GetEpoch())
+		}
+		if err := current.CheckHandover(next, incomplete); err != nil {
+			return fmt.Errorf("the validators %q are unreachable or lack history: %w", survey.ListNames(incomplete), err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"math"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+)
+
+// progressBar is drawn on standard error if that is a terminal, and is otherwise invisible.
+type progressBar struct{ bar *progressbar.ProgressBar }
+
+func (app *application) newProgressBar(unit string) progressBar {
+	file, isFile := app.stderr.(*os.File)
+	return progressBar{progressbar.NewOptions64(1,
+		progressbar.OptionSetWriter(app.stderr),
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(file.Fd())) && !app.jsonOutput),
+		progressbar.OptionSetItsString(unit), progressbar.OptionShowIts(), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond),
+	)}
+}
+
+// showCount keeps the bar open, even if the total turns out to be too low. Errors of the terminal are ignored.
+func (p progressBar) showCount(count, total uint64) {
+	if maxCount := int64(min(max(total, count+1), math.MaxInt64)); maxCount != p.bar.GetMax64() {
+		p.bar.ChangeMax64(maxCount)
+	}
+	_ = p.bar.Set64(int64(count))
+}
+
+func (p progressBar) clear() { _ = p.bar.Clear() }

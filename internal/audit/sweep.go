@@ -1,0 +1,149 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// maxFailures ends a sweep, because that many failures have a common cause.
+const maxFailures = 1000
+
+// Source gives verified entries and full certificates. A *client.Client is one.
+type Source interface {
+	ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error]
+	GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error)
+	GetFullCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error)
+}
+
+// Progress is the result of a sweep so far, from which another sweep can resume.
+type Progress struct {
+	LogID      string `json:"log_id"`
+	FirstIndex uint64 `json:"first_index"`
+	// NextIndex is the first entry that is neither verified nor in Failures.
+	NextIndex uint64 `json:"next_index"`
+	// Outcomes counts the verified entries.
+	Outcomes map[string]uint64 `json:"outcomes"`
+	// BallotCount and EvidenceBytes sum what their certificates held.
+	BallotCount   uint64    `json:"ballots"`
+	EvidenceBytes uint64    `json:"evidence_bytes"`
+	Failures      []Failure `json:"failures"`
+}
+
+// Failure is an entry for which no validator gave a valid full certificate.
+type Failure struct {
+	Index uint64 `json:"index"`
+	Error string `json:"error"`
+}
+
+// Sweep verifies the full certificate of every entry in a range.
+type Sweep struct {
+	Source Source
+	// EndIndex is exclusive. The sweep also ends with the log.
+	EndIndex uint64
+	// Parallelism bounds the certificates in flight, and Timeout the wait for each, and for each page of the log.
+	Parallelism int
+	Timeout     time.Duration
+	// Observe is called after each change of the progress. An error ends the sweep.
+	Observe func(*Progress) error
+}
+
+type check struct {
+	index uint64
+	done  chan struct{}
+	full  *verify.Decision
+	err   error
+}
+
+// Run tries the failed entries again, and then continues from progress.NextIndex.
+// progress stays valid for resuming, whatever the result.
+func (s Sweep) Run(ctx context.Context, progress *Progress) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var inFlight []*check
+	finishChecks := func(remainingCount int) error {
+		for ; len(inFlight) > remainingCount; inFlight = inFlight[1:] {
+			if <-inFlight[0].done; inFlight[0].err != nil && ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			progress.recordCheck(inFlight[0])
+			if err := s.Observe(progress); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, failure := range slices.Clone(progress.Failures) {
+		inFlight = append(inFlight, s.startCheck(ctx, failure.Index, nil))
+		if err := finishChecks(s.Parallelism - 1); err != nil {
+			return err
+		}
+	}
+	if progress.NextIndex >= s.EndIndex {
+		return finishChecks(0)
+	}
+	watchdog := time.AfterFunc(s.Timeout, func() { cancel(fmt.Errorf("no validator served the log within %s", s.Timeout)) })
+	defer watchdog.Stop()
+	for decision, err := range s.Source.ReadLog(ctx, progress.NextIndex) {
+		if watchdog.Stop(); err != nil {
+			return errors.Join(err, finishChecks(0), context.Cause(ctx))
+		}
+		inFlight = append(inFlight, s.startCheck(ctx, decision.Index, decision))
+		if err := finishChecks(s.Parallelism - 1); err != nil {
+			return err
+		}
+		if len(progress.Failures) >= maxFailures {
+			return fmt.Errorf("stopped after %d failures", len(progress.Failures))
+		}
+		if decision.Index+1 >= s.EndIndex {
+			break
+		}
+		watchdog.Reset(s.Timeout)
+	}
+	watchdog.Stop()
+	return finishChecks(0)
+}
+
+// startCheck fetches the entry first if listed, the entry as the log has it, is nil.
+func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Decision) *check {
+	c := &check{index: index, done: make(chan struct{})}
+	go func() {
+		defer close(c.done)
+		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+		if listed == nil {
+			listed, c.err = s.Source.GetByIndex(ctx, index)
+		}
+		if c.err == nil {
+			c.full, c.err = s.Source.GetFullCertificate(ctx, listed)
+		}
+		if c.err == nil && !proto.Equal(c.full.Entry, listed.Entry) {
+			c.err = errors.New("quorums have signed two different entries at this index")
+		}
+	}()
+	return c
+}
+
+func (p *Progress) recordCheck(c *check) {
+	p.NextIndex = max(p.NextIndex, c.index+1)
+	p.Failures = slices.DeleteFunc(p.Failures, func(failure Failure) bool { return failure.Index == c.index })
+	if c.err != nil {
+		p.Failures = append(p.Failures, Failure{Index: c.index, Error: c.err.Error()})
+		return
+	}
+	if p.Outcomes == nil {
+		p.Outcomes = map[string]uint64{}
+	}
+	p.Outcomes[FormatEnum(c.full.Outcome)]++
+	p.BallotCount += uint64(len(c.full.Certificate.GetBallots()))
+	for _, content := range c.full.Certificate.GetEvidence().GetContents() {
+		p.EvidenceBytes += uint64(len(content))
+	}
+}
