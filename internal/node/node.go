@@ -25,7 +25,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const shutdownTimeout = time.Second
+// shutdownTimeout is short because it delays each membership change. Clients retry an abandoned request.
+const shutdownTimeout = 100 * time.Millisecond
 
 // node holds what outlives a session, for one epoch.
 type node struct {

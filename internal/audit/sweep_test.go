@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// mockSource is a log of committed entries.
+type mockSource struct {
+	size uint64
+	// lostIndexes have no full certificate, and forkedIndexes one of another entry.
+	lostIndexes, forkedIndexes []uint64
+	isSilent                   bool
+}
+
+func (m mockSource) GetByIndex(_ context.Context, index uint64) (*verify.Decision, error) {
+	return &verify.Decision{Index: index, Outcome: pb.Outcome_OUTCOME_COMMITTED, Entry: &pb.Entry{Index: index}}, nil
+}
+
+func (m mockSource) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return func(yield func(*verify.Decision, error) bool) {
+		if m.isSilent {
+			<-ctx.Done()
+			yield(nil, ctx.Err())
+			return
+		}
+		for index := firstIndex; index < m.size && yield(m.GetByIndex(ctx, index)); {
+			index++
+		}
+	}
+}
+
+func (m mockSource) GetFullCertificate(ctx context.Context, listed *verify.Decision) (*verify.Decision, error) {
+	if slices.Contains(m.lostIndexes, listed.Index) {
+		return nil, errors.New("evidence is unavailable")
+	}
+	full, err := m.GetByIndex(ctx, listed.Index)
+	if slices.Contains(m.forkedIndexes, listed.Index) {
+		full.Entry.Height = 1
+	}
+	return full, err
+}
+
+func newSweep(source mockSource) Sweep {
+	return Sweep{Source: source, EndIndex: 1000, Parallelism: 4, Timeout: time.Minute, Observe: func(*Progress) error { return nil }}
+}
+
+func listFailedIndexes(progress *Progress) (indexes []uint64) {
+	for _, failure := range progress.Failures {
+		indexes = append(indexes, failure.Index)
+	}
+	return indexes
+}
+
+func TestSweepResumesAndCountsEachEntryOnce(t *testing.T) {
+	progress, errInterrupted := &Progress{FirstIndex: 3, NextIndex: 3}, errors.New("interrupted")
+	sweep := newSweep(mockSource{size: 50, lostIndexes: []uint64{5, 30}, forkedIndexes: []uint64{7}})
+	sweep.Observe = func(progress *Progress) error {
+		if progress.NextIndex == 20 {
+			return errInterrupted
+		}
+		return nil
+	}
+	if err := sweep.Run(t.Context(), progress); !errors.Is(err, errInterrupted) || !slices.Equal(listFailedIndexes(progress), []uint64{5, 7}) {
+		t.Fatalf("first run gave %+v and error %v, expected the failures 5 and 7", progress, err)
+	}
+	err := newSweep(mockSource{size: 50, lostIndexes: []uint64{30}, forkedIndexes: []uint64{7}}).Run(t.Context(), progress)
+	if err != nil || progress.NextIndex != 50 || progress.Outcomes["committed"] != 45 || !slices.Equal(listFailedIndexes(progress), []uint64{7, 30}) {
+		t.Errorf("second run gave %+v and error %v, expected 45 verified entries and the failures 7 and 30", progress, err)
+	}
+}
+
+func TestSweepEndsIfNoValidatorServesTheLog(t *testing.T) {
+	sweep, progress := newSweep(mockSource{isSilent: true}), &Progress{}
+	sweep.Timeout = time.Millisecond
+	if err := sweep.Run(t.Context(), progress); err == nil || !strings.Contains(err.Error(), "no validator served the log") || progress.NextIndex != 0 {
+		t.Errorf("run gave %+v and error %v, expected a timeout without progress", progress, err)
+	}
+}
