@@ -15,6 +15,8 @@ const (
 	maxBlocksPerTick = 4
 	// snapshotLagIntervals is the lag, in snapshot intervals, at which a snapshot is preferred to executing blocks.
 	snapshotLagIntervals = 2
+	// snapshotLagEntries is the same lag in entries, whose execution takes most of the time under load.
+	snapshotLagEntries = 1 << 16
 	// snapshotRequestCount is the number of consecutive fruitless requests after which any newer snapshot is preferred.
 	snapshotRequestCount = 16
 )
@@ -84,7 +86,8 @@ func (c *Core) requestSnapshot() {
 	if snapshotHeight <= finalizedHeight {
 		return
 	}
-	isFarBehind := snapshotHeight-finalizedHeight >= snapshotLagIntervals*c.config.SnapshotInterval
+	isFarBehind := snapshotHeight-finalizedHeight >= snapshotLagIntervals*c.config.SnapshotInterval ||
+		c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize() >= c.executor.checkpoint.GetLogSize()+snapshotLagEntries
 	if (isFarBehind || c.fetcher.fruitlessCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
 		c.host.RequestSnapshot(c.highest.certificate.GetHeader().GetCheckpoint())
 	}

@@ -12,8 +12,14 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// servedSnapshotCount snapshots stay in memory, so that a download can outlast a snapshot interval.
-const servedSnapshotCount = 3
+const (
+	// servedSnapshotCount snapshots stay in memory, so that a download can outlast a snapshot interval.
+	servedSnapshotCount = 3
+	// maxSaveDelay bounds the blocks that the delay adds to the replay after a crash.
+	maxSaveDelay = 2 * time.Second
+	// maxDownloadFailures consecutive failed requests suggest that no peer serves a snapshot any more.
+	maxDownloadFailures = 4
+)
 
 // snapshots saves the ledger's snapshots, serves them, and installs a certified one when the replica is far behind.
 // The stored form has one more part than the ledger's: the shard repair queue and the archive's progress.
@@ -58,7 +64,7 @@ func (s *snapshots) restore(storedParts [][]byte) error {
 // add keeps a new snapshot, and saves it at a moment that differs between validators.
 func (s *snapshots) add(snapshot *ledger.Snapshot) {
 	s.recent = append(slices.Clone(s.recent[max(len(s.recent)+1-servedSnapshotCount, 0):]), snapshot)
-	interval := time.Duration(s.config.Log.Parameters.GetSnapshotIntervalBlocks()) * s.getBlockInterval()
+	interval := min(time.Duration(s.config.Log.Parameters.GetSnapshotIntervalBlocks())*s.getBlockInterval(), maxSaveDelay)
 	if s.hasEpochEnded() {
 		interval = 0
 	}
@@ -116,10 +122,11 @@ func (s *snapshots) download(checkpoint *pb.Checkpoint) {
 type snapshotDownload struct {
 	checkpoint *pb.Checkpoint
 	// digests holds the expected digest of every part, once the first part has arrived.
-	digests  []signing.Digest
-	parts    [][]byte
-	ledger   *ledger.Ledger
-	snapshot *ledger.Snapshot
+	digests      []signing.Digest
+	parts        [][]byte
+	ledger       *ledger.Ledger
+	snapshot     *ledger.Snapshot
+	failureCount int
 }
 
 func (s *snapshots) fetchParts(download *snapshotDownload) {
@@ -139,13 +146,15 @@ func (s *snapshots) fetchParts(download *snapshotDownload) {
 		}
 		return true
 	}, func(isAccepted bool) {
-		oldestServedHeight := height + (servedSnapshotCount-1)*s.config.Log.Parameters.GetSnapshotIntervalBlocks()
+		if download.failureCount++; isAccepted {
+			download.failureCount = 0
+		}
 		switch {
 		case restoreErr != nil:
 			s.config.Fail(fmt.Errorf("restore the certified snapshot at height %d: %w", height, restoreErr))
 		case download.ledger != nil:
 			s.install(download.ledger, download.snapshot)
-		case !isAccepted && (len(download.parts) == 0 || s.target.GetSnapshotHeight() > oldestServedHeight):
+		case !isAccepted && s.target.GetSnapshotHeight() > height && (len(download.parts) == 0 || download.failureCount >= maxDownloadFailures):
 			s.fetchParts(&snapshotDownload{checkpoint: s.target})
 		default:
 			s.fetchParts(download)
