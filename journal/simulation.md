@@ -32,6 +32,8 @@ Two checks were wrong in other runs. After a 24 h partition the judges rightly r
 expected outcome now depends on the evidence's age. The memory comparison failed for 6 of 72 seeds, since blocks and ballots in flight varied by up
 to 18 KB against a limit of 3.2 KB. Ten rounds showed no trend (190 to 198 KB). It now takes the minimum of 20 samples, with the same limit.
 
+After the fix, 5,000 seeds with 15 to 54 faults each, instead of 1 to 12, found nothing more. Neither did the next 100,000.
+
 ## What the mutants found
 
 So few failures made the simulator itself the suspect. Of the first 19 mutants, 5 survived, each because a scenario or a check did less than its name said.
