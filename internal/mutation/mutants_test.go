@@ -116,7 +116,7 @@ var mutants = []mutant{
 	{
 		"record checksum",
 		[]patch{{"internal/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
-		simPackage, "TestScrubRepairsWithoutAReader", "holds a wrong",
+		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong",
 	},
 	{
 		"no snapshot below an installed one",

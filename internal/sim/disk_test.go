@@ -113,14 +113,24 @@ func (n *node) corruptFile() {
 		return
 	}
 	name := drawElement(n.simulation, names)
-	content := readFile(n.disk.files, name)
-	if n.disk.hasDamage = true; len(content) == 0 || n.drawChance(0.15) {
+	if n.drawChance(0.15) {
+		n.disk.hasDamage = true
 		n.tracef("%v: remove %s", n, name)
 		requireNoError(n.disk.files.Remove(name))
 		return
 	}
+	n.invertBits(name, drawElement(n.simulation, []int{1, 1, sectorBytes, segmentBytes}))
+}
+
+// invertBits inverts one bit in each of up to byteCount consecutive bytes of the named file.
+func (n *node) invertBits(name string, byteCount int) {
+	content := readFile(n.disk.files, name)
+	if len(content) == 0 {
+		return
+	}
+	n.disk.hasDamage = true
 	offset := n.random.IntN(len(content))
-	damaged := content[offset:min(offset+drawElement(n.simulation, []int{1, 1, sectorBytes, segmentBytes}), len(content))]
+	damaged := content[offset:min(offset+byteCount, len(content))]
 	for index := range damaged {
 		damaged[index] ^= 1 << n.random.IntN(8)
 	}

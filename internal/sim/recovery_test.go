@@ -98,18 +98,37 @@ func TestRestoredLeaderDoesNotProposeTwice(t *testing.T) {
 	})
 }
 
-// TestScrubRepairsWithoutAReader corrupts one node, and reads from it only after the scrub has had time for a cycle.
+// startWithCorruptNode decides a few proposals, and then damages random files and every log segment of the returned node.
+func (s *simulation) startWithCorruptNode() *node {
+	s.startCluster(committee{validatorCount: 4})
+	stopLoad := s.startSteadyLoad(50 * time.Millisecond)
+	s.runFor(time.Second)
+	stopLoad()
+	s.runUntilAnswered()
+	victim := s.nodes[0]
+	for range 10 {
+		victim.corruptFile()
+	}
+	for _, name := range listFiles(victim.disk.files, dataDirectory+"/log") {
+		for range 20 {
+			victim.invertBits(name, 1)
+		}
+	}
+	return victim
+}
+
+func TestCorruptRecordsAreNeverServed(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startWithCorruptNode()
+		s.checkHistoryIsComplete()
+	})
+}
+
+// TestScrubRepairsWithoutAReader reads entries and shards only after the scrub has had time for a cycle.
 func TestScrubRepairsWithoutAReader(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 4})
-		stopLoad := s.startSteadyLoad(50 * time.Millisecond)
-		s.runFor(time.Second)
-		stopLoad()
-		s.runUntilAnswered()
-		victim, height := s.nodes[0], uint64(len(s.checker.finalizedIDs))
-		for range 30 {
-			victim.corruptFile()
-		}
+		victim := s.startWithCorruptNode()
+		height := uint64(len(s.checker.finalizedIDs))
 		s.runFor(time.Minute)
 		if err := victim.findMissingHistory(len(s.checker.entries), height); err != nil {
 			s.failf("%v has not repaired itself: %v", victim, err)

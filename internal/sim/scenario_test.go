@@ -168,19 +168,23 @@ func TestFirstVerdictSurvivesARestart(t *testing.T) {
 }
 
 // TestRetriesOutliveTheDuplicateWindow repeats a request and reuses its key after the ledger has forgotten the key.
+// Within the idempotency window, the index of each store must then find it.
 func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4})
 		first := s.requests[0]
-		s.runLongOutage(time.Hour, 2)
+		s.runLongOutage(6*time.Minute, 2)
 		s.runFor(10 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
-		s.nodes[0].blockDelay = 300 * time.Millisecond
-		s.nodes[0].eraseDisk()
-		s.nodes[0].start()
-		for range 20 {
-			first.sendAttempt()
-			s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: s.nodes[0]})
-			s.runFor(20 * time.Millisecond)
+		victim := s.nodes[0]
+		// The delay shifts the end of the catch-up against the period of the repair.
+		for victim.blockDelay = 200 * time.Millisecond; victim.blockDelay < 400*time.Millisecond; victim.blockDelay += 50 * time.Millisecond {
+			victim.eraseDisk()
+			victim.start()
+			for range 40 {
+				first.sendAttempt()
+				s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: victim})
+				s.runFor(30 * time.Millisecond)
+			}
 		}
 		s.runUntilAnswered()
 		if index := slices.IndexFunc(s.requests[1:], func(r *request) bool { return !r.hasKeyConflict }); index >= 0 {
