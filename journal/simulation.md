@@ -48,3 +48,7 @@ So few failures made the simulator itself the suspect. Of the first 19 mutants, 
 
 The mutant without the fsync before a storage acknowledgement was detected at first and survived after an unrelated change, because it needs a shard
 to arrive during a sync. With evidence delayed past its block, 8 of 8 seeds detect it.
+
+When the archive was added, two more mutants began to survive while all tests passed: the late retry now fell outside the idempotency window, where the
+simulated client does not send it, and the corrupt blocks were below the store's floor by the time they were read. The retry now comes after 6 min, and
+`TestCorruptRecordsAreNeverServed` reads at once.
