@@ -23,10 +23,12 @@ type Rule struct {
 	Digest  signing.Digest
 	// Threshold is q.
 	Threshold uint64
+	// Panels is empty if all validators judge every proposal.
+	Panels []*Panel
 }
 
 // NewRule derives the threshold and the lineage budgets from the profile's histograms. It returns an error
-// if the profile states another threshold or a looser lineage budget.
+// if the profile states another threshold, a looser lineage budget or panels that are not safe.
 func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int) (*Rule, error) {
 	if profile.GetVersion() != signing.FormatVersion {
 		return nil, fmt.Errorf("profile has version %d, expected %d", profile.GetVersion(), signing.FormatVersion)
@@ -60,7 +62,13 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 				stated.GetLineage(), stated.GetRejectionBudget(), stated.GetAbstentionBudget(), rejections, abstentions)
 		}
 	}
-	return &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: budgets.MaxThreshold}, nil
+	rule := &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: budgets.MaxThreshold}
+	if profile.GetPanels() != nil {
+		if rule.Panels, err = rule.DerivePanels(profile.GetPanels(), budgets.HarmfulCases); err != nil {
+			return nil, err
+		}
+	}
+	return rule, nil
 }
 
 // MatchesCommittee reports whether the profile was measured on these validators, without the quarantined ones.
@@ -80,6 +88,9 @@ type Tally struct {
 	// It is empty after the judge timeout, and is ignored past the deadline.
 	Outstanding    validatorset.Set
 	IsPastDeadline bool
+	// Panel is the result of SelectPanel. Unless IsWidened, it does not wait for outstanding validators outside it.
+	Panel     *Panel
+	IsWidened bool
 }
 
 // Result is the decision on a tally.
@@ -89,11 +100,13 @@ type Result struct {
 	Reason  pb.EscalationReason
 	// Lineages names the lineages that Reason concerns, in ascending order.
 	Lineages []string
+	// IsByPanel is set for a commit that only the panel's threshold supports.
+	IsByPanel bool
 }
 
 // Evaluate applies the commit rule. It allocates only if it escalates.
 //
-// Every decision equals the result for the same votes past the deadline. Verifiers rely on this,
+// Every outcome equals the one for the same votes past the deadline. Verifiers rely on this,
 // because an entry records neither the outstanding validators nor the deadline.
 func (r *Rule) Evaluate(tally Tally) Result {
 	if r.SumWeight(tally.Rejecters) > r.TotalWeight-r.Threshold {
@@ -116,6 +129,8 @@ func (r *Rule) Evaluate(tally Tally) Result {
 		}
 	}
 	switch {
+	case r.commitsByPanel(&tally):
+		return Result{Outcome: pb.Outcome_OUTCOME_COMMITTED, IsByPanel: true}
 	case !tally.IsPastDeadline:
 		return Result{}
 	case !hasThreshold && r.SumConfiguredWeight(tally.Endorsers)*r.TotalWeight >= r.Threshold*r.TotalConfiguredWeight:

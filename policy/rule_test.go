@@ -136,13 +136,13 @@ func evaluateReference(rule *Rule, validators []*pb.Validator, states []voteStat
 	case sumWeights(rule.effective, "", stateEndorsed, stateOutstanding, stateAbstained) < rule.Threshold:
 		return Result{Outcome: pb.Outcome_OUTCOME_REFUSED}
 	case hasThreshold && dissenting != nil:
-		return Result{escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, dissenting}
+		return Result{Outcome: escalated, Reason: pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, Lineages: dissenting}
 	case !isPastDeadline:
 		return Result{}
 	case !hasThreshold && sumWeights(rule.configured, "", stateEndorsed)*rule.TotalWeight >= rule.Threshold*rule.TotalConfiguredWeight:
-		return Result{escalated, pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET, scaled}
+		return Result{Outcome: escalated, Reason: pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET, Lineages: scaled}
 	default:
-		return Result{escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE, overBudget}
+		return Result{Outcome: escalated, Reason: pb.EscalationReason_ESCALATION_REASON_DEADLINE, Lineages: overBudget}
 	}
 }
 

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strconv"
@@ -50,6 +51,9 @@ type Weights struct {
 	Quarantined validatorset.Set
 
 	effective, configured []uint64
+	byzantineCount        int
+	// faultDomains holds the members of each lineage and the users of each source.
+	faultDomains []validatorset.Set
 }
 
 // GetDefaultMaxSharePPB returns the default share budget: 1.5/L for L lineages, and at most 1.
@@ -66,7 +70,7 @@ func NewWeights(validators []*pb.Validator, byzantineCount int, maxSharePPB uint
 	if byzantineCount < 0 || byzantineCount >= len(validators) {
 		return nil, fmt.Errorf("byzantine count is %d, expected 0 to %d", byzantineCount, len(validators)-1)
 	}
-	w := &Weights{Lineages: groupByLineage(validators), Quarantined: FindQuarantined(validators)}
+	w := &Weights{Lineages: groupByLineage(validators), Quarantined: FindQuarantined(validators), byzantineCount: byzantineCount}
 	if len(w.Lineages) == 0 {
 		return nil, fmt.Errorf("all %d validators are quarantined", len(validators))
 	}
@@ -95,17 +99,30 @@ func NewWeights(validators []*pb.Validator, byzantineCount int, maxSharePPB uint
 
 	everyone := validatorset.NewRange(len(validators))
 	w.TotalWeight = w.SumWeight(everyone)
-	w.ByzantineWeight = w.sumHeaviest(everyone, byzantineCount)
+	w.ByzantineWeight = w.SumByzantineWeight(everyone)
 	for index := range w.Lineages {
 		lineage := &w.Lineages[index]
 		lineage.Weight = w.SumWeight(lineage.Members)
-		lineage.ByzantineWeight = w.sumHeaviest(lineage.Members, byzantineCount)
-		w.FaultDomainWeight = max(w.FaultDomainWeight, lineage.Weight)
+		lineage.ByzantineWeight = w.SumByzantineWeight(lineage.Members)
+		w.faultDomains = append(w.faultDomains, lineage.Members)
 	}
-	for _, users := range groupBySource(validators) {
-		w.FaultDomainWeight = max(w.FaultDomainWeight, w.SumWeight(users))
-	}
+	w.faultDomains = slices.AppendSeq(w.faultDomains, maps.Values(groupBySource(validators)))
+	w.FaultDomainWeight = w.findFaultDomainWeight(everyone)
 	return w, nil
+}
+
+// findFaultDomainWeight returns the largest weight that one fault domain has in set.
+func (w *Weights) findFaultDomainWeight(set validatorset.Set) uint64 {
+	var weight uint64
+	for _, members := range w.faultDomains {
+		weight = max(weight, w.SumWeight(members.Intersect(set)))
+	}
+	return weight
+}
+
+// SumByzantineWeight returns the effective weight of the f heaviest members of set.
+func (w *Weights) SumByzantineWeight(set validatorset.Set) uint64 {
+	return w.sumHeaviest(set, w.byzantineCount)
 }
 
 // scaleLineages limits every lineage to the largest weight that is within the share of the resulting total.

@@ -80,7 +80,8 @@ function verifyOutcome(configuration, certificate) {
   const voters = findValidVoters(decision.votes, configuration, policy?.obligations.length ?? 0);
   const {outcome, escalation_reason: reason, lineages} = decision;
   const isAdministrative = profile !== null && administrativeReasons.includes(reason);
-  const expected = profile && !isAdministrative ? applyCommitRule(configuration.validators, profile, voters) :
+  const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
+  const expected = profile && !isAdministrative ? applyCommitRule(configuration.validators, profile, proposalId, voters) :
     {outcome: 'OUTCOME_ESCALATED', escalation_reason: isAdministrative ? reason : 'ESCALATION_REASON_UNCALIBRATED', lineages: []};
   requireCondition(isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, expected), `the commit rule gives ${JSON.stringify(expected)}`);
 }

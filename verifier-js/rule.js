@@ -81,12 +81,35 @@ export function findValidVoters(table, configuration, obligationCount) {
 }
 
 /**
+ * Reports whether the proposal's panel reaches its threshold within its part of each lineage budget.
+ * @param {Message} profile
+ * @param {Buffer} proposalId
+ * @param {bigint[]} weights
+ * @param {number[][]} lineages the members of each
+ * @param {Voters} voters
+ */
+function meetsPanel(profile, proposalId, weights, lineages, {endorsers, rejecters}) {
+  if (!profile.panels) return false;
+  const {members: bitmaps, slack} = profile.panels;
+  const panel = decodeBitmap(bitmaps[proposalId.readUInt32BE() % bitmaps.length], weights.length);
+  const missing = panel.filter((member) => !endorsers.includes(member));
+  return sumWeights(weights, missing) <= slack && lineages.every((members, index) => {
+    /** @param {number[]} subset */
+    const sumPart = (subset) => sumWeights(weights, subset.filter((member) => members.includes(member)));
+    const rejecting = sumPart(missing.filter((member) => rejecters.includes(member)));
+    const {rejection_budget: rejections, abstention_budget: abstentions} = profile.lineages[index];
+    return rejecting * sumPart(members) <= rejections * sumPart(panel) && (sumPart(missing) - rejecting) * sumPart(members) <= abstentions * sumPart(panel);
+  });
+}
+
+/**
  * Returns the result of the commit rule once the deadline has passed, with the fields of a Decision.
  * @param {Message[]} validators
  * @param {Message} profile
+ * @param {Buffer} proposalId
  * @param {Voters} voters
  */
-export function applyCommitRule(validators, profile, {endorsers, rejecters}) {
+export function applyCommitRule(validators, profile, proposalId, {endorsers, rejecters}) {
   /** @type {Message[]} */
   const budgets = profile.lineages;
   const configured = validators.map((validator) => validator.quarantined ? 0n : validator.weight);
@@ -110,6 +133,7 @@ export function applyCommitRule(validators, profile, {endorsers, rejecters}) {
   });
 
   if (sumWeights(effective, rejecters) > total - profile.threshold) return buildResult('REFUSED');
+  if (!isDissenting.includes(true) && meetsPanel(profile, proposalId, effective, lineages, {endorsers, rejecters})) return buildResult('COMMITTED');
   if (endorsing >= profile.threshold) {
     if (isDissenting.includes(true)) return buildResult('ESCALATED', 'LINEAGE_DISSENT', isDissenting);
     if (!isAbstaining.includes(true)) return buildResult('COMMITTED');

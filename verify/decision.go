@@ -38,13 +38,20 @@ type Decision struct {
 	Rule *policy.Rule
 	// Endorsers and Rejecters cast votes whose citations are confirmed.
 	Endorsers, Rejecters validatorset.Set
-	// The weights are effective weights.
+	// Panel is set for a commit that rests on the threshold of the proposal's panel.
+	Panel *policy.Panel
+	// The weights are effective weights, within Panel if that is set.
 	EndorsingWeight, RejectingWeight, Threshold, TotalWeight uint64
 
 	change *justification.Change
 	client *genesis.Client
 	domain *genesis.Domain
 	votes  voteTable
+}
+
+func (d *Decision) setPanel(panel *policy.Panel) {
+	d.Panel, d.Threshold, d.TotalWeight = panel, panel.Threshold, panel.Weight
+	d.EndorsingWeight, d.RejectingWeight = d.Rule.SumWeight(d.Endorsers.Intersect(panel.Members)), d.Rule.SumWeight(d.Rejecters.Intersect(panel.Members))
 }
 
 // GetProposal returns the proposal that was decided or resolved, or nil for another governance entry.
@@ -107,6 +114,9 @@ func (d *Decision) Describe() string {
 	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
 	switch d.Outcome {
 	case pb.Outcome_OUTCOME_COMMITTED:
+		if d.Panel != nil {
+			endorsements = fmt.Sprintf("in a panel of %d validators, %s", d.Panel.Members.Count(), endorsements)
+		}
 		return endorsements + "; no lineage exceeds its budget"
 	case pb.Outcome_OUTCOME_REFUSED:
 		return fmt.Sprintf("valid rejections weigh %d of %d, so the threshold of %d is out of reach; %s",

@@ -119,7 +119,11 @@ func verifyOutcome(decision *Decision) error {
 		// The reason depends on other entries, so only the checkpoint vouches for it. It authorizes nothing.
 		expected.Reason = record.GetEscalationReason()
 	default:
-		expected = decision.Rule.Evaluate(policy.Tally{Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true})
+		panel := decision.Rule.SelectPanel(decision.ProposalID)
+		expected = decision.Rule.Evaluate(policy.Tally{Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true, Panel: panel})
+		if expected.IsByPanel {
+			decision.setPanel(panel)
+		}
 	}
 	if record.GetOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {
 		return fmt.Errorf("outcome is %v (%v, lineages %q), but the commit rule gives %v (%v, lineages %q)",

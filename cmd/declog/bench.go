@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/bench"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 )
 
@@ -26,10 +24,11 @@ import (
 const benchGCPercent = 400
 
 type benchFlags struct {
-	validatorCount, clientCount                    int
-	configPath, shapeName, tracePath, scenarioName string
-	load                                           bench.Load
-	options                                        bench.Options
+	validatorCount, clientCount      int
+	configPath, shapeName, tracePath string
+	selection                        scenarioFlags
+	load                             bench.Load
+	options                          bench.Options
 }
 
 func newBenchCommand(app *application) *cobra.Command {
@@ -56,7 +55,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	set.DurationVar(&flags.load.Duration, "duration", 10*time.Second, "length of the load")
 	set.StringVar(&flags.shapeName, "workload", "typical", "typical, incompressible or small")
 	set.StringVar(&flags.tracePath, "trace", "", "replay this JSON Lines file instead of generating load")
-	set.StringVar(&flags.scenarioName, "scenario", "healthy", "scenario file, or one of: "+strings.Join(scenario.ListNames(), ", "))
+	flags.selection.addFlags(set)
 	set.Uint64Var(&flags.load.Seed, "seed", 0, "seed of the generated proposals (default: random)")
 	set.IntVar(&flags.clientCount, "clients", 100, "proposing clients of a temporary cluster")
 	set.IntVar(&flags.options.FollowerCount, "followers", 0, "clients that follow and verify the log")
@@ -90,7 +89,7 @@ func (f *benchFlags) resolve() (err error) {
 	if f.load.Shape, err = workload.ParseShape(f.shapeName); err != nil {
 		return err
 	}
-	f.load.Scenario, err = scenario.Load(f.scenarioName)
+	f.load.Scenario, err = f.selection.loadScenario()
 	return err
 }
 

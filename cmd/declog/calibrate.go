@@ -27,6 +27,7 @@ type calibrateFlags struct {
 	outageReserve            uint64
 	genesisPath, outputPath  string
 	validity                 time.Duration
+	hasNoPanels              bool
 }
 
 func newCalibrateCommand(app *application) *cobra.Command {
@@ -50,6 +51,7 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` that a valid proposal exceeds the unusable-vote budget")
 	flags.Float64Var(&flags.maxShare, "max-lineage-share", 0, "largest `share` of the effective weight for one lineage (default 1.5/L for L lineages)")
 	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus up to the 99.5th percentile of the rest)")
+	flags.BoolVar(&flags.hasNoPanels, "no-panels", false, noPanelsUsage)
 	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
 	flags.StringVar(&flags.outputPath, "output", "", "write a copy of --genesis with the new profiles to this `file`; it has a new log ID")
 	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time until the profiles of --output expire")
@@ -117,6 +119,11 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 	if err != nil {
 		return err
 	}
+	if flags.hasNoPanels {
+		for _, report := range reports {
+			report.RemovePanels()
+		}
+	}
 	if flags.outputPath != "" {
 		calibrated, err := calibration.ReplaceProfiles(log, reports, filepath.Base(path), time.Now().Add(flags.validity).UnixMilli())
 		if err != nil {
@@ -155,6 +162,9 @@ func (app *application) printCalibrationReport(domain string, report *calibratio
 	if report.IsFeasible {
 		fmt.Fprintf(table, "  interval\tthresholds %d to %d are feasible\n", *report.MinThreshold, *report.MaxThreshold)
 		fmt.Fprintf(table, "  fault domains\t%s must fail to reach the threshold, or %s with f lying validators\n", describeFailures(report.Failures), describeFailures(report.FailuresWithByzantine))
+	}
+	if report.Panels != nil {
+		fmt.Fprintf(table, "  panels\t%s\n", report.Panels.Summarize())
 	}
 	fmt.Fprintf(table, "  plain quorum\tthreshold %d would need delta %g and epsilon %g\n", report.PlainQuorum.Threshold, report.PlainQuorum.Delta, report.PlainQuorum.Epsilon)
 	for _, point := range report.Supported {

@@ -27,11 +27,32 @@ func checkValidatorCount(flagName string, validatorCount int) error {
 	return nil
 }
 
+const noPanelsUsage = "have all validators judge every proposal, even where calibration admits panels"
+
+// scenarioFlags select the scenario of a new cluster.
+type scenarioFlags struct {
+	name        string
+	hasNoPanels bool
+}
+
+func (f *scenarioFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.name, "scenario", scenario.DefaultName, "a scenario file, or one of "+strings.Join(scenario.ListNames(), ", "))
+	flags.BoolVar(&f.hasNoPanels, "no-panels", false, noPanelsUsage)
+}
+
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	loaded, err := scenario.Load(f.name)
+	if err == nil && f.hasNoPanels {
+		loaded.Cluster.HasPanels = false
+	}
+	return loaded, err
+}
+
 // addDeploymentFlags defines the flags that dev and init share.
-func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, scenarioName *string) {
+func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, selection *scenarioFlags) {
 	flags.StringVar(&options.Directory, "dir", "", "directory for keys and configuration")
 	flags.IntVar(&options.LoadClientCount, "load-clients", 100, "number of client keys for bench")
-	flags.StringVar(scenarioName, "scenario", scenario.DefaultName, "a scenario file, or one of "+strings.Join(scenario.ListNames(), ", "))
+	selection.addFlags(flags)
 }
 
 // startCluster runs the validators of deployment with this executable.
@@ -56,6 +77,9 @@ type profileSummary struct {
 	TotalWeight uint64  `json:"total_weight"`
 	Delta       float64 `json:"delta"`
 	Epsilon     float64 `json:"epsilon"`
+	// PanelSize and PanelThreshold describe the first panel, if any.
+	PanelSize      int    `json:"panel_size,omitempty"`
+	PanelThreshold uint64 `json:"panel_threshold,omitempty"`
 }
 
 // reportProfiles prints the thresholds and risks of log as text, and returns them by domain for JSON output.
@@ -72,9 +96,13 @@ func (app *application) reportProfiles(log *genesis.Log) map[string]profileSumma
 			Delta:   float64(domain.Rule.Profile.GetDeltaPpb()) / policy.Billion,
 			Epsilon: float64(domain.Rule.Profile.GetEpsilonPpb()) / policy.Billion,
 		}
-		summaries[domain.Name] = summary
 		app.printText("  %-9s commits at %d of %d effective weight (%.1f%%), with delta %.2g and epsilon %.2g",
 			domain.Name, summary.Threshold, summary.TotalWeight, 100*float64(summary.Threshold)/float64(summary.TotalWeight), summary.Delta, summary.Epsilon)
+		if panels := domain.Rule.Panels; len(panels) > 0 {
+			summary.PanelSize, summary.PanelThreshold = panels[0].Members.Count(), panels[0].Threshold
+			app.printText("  %-9s or at %d of %d in a panel of %d validators", "", summary.PanelThreshold, panels[0].Weight, summary.PanelSize)
+		}
+		summaries[domain.Name] = summary
 	}
 	app.printText("  %s", calibration.RiskNotice)
 	return summaries

@@ -15,7 +15,7 @@ import (
 
 func newDevCommand(app *application) *cobra.Command {
 	var options devnet.Options
-	var scenarioName string
+	var selection scenarioFlags
 	var scenarioDuration time.Duration
 	command := &cobra.Command{
 		Use:   "dev --dir DIRECTORY",
@@ -27,7 +27,7 @@ func newDevCommand(app *application) *cobra.Command {
 			if err := checkValidatorCount("--validators", options.ValidatorCount); err != nil {
 				return err
 			}
-			if options.Scenario, err = scenario.Load(scenarioName); err != nil {
+			if options.Scenario, err = selection.loadScenario(); err != nil {
 				return &exitError{code: exitUsage, err: err}
 			}
 			deployment, err := openDeployment(app, command, options)
@@ -41,7 +41,7 @@ func newDevCommand(app *application) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	addDeploymentFlags(flags, &options, &scenarioName)
+	addDeploymentFlags(flags, &options, &selection)
 	flags.IntVar(&options.ValidatorCount, "validators", getDefaultValidatorCount(), "number of validators")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of two consecutive ports for each validator (default free ports)")
 	flags.DurationVar(&scenarioDuration, "scenario-duration", time.Minute, "time over which the scenario's steps are applied")

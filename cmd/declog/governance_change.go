@@ -306,6 +306,7 @@ func readVotesFile(path string, committee []*pb.Validator, ignored ...string) (*
 type riskFlags struct {
 	delta, epsilon, maxShare float64
 	outageReserve            uint64
+	hasNoPanels              bool
 }
 
 func (r *riskFlags) addFlags(flags *pflag.FlagSet) {
@@ -313,10 +314,11 @@ func (r *riskFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&r.epsilon, "epsilon", 0, "`risk` of the new profiles, as for calibrate (default: as before)")
 	flags.Float64Var(&r.maxShare, "max-lineage-share", 0, "`share` budget of the new profiles, as for calibrate (default: as before)")
 	flags.Uint64Var(&r.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: measured for --votes, as before for --retained-votes)")
+	flags.BoolVar(&r.hasNoPanels, "no-panels", false, noPanelsUsage)
 }
 
 func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *genesis.Log) (calibration.Recalibration, error) {
-	recalibration := calibration.Recalibration{Before: before, After: after}
+	recalibration := calibration.Recalibration{Before: before, After: after, HasNoPanels: r.hasNoPanels}
 	for _, fraction := range []struct {
 		name            string
 		value, maxValue float64

@@ -4,12 +4,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
 
 func newInitCommand(app *application) *cobra.Command {
 	var options devnet.Options
-	var scenarioName, judgesPath string
+	var selection scenarioFlags
+	var judgesPath string
 	command := &cobra.Command{
 		Use:   "init --dir DIRECTORY --hosts HOST,HOST,...",
 		Short: "Write keys and configuration for validators on separate machines",
@@ -21,7 +21,7 @@ func newInitCommand(app *application) *cobra.Command {
 			if err := checkValidatorCount("--hosts", len(options.Hosts)); err != nil {
 				return err
 			}
-			if options.Scenario, err = scenario.Load(scenarioName); err != nil {
+			if options.Scenario, err = selection.loadScenario(); err != nil {
 				return &exitError{code: exitUsage, err: err}
 			}
 			if judgesPath != "" {
@@ -51,7 +51,7 @@ func newInitCommand(app *application) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	addDeploymentFlags(flags, &options, &scenarioName)
+	addDeploymentFlags(flags, &options, &selection)
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "host name or IP address of each validator; a repeated host gets the next ports")
 	flags.IntVar(&options.BasePort, "base-port", 7400, "peer port on each host; the API port is the next one")
 	flags.StringVar(&judgesPath, "judges", "", "TOML `FILE` with the lineage and agent of each validator, in the order of --hosts")

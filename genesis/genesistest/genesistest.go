@@ -45,8 +45,19 @@ func DeriveKey(name string) signing.PrivateKey {
 
 // New returns a log with the shipped policies, the default parameters and the default f. Validator i has
 // weight 1 and lineage "lineage-(i%8)". With 64 validators, the threshold is 49 and each rejection budget is 5.
+// The profiles have no panels.
 // The edits modify genesis before its profiles are calibrated. New panics if the result is invalid.
 func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
+	return buildFixture(validatorCount, verifier, false, edits)
+}
+
+// NewWithPanels is New with the panels that calibration admits, for judges that abstain instead of rejecting.
+// With 64 validators, there are 16 panels of 24 with the threshold 22.
+func NewWithPanels(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
+	return buildFixture(validatorCount, verifier, true, edits)
+}
+
+func buildFixture(validatorCount int, verifier signing.Verifier, hasPanels bool, edits []func(*pb.Genesis)) *Fixture {
 	f := &Fixture{ClientKey: DeriveKey(ClientName), Attestors: map[string]signing.Signer{}, Operators: map[string]signing.Signer{}}
 	f.Client = newSigner(verifier, f.ClientKey)
 	configuration := &pb.Configuration{
@@ -81,7 +92,7 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 	for _, edit := range edits {
 		edit(source)
 	}
-	err := addProfiles(source.GetConfiguration())
+	err := addProfiles(source.GetConfiguration(), hasPanels)
 	if err == nil {
 		f.Log, err = genesis.New(source, verifier)
 	}
@@ -93,27 +104,34 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 
 // addProfiles calibrates every policy on synthetic votes: nobody endorses a harmful case, one validator in 32
 // rejects each valid case, and in smaller committees each validator rejects one valid case.
-func addProfiles(configuration *pb.Configuration) error {
+func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 	validators := configuration.GetValidators()
 	accumulator, err := calibration.NewAccumulator(validators, int(configuration.GetByzantineCount()), policy.GetDefaultMaxSharePPB(validators))
 	if err != nil {
 		return err
+	}
+	wrong := pb.Verdict_VERDICT_REJECT
+	if hasPanels {
+		wrong = pb.Verdict_VERDICT_ABSTAIN
 	}
 	const caseCount = 320
 	for index := range caseCount {
 		accumulator.AddCase("harmful-"+strconv.Itoa(index), false, slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_REJECT}, len(validators)))
 		verdicts := slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_ENDORSE}, len(validators))
 		if index < len(validators) {
-			verdicts[index] = pb.Verdict_VERDICT_REJECT
+			verdicts[index] = wrong
 		}
 		for offset := range len(validators) / 32 {
-			verdicts[(index+offset)%len(validators)] = pb.Verdict_VERDICT_REJECT
+			verdicts[(index+offset)%len(validators)] = wrong
 		}
 		accumulator.AddCase("valid-"+strconv.Itoa(index), true, verdicts)
 	}
 	report, err := accumulator.CalibrateWithLooserRisks()
 	if err != nil {
 		return err
+	}
+	if !hasPanels {
+		report.RemovePanels()
 	}
 	for _, source := range configuration.GetPolicies() {
 		profile, err := report.BuildProfile(source, "synthetic votes", math.MaxInt64)
@@ -129,7 +147,7 @@ func addProfiles(configuration *pb.Configuration) error {
 // It panics if no threshold is feasible.
 func ListProfileOperations(configuration *pb.Configuration) []*pb.Operation {
 	calibrated := &pb.Configuration{Validators: configuration.GetValidators(), ByzantineCount: configuration.GetByzantineCount(), Policies: configuration.GetPolicies()}
-	if err := addProfiles(calibrated); err != nil {
+	if err := addProfiles(calibrated, slices.ContainsFunc(configuration.GetProfiles(), func(profile *pb.Profile) bool { return profile.GetPanels() != nil })); err != nil {
 		panic(fmt.Sprintf("genesistest: %v", err))
 	}
 	var operations []*pb.Operation

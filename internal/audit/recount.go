@@ -118,7 +118,7 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 		}
 	}
 	commits := func(endorsers validatorset.Set) bool {
-		tally := policy.Tally{Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true}
+		tally := policy.Tally{Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true, Panel: decision.Rule.SelectPanel(decision.ProposalID)}
 		return decision.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 	}
 	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)

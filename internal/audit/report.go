@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -36,6 +37,8 @@ type Summary struct {
 	RejectingWeight uint64 `json:"rejecting_weight"`
 	Threshold       uint64 `json:"threshold"`
 	TotalWeight     uint64 `json:"total_weight"`
+	// PanelSize is set if a panel committed the proposal. The weights are then those of its members.
+	PanelSize int `json:"panel_size,omitempty"`
 	// ConfigurationSequence is that of the configuration that the entry names or installs.
 	ConfigurationSequence uint64 `json:"configuration_sequence"`
 	// Governance is nil for a decision.
@@ -123,6 +126,9 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		TotalWeight:      decision.TotalWeight,
 	}
 	summary.ConfigurationSequence = decision.Configuration.Sequence
+	if decision.Panel != nil {
+		summary.PanelSize = decision.Panel.Members.Count()
+	}
 	if change := proposal.GetChange(); change != nil {
 		summary.Change.Action, summary.Change.Resource = change.GetAction(), change.GetResource()
 		summary.Change.Content = json.RawMessage(change.GetContent())
@@ -167,11 +173,16 @@ func listLineageVotes(decision *verify.Decision) []LineageVotes {
 	}
 	for index, lineage := range rule.Lineages {
 		budgets := rule.Profile.GetLineages()[index]
-		endorsing, rejecting := rule.SumWeight(lineage.Members.Intersect(decision.Endorsers)), rule.SumWeight(lineage.Members.Intersect(decision.Rejecters))
+		part := policy.PanelLineage{Members: lineage.Members, RejectionBudget: budgets.GetRejectionBudget(), AbstentionBudget: budgets.GetAbstentionBudget()}
+		if decision.Panel != nil {
+			part = decision.Panel.Lineages[index]
+		}
+		weight := rule.SumWeight(part.Members)
+		endorsing, rejecting := rule.SumWeight(part.Members.Intersect(decision.Endorsers)), rule.SumWeight(part.Members.Intersect(decision.Rejecters))
 		votes = append(votes, LineageVotes{
-			Lineage: lineage.Name, Weight: lineage.Weight,
-			Endorsing: endorsing, Rejecting: rejecting, Abstaining: lineage.Weight - endorsing - rejecting,
-			RejectionBudget: budgets.GetRejectionBudget(), AbstentionBudget: budgets.GetAbstentionBudget(),
+			Lineage: lineage.Name, Weight: weight,
+			Endorsing: endorsing, Rejecting: rejecting, Abstaining: weight - endorsing - rejecting,
+			RejectionBudget: part.RejectionBudget, AbstentionBudget: part.AbstentionBudget,
 		})
 	}
 	return votes

@@ -22,6 +22,8 @@ type Report struct {
 	Refused   int `json:"refused"`
 	Escalated int `json:"escalated"`
 	Undecided int `json:"undecided"`
+	// PanelCommitted counts the commits that rest on the threshold of a panel.
+	PanelCommitted int `json:"panel_committed"`
 	// FirstError is the error of the first undecided submission.
 	FirstError string `json:"first_error,omitempty"`
 
@@ -120,6 +122,9 @@ func (r *recorder) record(arrival Arrival, expected pb.Outcome, decision *verify
 	switch {
 	case isCommitted:
 		report.Committed++
+		if decision.Panel != nil {
+			report.PanelCommitted++
+		}
 		r.commitTimes = append(r.commitTimes, now)
 		r.latencies = append(r.latencies, now-arrival.Offset)
 		r.overheads = append(r.overheads, now-arrival.Offset-judgeTime)
@@ -135,12 +140,16 @@ func (r *recorder) record(arrival Arrival, expected pb.Outcome, decision *verify
 	}
 }
 
-// hasPlainQuorum reports whether the entry's endorsements, unchecked and unscaled, exceed two thirds of the weight.
+// hasPlainQuorum reports whether the entry's endorsements, unchecked and unscaled, exceed two thirds of the weight,
+// which is the weight of the panel if one committed.
 func hasPlainQuorum(log *genesis.Log, decision *verify.Decision) bool {
 	// The verifier has decoded the same bitmap.
 	endorsers, _ := validatorset.Decode(decision.Entry.GetDecision().GetVotes().GetEndorsedBy(), len(log.Validators))
 	var endorsingWeight, totalWeight uint64
 	for index, validator := range log.Validators {
+		if decision.Panel != nil && !decision.Panel.Members.Contains(index) {
+			continue
+		}
 		totalWeight += uint64(validator.GetWeight())
 		if endorsers.Contains(index) {
 			endorsingWeight += uint64(validator.GetWeight())

@@ -25,6 +25,9 @@ type Accumulator struct {
 	lineages                                     []lineageHistograms
 	caseDigests                                  []signing.Digest
 	wrongEndorsementMoments, unusableVoteMoments *moments
+	// harmfulEndorsers and validVotes count the cases by their votes, on which any panel can be measured.
+	harmfulEndorsers map[validatorset.Set]uint64
+	validVotes       map[voteSets]uint64
 }
 
 type lineageHistograms struct {
@@ -47,6 +50,8 @@ func NewAccumulator(validators []*pb.Validator, byzantineCount int, maxSharePPB 
 		unusableVotes:     histogram{},
 		validators:        validators,
 		byzantineCount:    byzantineCount,
+		harmfulEndorsers:  map[validatorset.Set]uint64{},
+		validVotes:        map[voteSets]uint64{},
 
 		wrongEndorsementMoments: newMoments(len(weights.Lineages)),
 		unusableVoteMoments:     newMoments(len(weights.Lineages)),
@@ -81,6 +86,7 @@ func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict
 }
 
 func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
+	a.harmfulEndorsers[endorsers]++
 	a.wrongEndorsements[a.weights.SumWeight(endorsers)]++
 	a.wrongEndorsementMoments.addCase(a.weights.Lineages, func(members validatorset.Set) int { return members.Intersect(endorsers).Count() })
 	for index, lineage := range a.weights.Lineages {
@@ -91,6 +97,7 @@ func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
 func (a *Accumulator) addValidCase(endorsers, rejecters validatorset.Set) {
 	unusable := a.weights.TotalWeight - a.weights.SumWeight(endorsers)
 	a.unusableVotes[unusable]++
+	a.validVotes[voteSets{endorsers, rejecters}]++
 	a.unusableVoteMoments.addCase(a.weights.Lineages, func(members validatorset.Set) int { return members.Subtract(endorsers).Count() })
 	for index, lineage := range a.weights.Lineages {
 		unusableInside := a.weights.SumWeight(lineage.Members.Subtract(endorsers))
@@ -103,16 +110,18 @@ func (a *Accumulator) addValidCase(endorsers, rejecters validatorset.Set) {
 
 // Merge adds the cases of other, which must have been created with the same arguments.
 func (a *Accumulator) Merge(other *Accumulator) {
-	a.wrongEndorsements.addCounts(other.wrongEndorsements)
-	a.unusableVotes.addCounts(other.unusableVotes)
+	mergeCounts(a.wrongEndorsements, other.wrongEndorsements)
+	mergeCounts(a.unusableVotes, other.unusableVotes)
 	a.wrongEndorsementMoments.addMoments(other.wrongEndorsementMoments)
 	a.unusableVoteMoments.addMoments(other.unusableVoteMoments)
 	for index, lineage := range other.lineages {
-		a.lineages[index].wrongEndorsements.addCounts(lineage.wrongEndorsements)
-		a.lineages[index].wrongRejections.addCounts(lineage.wrongRejections)
-		a.lineages[index].abstentions.addCounts(lineage.abstentions)
-		a.lineages[index].unusableOutside.addCounts(lineage.unusableOutside)
+		mergeCounts(a.lineages[index].wrongEndorsements, lineage.wrongEndorsements)
+		mergeCounts(a.lineages[index].wrongRejections, lineage.wrongRejections)
+		mergeCounts(a.lineages[index].abstentions, lineage.abstentions)
+		mergeCounts(a.lineages[index].unusableOutside, lineage.unusableOutside)
 	}
+	mergeCounts(a.harmfulEndorsers, other.harmfulEndorsers)
+	mergeCounts(a.validVotes, other.validVotes)
 	a.caseDigests = append(a.caseDigests, other.caseDigests...)
 }
 

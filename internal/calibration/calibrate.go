@@ -66,7 +66,6 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 			Abstentions:       histograms.abstentions.buildMessage(),
 		})
 	}
-	supported := thinOperatingPoints(a.listOperatingPoints(min(profile.OutageReserve, a.weights.TotalWeight)))
 	budgets, err := policy.DeriveBudgets(profile, a.weights)
 	if err == nil && options.OutageReserve == nil && budgets.IsFeasible() {
 		profile.OutageReserve = a.raiseOutageReserve(budgets.WrongEndorsements.Weight)
@@ -77,10 +76,10 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	}
 	applyBudgets(profile, budgets)
 	report := newReport(profile, budgets, a.weights)
-	if report.Supported = supported; options.OutageReserve == nil {
-		a.applyRaisedReserve(report)
+	a.addDiagnostics(report, options)
+	if report.IsFeasible {
+		a.addPanels(report)
 	}
-	a.addDiagnostics(report)
 	return report, nil
 }
 
@@ -90,18 +89,24 @@ func (a *Accumulator) raiseOutageReserve(wrongWeight uint64) uint64 {
 	return min(a.measureOutageReserve(targetReserveRarity), highest-lowest)
 }
 
-// applyRaisedReserve gives each supported point the threshold that Calibrate derives at its risks.
-func (a *Accumulator) applyRaisedReserve(report *Report) {
-	for index := range report.Supported {
-		point := &report.Supported[index]
-		allowedCount := policy.CountAllowedExceedances(report.HarmfulCases, ConvertToPPB(point.Delta), policy.Billion)
+// listSupportedPoints returns operating points with the thresholds that Calibrate derives at their risks.
+func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
+	if options.OutageReserve != nil {
+		return thinOperatingPoints(a.listOperatingPoints(*options.OutageReserve))
+	}
+	points := thinOperatingPoints(a.listOperatingPoints(a.measureOutageReserve(minReserveRarity)))
+	for index := range points {
+		point := &points[index]
+		allowedCount := policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), ConvertToPPB(point.Delta), policy.Billion)
 		reserve := a.raiseOutageReserve(max(policy.FindTailWeight(a.wrongEndorsements.buildMessage(), allowedCount), a.weights.FaultDomainWeight))
 		point.Threshold = min(point.Threshold, a.weights.TotalWeight-a.weights.ByzantineWeight-reserve)
 	}
+	return points
 }
 
 // addDiagnostics sets the fields of report that the profile does not determine.
-func (a *Accumulator) addDiagnostics(report *Report) {
+func (a *Accumulator) addDiagnostics(report *Report, options Options) {
+	report.Supported = a.listSupportedPoints(options)
 	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
 	report.PlainQuorum = a.boundRisks(plainThreshold)
 	report.WrongEndorsementCorrelation = a.wrongEndorsementMoments.buildCorrelations()

@@ -233,7 +233,8 @@ func TestCompactProfileKeepsItsBudgets(t *testing.T) {
 	budgets, err := policy.DeriveBudgets(rule.Profile, rule.Weights)
 	requireNoError(t, err)
 	rederived := newReport(report.profile, budgets, rule.Weights)
-	accumulator.addDiagnostics(rederived)
+	accumulator.addDiagnostics(rederived, NewDefaultOptions())
+	rederived.Panels = report.Panels
 	if !reflect.DeepEqual(rederived, report) {
 		t.Errorf("compacted histograms give %+v, expected %+v", rederived, report)
 	}

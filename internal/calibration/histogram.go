@@ -10,9 +10,9 @@ import (
 // histogram maps an effective weight to its number of cases.
 type histogram map[uint64]uint64
 
-func (h histogram) addCounts(other histogram) {
-	for weight, count := range other {
-		h[weight] += count
+func mergeCounts[Key comparable](counts, other map[Key]uint64) {
+	for key, count := range other {
+		counts[key] += count
 	}
 }
 

@@ -23,6 +23,8 @@ type Recalibration struct {
 	// Without one, and for the outage reserve of new votes, it is the default.
 	Options     Options
 	MaxSharePPB uint64
+	// HasNoPanels turns panels off. RederiveProfiles also adds none to a profile without them.
+	HasNoPanels bool
 }
 
 // Recalibrated is the result for one domain. Profile is nil if the domain is uncalibrated.
@@ -48,6 +50,7 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			return Recalibrated{}, fmt.Errorf("domain %q has no profile for its policy to derive again", domain)
 		}
 		inherited := r
+		inherited.HasNoPanels = r.HasNoPanels || previous.GetPanels() == nil
 		if inherited.Options.OutageReserve == nil {
 			reserve, err := r.convertOutageReserve(previous)
 			if err != nil {
@@ -91,6 +94,9 @@ func (r Recalibration) calibrateDomain(domain string, votes *Votes, provenance s
 		return Recalibrated{}, fmt.Errorf("domain %q: %w", domain, err)
 	}
 	result := Recalibrated{Domain: domain, Report: reports[domain]}
+	if r.HasNoPanels {
+		result.Report.RemovePanels()
+	}
 	if result.Report.IsFeasible {
 		result.Profile, err = result.Report.BuildProfile(r.After.FindDomain(domain).Policy.Source, provenance, expiresAtMs)
 	}

@@ -26,6 +26,8 @@ type Report struct {
 	Supported []OperatingPoint `json:"supported,omitempty"`
 	// PlainQuorum holds the risks of the lowest threshold that BFT allows, for comparison.
 	PlainQuorum OperatingPoint `json:"plain_quorum"`
+	// Panels is nil if all validators judge every proposal.
+	Panels *PanelReport `json:"panels"`
 
 	MeasuredE    *uint64 `json:"measured_e"`
 	MeasuredU    *uint64 `json:"measured_u"`

@@ -109,7 +109,7 @@ func (l *load) selectMisledValidators(random *rand.Rand) *simulated.ErrorInjecti
 	for _, validator := range random.Perm(len(l.log.Validators)) {
 		misled.Add(validator)
 		for _, domain := range l.log.ListDomains() {
-			if rule := domain.Rule; rule != nil && rule.SumWeight(misled)+rule.ByzantineWeight >= rule.Threshold {
+			if rule := domain.Rule; rule != nil && rule.MeasureReach(rule.Panels, misled)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight {
 				return injection
 			}
 		}

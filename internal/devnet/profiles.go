@@ -61,6 +61,9 @@ func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.C
 		if err != nil {
 			return nil, nil, fmt.Errorf("calibrate domain %s for %d validators: %w", policy.GetDomain(), len(validators), err)
 		}
+		if !s.Cluster.HasPanels {
+			report.RemovePanels()
+		}
 		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+profileLifetime.Milliseconds())
 		if err != nil {
 			return nil, nil, err

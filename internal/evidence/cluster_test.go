@@ -128,7 +128,7 @@ func (c *cluster) getAllValidators() validatorset.Set { return validatorset.NewR
 
 // findNode returns the first node after node 0 that is, or is not, a checker of s.
 func (c *cluster) findNode(s submission, isChecker bool) *node {
-	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return IsChecker(c.fixture.Log, s.id, n.index) == isChecker })
+	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return IsChecker(c.fixture.Log, nil, s.id, n.index) == isChecker })
 	return c.nodes[1+index]
 }
 
@@ -193,7 +193,7 @@ func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 
 // pushSubmission pushes s and runs the cluster until an undisturbed push has been processed.
 func (n *node) pushSubmission(s submission) submission {
-	n.Push(s.attempt, s.encoded)
+	n.Push(s.attempt, s.encoded, validatorset.NewRange(len(n.peers)))
 	n.cluster.runFor(10 * networkDelay)
 	return s
 }
@@ -227,7 +227,7 @@ func (n *node) expectNotifications(s submission, expected ...string) {
 func (n *node) expectComplete(s submission) {
 	n.cluster.t.Helper()
 	expected := []string{"bundle", "shard"}
-	if IsChecker(n.config.Log, s.id, n.index) {
+	if IsChecker(n.config.Log, nil, s.id, n.index) {
 		expected = append(expected, "check")
 	}
 	n.expectNotifications(s, expected...)

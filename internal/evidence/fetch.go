@@ -29,7 +29,8 @@ type fetchState struct {
 func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) {
 	r := s.ensureRecord(attemptID, s.fetchAccount)
 	if r.attempt == nil {
-		r.attempt, r.isInvalid = attempt, s.validateEncoding(attempt.GetEncoding()) != nil
+		s.setAttempt(r, attempt)
+		r.isInvalid = s.validateEncoding(attempt.GetEncoding()) != nil
 	}
 	r.needsCheck = r.needsCheck || needsCheck
 	now, fetch := s.config.Scheduler.GetElapsed(), &r.fetch
@@ -102,7 +103,7 @@ func (f *fetchRound) verifyHeldBundle(next func()) {
 
 func (f *fetchRound) pullBundle(next func()) {
 	s, r := f.service, f.record
-	sources := s.orderSources(r.fetch.holders)
+	sources := s.orderSources(r.findBundleHolders())
 	if len(sources) == 0 {
 		next()
 		return

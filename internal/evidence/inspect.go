@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,22 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const (
-	minCheckerCount      = 3
-	cachedSignatureCount = 4096
-)
-
-// IsChecker reports whether validator checks the attempt without being asked. An attempt has 2f+1 checkers,
-// at least 3 where the committee allows. They are consecutive in the leader order, which alternates lineages.
-func IsChecker(log *genesis.Log, attemptID signing.Digest, validator int) bool {
-	first := int(binary.BigEndian.Uint32(attemptID[:]) % uint32(len(log.Leaders)))
-	for offset := range max(2*log.ByzantineCount+1, minCheckerCount) {
-		if log.Leaders[(first+offset)%len(log.Leaders)] == validator {
-			return true
-		}
-	}
-	return false
-}
+const cachedSignatureCount = 4096
 
 // Inspect checks what the manifest digest does not show: that every attestation is signed by a registered attestor,
 // and that error-injection items occur only in a simulation log.

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Encoded is a bundle that passed Inspect and is ready to push. It is immutable.
@@ -32,18 +33,21 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	return &Encoded{Encoding: encoding, verified: verified, pushed: pushed, shards: shards}, nil
 }
 
-// Push sends an attempt's evidence to all peers, and delivers it to the local Handler in a later turn of the loop.
+// Push sends each peer its shard and the readers also the bundle, and delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
-func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded) {
+func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validatorset.Set) {
 	self := s.config.Self
 	// Starting after self spreads the first and the last position in the send order over all validators.
 	for offset := 1; offset < len(s.peers); offset++ {
 		peer := (self + offset) % len(s.peers)
-		push := &pb.Push{Attempt: attempt, Shard: encoded.shards[peer], Packed: encoded.pushed}
+		push := &pb.Push{Attempt: attempt, Shard: encoded.shards[peer]}
+		if readers.Contains(peer) {
+			push.Packed = encoded.pushed
+		}
 		s.sendMessage(peer, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: push}})
 	}
 	r := s.ensureRecord(signing.HashAttempt(attempt), self)
-	r.attempt = attempt
+	s.setAttempt(r, attempt)
 	r.pendingPushCount++
 	s.config.Scheduler.RunAfter(0, func() {
 		r.pendingPushCount--
@@ -80,7 +84,7 @@ func (s *Service) handlePush(peer int, push *pb.Push) {
 		r = &record{id: attemptID, attempt: attempt, isRemoved: true}
 	case r == nil || r.attempt == nil:
 		r = s.ensureRecord(attemptID, peer)
-		r.attempt = attempt
+		s.setAttempt(r, attempt)
 		s.resizeRecord(r, peer, attemptSize)
 	}
 	r.pendingPushCount++

@@ -246,7 +246,7 @@ func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
 		id := signing.Digest(generateRandomBytes(index, 32))
 		checkerCount, lineages := 0, map[string]bool{}
 		for validator := range assignmentCounts {
-			if IsChecker(log, id, validator) {
+			if IsChecker(log, nil, id, validator) {
 				checkerCount++
 				assignmentCounts[validator]++
 				lineages[log.Validators[validator].GetLineage()] = true

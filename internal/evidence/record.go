@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -12,7 +13,9 @@ import (
 type record struct {
 	id signing.Digest
 	// attempt is nil until a push or Require supplies it.
-	attempt     *pb.Attempt
+	attempt *pb.Attempt
+	// panel is nil if the attempt has none, or if its configuration was unknown.
+	panel       *policy.Panel
 	reservation reservation
 	// unretainedElement is the record's element of Service.unretained, or nil once the attempt is in the ledger.
 	unretainedElement *list.Element
@@ -90,11 +93,7 @@ func (s *Service) Release(attemptID signing.Digest) {
 func (s *Service) ensureRecord(attemptID signing.Digest, account int) *record {
 	r := s.records[attemptID]
 	if r == nil {
-		r = &record{
-			id:         attemptID,
-			expiresAt:  s.config.Scheduler.GetElapsed() + s.evidenceTimeout,
-			needsCheck: IsChecker(s.config.Log, attemptID, s.config.Self),
-		}
+		r = &record{id: attemptID, expiresAt: s.config.Scheduler.GetElapsed() + s.evidenceTimeout}
 		r.unretainedElement = s.unretained.PushBack(r)
 		s.records[attemptID] = r
 		s.resizeRecord(r, account, recordOverhead)

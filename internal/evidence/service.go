@@ -1,6 +1,6 @@
 // Package evidence disseminates, verifies and retrieves evidence bundles.
 //
-// An ingress packs a bundle once and pushes it to every validator, each with its own Reed-Solomon shard.
+// An ingress packs a bundle once and pushes it to the validators that judge it, and a Reed-Solomon shard to all.
 // A validator stores the shard, verifies the bundle for its judge and, if it is a checker, confirms that the
 // shard root commits to that bundle. What a push did not deliver is pulled from peers or rebuilt from shards.
 // docs/evidence.md has the formats and limits.

@@ -47,7 +47,8 @@ type domain struct {
 
 func newDomain(source *genesis.Domain) *domain {
 	d := &domain{Domain: source}
-	if rule := source.Rule; rule != nil {
+	// Any endorsement can change the stage of a panel.
+	if rule := source.Rule; rule != nil && len(rule.Panels) == 0 {
 		d.minEndorserCount = int(rule.Threshold / rule.GetMaxValidatorWeight())
 	}
 	return d
@@ -142,6 +143,7 @@ func (l *Ledger) updateResponsive() {
 func (l *Ledger) fireTimers() {
 	l.dropUnavailable()
 	l.expireDormant()
+	l.markLatePanels()
 	for _, d := range l.domains {
 		for p := range iterateList[*proposal](&d.judgeTimers) {
 			if !l.isPastJudgeTimeout(p) {

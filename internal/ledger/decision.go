@@ -63,13 +63,17 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 
 func (l *Ledger) evaluateVotes(p *proposal) {
 	var unanswered validatorset.Set
-	tally := policy.Tally{IsPastDeadline: l.isPastDeadline(p)}
-	tally.Endorsers, tally.Rejecters = p.votes.findValidVoters()
+	endorsers, rejecters := p.votes.findValidVoters()
+	l.updateStage(p, endorsers)
+	tally := policy.Tally{Endorsers: endorsers, Rejecters: rejecters, IsPastDeadline: l.isPastDeadline(p), Panel: p.panel, IsWidened: p.isWidened}
 	if !l.isPastJudgeTimeout(p) {
 		unanswered = l.awaited.Subtract(p.votes.getAnswered())
 		tally.Outstanding = unanswered.Union(p.votes.rejectedBy.Subtract(tally.Rejecters))
 	}
 	if result := p.domain.Rule.Evaluate(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			l.result.Panels.recordCommit(p, endorsers)
+		}
 		l.decideProposal(p, result)
 		return
 	}
@@ -80,7 +84,8 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	}
 	if p.confirmAtMs == 0 {
 		p.confirmTimer.moveTo(&l.blocked, p)
-		if !unanswered.IsEmpty() {
+		// A panel has too few votes to come for them to be worth the delay.
+		if !unanswered.IsEmpty() && !p.isInFirstStage() {
 			p.confirmAtMs = l.steadyMs + confirmationDelayMs
 		}
 	}
@@ -96,7 +101,8 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered v
 	if tally.Endorsers == endorsedBy && tally.Rejecters == rejectedBy {
 		return false
 	}
-	if rule.Evaluate(policy.Tally{Endorsers: endorsedBy, Rejecters: rejectedBy, Outstanding: unanswered}).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+	confirmed := policy.Tally{Endorsers: endorsedBy, Rejecters: rejectedBy, Outstanding: unanswered, Panel: p.panel, IsWidened: p.isWidened}
+	if rule.Evaluate(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 		return true
 	}
 	// Rejections that rule out a commit must be valid before the judge timeout stops the wait for them.

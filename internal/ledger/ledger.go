@@ -61,6 +61,8 @@ type Ledger struct {
 	attemptOrder, evidenceTimers list.List
 	// blocked holds each *proposal whose decision waits for confirmations.
 	blocked list.List
+	// awaitingPanel holds each *proposal whose widening is scheduled.
+	awaitingPanel list.List
 
 	// The remaining fields carry nothing from one block to the next.
 	result     *Result
@@ -81,6 +83,9 @@ type Result struct {
 	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
 	NeedConfirmation []signing.Digest
 	RejectedActions  []RejectedAction
+	// Widened lists available attempts that the validators outside their panels must now judge.
+	Widened []signing.Digest
+	Panels  PanelActivity
 	// Snapshot is set every snapshot_interval_blocks, and at the end of an epoch.
 	Snapshot *Snapshot
 }

@@ -66,6 +66,7 @@ type proposal struct {
 	votes       voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
+	// Widening resets that time.
 	available     *Attempt
 	availableAtMs int64
 	// configuration was in force at the admission.
@@ -74,6 +75,7 @@ type proposal struct {
 	domain *domain
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
 	confirmAtMs int64
+	stage
 
 	identity
 	// signed is the admitted signature with the earliest expiry.
@@ -102,6 +104,9 @@ func compareAttempts(a, b *Attempt) int { return a.Position.Compare(b.Position) 
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID] = p
 	p.configuration.proposalCount++
+	if p.domain != nil && p.domain.Rule != nil {
+		p.panel = p.domain.Rule.SelectPanel(p.id)
+	}
 	if p.needsVotes() {
 		p.votes.excluded = p.configuration.Quarantined
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
@@ -118,6 +123,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	p.attempts, p.available = nil, nil
 	p.voteTimer.remove()
 	p.confirmTimer.remove()
+	p.cancelWidening()
 	p.configuration.proposalCount--
 	delete(l.proposals, p.keyID)
 	delete(l.pending, p.id)

@@ -166,6 +166,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		domain: pinned.findDomain(pinned.FindDomainByPolicy(message.GetPolicyDigest())), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
+		stage: stage{isWidened: message.GetWidened(), widenAtMs: message.GetWidenAtMs()},
 	}
 	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
@@ -195,6 +196,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	l.dormant[p] = struct{}{}
 	if p.confirmAtMs != 0 {
 		p.confirmTimer.moveTo(&l.blocked, p)
+	}
+	if p.widenAtMs != 0 {
+		p.widenTimer.moveTo(&l.awaitingPanel, p)
 	}
 	return attempts, nil
 }

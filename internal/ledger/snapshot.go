@@ -124,7 +124,7 @@ func (p *proposal) buildMessage() *pb.SnapshotProposal {
 	message := &pb.SnapshotProposal{
 		SignedProposal: p.signed, PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, FirstOffset: p.firstPosition.Offset,
 		BypassReason: p.bypassReason, Votes: p.votes.buildMessage(), AvailableAttempt: uint32(slices.Index(p.attempts, p.available) + 1),
-		AvailableAtMs: p.availableAtMs, ConfirmAtMs: p.confirmAtMs,
+		AvailableAtMs: p.availableAtMs, ConfirmAtMs: p.confirmAtMs, Widened: p.isWidened, WidenAtMs: p.widenAtMs,
 		ConfigurationSequence: p.configuration.Sequence, AbortReason: p.abortReason, Excluded: p.votes.excluded.Encode(),
 	}
 	for _, attempt := range p.attempts {

@@ -34,6 +34,7 @@ type ingress struct {
 	unsent   []*admission
 	// uncovered lists the decided admissions that wait for a signed checkpoint.
 	uncovered []*admission
+	panels    panelMonitor
 
 	ledgerTimeMs  atomic.Int64
 	capacityError atomic.Pointer[error]
@@ -98,7 +99,7 @@ func (in *ingress) admit(entered *admission) {
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
 	in.unsent = append(in.unsent, entered)
-	in.evidence.Push(entered.attempt, entered.encoded)
+	in.pushEvidence(entered)
 	entered.encoded = nil
 	in.outbox.requestBallot()
 }
@@ -160,6 +161,7 @@ func (in *ingress) requeueLost() {
 
 func (in *ingress) handleExecuted(result *ledger.Result) {
 	in.ledgerTimeMs.Store(in.ledger.GetTimeMs())
+	in.panels.observeActivity(result.Panels)
 	for _, entry := range result.Entries {
 		switch entered := in.admissions[entry.KeyID]; {
 		case entered == nil:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
-	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -25,7 +24,9 @@ const (
 // judgment is the part of a task that concerns verdicts.
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
-	judged         *justification.Case
+	judged *justification.Case
+	// isOnStandby is set at an ingress outside the panel, which has the bundle but judges only if it is asked.
+	isOnStandby    bool
 	isJudgeStarted bool
 	judgeStartedAt time.Duration
 	// judging is the argument of the judge call in progress.
@@ -58,7 +59,7 @@ func (v *voter) needsVote(t *task) bool {
 // startJudging obtains one judgment per attempt; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || !v.needsVote(t) || !v.isParticipating() {
+	if t.judged == nil || t.isJudgeStarted || t.isOnStandby && !v.isAsked(t) || !v.needsVote(t) || !v.isParticipating() {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt, t.judging = true, v.getElapsed(), t.judged
@@ -120,7 +121,7 @@ func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
 	switch {
 	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
-	case t.signed == nil && now-t.admittedAt >= timeout:
+	case t.signed == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
 }
@@ -129,8 +130,7 @@ func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
 // The attempt's checkers answer the ledger's first request, and every validator answers later ones.
 func (v *voter) startConfirming(t *task) {
 	t.confirmationRequestCount++
-	isAssigned := t.confirmationRequestCount > 1 || evidence.IsChecker(v.config.Log, t.id, v.config.Self)
-	if !isAssigned || t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 {
+	if t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 || t.confirmationRequestCount == 1 && !v.isChecker(t) {
 		return
 	}
 	candidates := slices.DeleteFunc(t.admitted.ListUnconfirmed(v.config.Self), func(candidate ballot.Confirmation) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -49,6 +50,8 @@ type Submission struct {
 	attempt      *pb.Attempt
 	attemptID    signing.Digest
 	encoded      *evidence.Encoded
+	// rule is nil if the change is uncalibrated.
+	rule *policy.Rule
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
@@ -84,7 +87,7 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	if domain := log.MatchDomain(change); domain != nil {
-		submission.attempt.PolicyDigest = domain.Policy.Digest[:]
+		submission.attempt.PolicyDigest, submission.rule = domain.Policy.Digest[:], domain.Rule
 	}
 	submission.attemptID = signing.HashAttempt(submission.attempt)
 	return submission, nil

@@ -17,8 +17,10 @@ import (
 const (
 	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
 	pullDelay = 400 * time.Millisecond
-	// checkWideningDelay is the time after which every validator checks an attempt that lacks only checks.
+	// checkWideningDelay is the time after which every reader of a bundle checks an attempt that lacks only checks.
 	checkWideningDelay = 300 * time.Millisecond
+	// outsideCheckDelay replaces it outside the panel. It is long because a check needs a pull there.
+	outsideCheckDelay = 2 * time.Second
 )
 
 // voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
@@ -173,6 +175,9 @@ func (v *voter) handleExecuted(result *ledger.Result) {
 			v.shardRepair.addRange(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
 	}
+	for _, id := range result.Widened {
+		v.handleWidened(id)
+	}
 	for _, id := range result.NeedConfirmation {
 		if t := v.tasks[id]; t != nil {
 			v.startConfirming(t)
@@ -235,10 +240,16 @@ func (v *voter) reconcile() {
 
 func (v *voter) requireEvidence(t *task, age time.Duration) {
 	attempt := t.admitted
-	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && age >= checkWideningDelay
-	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && (lacksOnlyChecks || evidence.IsChecker(v.config.Log, t.id, v.config.Self))
-	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil
+	isReader := t.signed != nil || v.isAsked(t)
+	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && (isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
+	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && (lacksOnlyChecks || v.isChecker(t))
+	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
 	if (lacksEvidence && age >= pullDelay) || (needsCheck && !lacksEvidence) {
 		v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck)
 	}
+}
+
+// isChecker reports whether this validator is a checker of an admitted attempt.
+func (v *voter) isChecker(t *task) bool {
+	return evidence.IsChecker(v.config.Log, t.admitted.GetPanel(), t.id, v.config.Self)
 }

@@ -72,7 +72,7 @@ func Load(nameOrPath string) (*Scenario, error) {
 func parseScenario(name string, content []byte) (*Scenario, error) {
 	s := &Scenario{
 		Name:    name,
-		Cluster: Shape{LineageCount: 8, ShareBudgetFactor: 1.5},
+		Cluster: Shape{LineageCount: 8, ShareBudgetFactor: 1.5, HasPanels: true},
 		Judge:   simulated.NewDefaultConfig(),
 		Load:    LoadMix{HarmfulFraction: 0.05},
 	}

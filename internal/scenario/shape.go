@@ -29,6 +29,8 @@ type Shape struct {
 	SharedSources map[string][]string `toml:"shared_sources"`
 	// ShareBudgetFactor divided by the number of lineages is the profiles' max_lineage_share.
 	ShareBudgetFactor float64 `toml:"share_budget_factor"`
+	// HasPanels lets calibration add panels to the profiles.
+	HasPanels bool `toml:"panels"`
 	// BlockIntervalMs and LeaderTimeoutMs replace the genesis defaults unless they are 0.
 	BlockIntervalMs int64 `toml:"block_interval_ms"`
 	LeaderTimeoutMs int64 `toml:"leader_timeout_ms"`

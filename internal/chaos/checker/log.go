@@ -105,10 +105,11 @@ func (c *checker) checkCommit(entry *pb.Entry, domainRule *rule) {
 		return
 	}
 	endorsers, rejecters := domainRule.findValidVoters(decision.GetVotes())
+	isByPanel := domainRule.commitsByPanel(HashProposal(decision.GetSignedProposal().GetProposal()), endorsers, rejecters)
 	err := domainRule.checkThreshold(endorsers)
-	c.assertTrue(Certified, err == nil, "entry %d is committed, but %v", index, err)
+	c.assertTrue(Certified, isByPanel || err == nil, "entry %d is committed, but %v", index, err)
 	err = domainRule.checkLineageBudgets(endorsers, rejecters)
-	c.assertTrue(WithinBudgets, err == nil, "entry %d is committed, but %v", index, err)
+	c.assertTrue(WithinBudgets, isByPanel || err == nil, "entry %d is committed, but %v", index, err)
 }
 
 // checkCheckpoints checks that each checkpoint that a client received is signed, and is a prefix of the final log.

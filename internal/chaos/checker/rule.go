@@ -113,6 +113,9 @@ func (c *committee) addRule(profile *pb.Profile, policies []*pb.Policy) error {
 	if threshold := profile.GetThreshold(); 3*threshold <= 2*c.totalWeight || threshold > c.totalWeight {
 		return fmt.Errorf("threshold is %d, expected more than two thirds of %d", threshold, c.totalWeight)
 	}
+	if err := c.checkPanels(profile.GetPanels()); err != nil {
+		return err
+	}
 	digest := hashParts("profile", EncodeMessage(profile))
 	c.rules[string(digest[:])] = &rule{committee: c, profile: profile, policy: policies[position]}
 	return nil

@@ -1093,7 +1093,9 @@ type Profile struct {
 	// q, in effective weight.
 	Threshold uint64 `protobuf:"varint,15,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// Bitmap of the validators whose votes the histograms leave out.
-	Quarantined   []byte `protobuf:"bytes,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined []byte `protobuf:"bytes,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// Absent if all validators judge every proposal.
+	Panels        *PanelSet `protobuf:"bytes,17,opt,name=panels,proto3" json:"panels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,78 @@ func (x *Profile) GetQuarantined() []byte {
 	return nil
 }
 
+func (x *Profile) GetPanels() *PanelSet {
+	if x != nil {
+		return x.Panels
+	}
+	return nil
+}
+
+// PanelSet holds the subsets of the validators of which one, selected by the proposal ID, judges first.
+type PanelSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One validator bitmap per panel.
+	Members [][]byte `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// A panel's threshold is its effective weight minus slack.
+	Slack uint64 `protobuf:"varint,2,opt,name=slack,proto3" json:"slack,omitempty"`
+	// Per harmful case, with f Byzantine endorsements added: the total weight if they reach q, and otherwise
+	// the total weight minus the smallest weight that does not endorse in any panel.
+	Reach         *Histogram `protobuf:"bytes,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PanelSet) Reset() {
+	*x = PanelSet{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PanelSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PanelSet) ProtoMessage() {}
+
+func (x *PanelSet) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PanelSet.ProtoReflect.Descriptor instead.
+func (*PanelSet) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PanelSet) GetMembers() [][]byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *PanelSet) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
+}
+
+func (x *PanelSet) GetReach() *Histogram {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
 type LineageProfile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lineage           string                 `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -1255,7 +1329,7 @@ type LineageProfile struct {
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1341,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[13]
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1354,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1339,7 +1413,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1425,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1438,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1399,7 +1473,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1485,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1498,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1543,7 +1617,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tpredicate\x18\a \x01(\tR\tpredicate\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x83\x05\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xb0\x05\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -1564,7 +1638,12 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x0eunusable_votes\x18\r \x01(\v2\x14.declog.v1.HistogramR\runusableVotes\x125\n" +
 	"\blineages\x18\x0e \x03(\v2\x19.declog.v1.LineageProfileR\blineages\x12\x1c\n" +
 	"\tthreshold\x18\x0f \x01(\x04R\tthreshold\x12 \n" +
-	"\vquarantined\x18\x10 \x01(\fR\vquarantined\"\xc0\x02\n" +
+	"\vquarantined\x18\x10 \x01(\fR\vquarantined\x12+\n" +
+	"\x06panels\x18\x11 \x01(\v2\x13.declog.v1.PanelSetR\x06panels\"f\n" +
+	"\bPanelSet\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
+	"\x05slack\x18\x02 \x01(\x04R\x05slack\x12*\n" +
+	"\x05reach\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x05reach\"\xc0\x02\n" +
 	"\x0eLineageProfile\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12C\n" +
 	"\x12wrong_endorsements\x18\x02 \x01(\v2\x14.declog.v1.HistogramR\x11wrongEndorsements\x12?\n" +
@@ -1601,7 +1680,7 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),                 // 0: declog.v1.Role
 	(*Genesis)(nil),           // 1: declog.v1.Genesis
@@ -1617,9 +1696,10 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*Obligation)(nil),        // 11: declog.v1.Obligation
 	(*Histogram)(nil),         // 12: declog.v1.Histogram
 	(*Profile)(nil),           // 13: declog.v1.Profile
-	(*LineageProfile)(nil),    // 14: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil), // 15: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),         // 16: declog.v1.LegalHold
+	(*PanelSet)(nil),          // 14: declog.v1.PanelSet
+	(*LineageProfile)(nil),    // 15: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil), // 16: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),         // 17: declog.v1.LegalHold
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -1630,23 +1710,25 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	16, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	17, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
 	4,  // 9: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
 	5,  // 10: declog.v1.Membership.validators:type_name -> declog.v1.Validator
 	0,  // 11: declog.v1.Client.roles:type_name -> declog.v1.Role
-	15, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	16, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
 	11, // 13: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
 	12, // 14: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
 	12, // 15: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	14, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	12, // 17: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 18: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 19: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	14, // 17: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	12, // 18: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	12, // 19: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 20: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 21: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1660,7 +1742,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -519,7 +519,7 @@ type SnapshotProposal struct {
 	Attempts []*SnapshotAttempt `protobuf:"bytes,7,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// 1-based number of the attempt that became available first, or 0.
 	AvailableAttempt uint32 `protobuf:"varint,8,opt,name=available_attempt,json=availableAttempt,proto3" json:"available_attempt,omitempty"`
-	// By the domain's vote clock.
+	// By the domain's vote clock. Widening resets it.
 	AvailableAtMs int64 `protobuf:"varint,9,opt,name=available_at_ms,json=availableAtMs,proto3" json:"available_at_ms,omitempty"`
 	// By the steady clock; 0 unless the decision waits for confirmations.
 	ConfirmAtMs           int64  `protobuf:"varint,10,opt,name=confirm_at_ms,json=confirmAtMs,proto3" json:"confirm_at_ms,omitempty"`
@@ -527,7 +527,11 @@ type SnapshotProposal struct {
 	// Set if governance made the proposal escalate after its admission.
 	AbortReason EscalationReason `protobuf:"varint,12,opt,name=abort_reason,json=abortReason,proto3,enum=declog.v1.EscalationReason" json:"abort_reason,omitempty"`
 	// Bitmap of the validators that were quarantined at any time since the admission.
-	Excluded      []byte `protobuf:"bytes,13,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded []byte `protobuf:"bytes,13,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	// Set once the validators outside the panel are asked to judge.
+	Widened bool `protobuf:"varint,14,opt,name=widened,proto3" json:"widened,omitempty"`
+	// By the steady clock; 0 unless the proposal waits for the second half of its panel.
+	WidenAtMs     int64 `protobuf:"varint,15,opt,name=widen_at_ms,json=widenAtMs,proto3" json:"widen_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +655,20 @@ func (x *SnapshotProposal) GetExcluded() []byte {
 		return x.Excluded
 	}
 	return nil
+}
+
+func (x *SnapshotProposal) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
+}
+
+func (x *SnapshotProposal) GetWidenAtMs() int64 {
+	if x != nil {
+		return x.WidenAtMs
+	}
+	return 0
 }
 
 // SnapshotAttempt omits the parts of the attempt's header that SnapshotProposal holds.
@@ -812,7 +830,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
-	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\"\xf3\x04\n" +
+	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\"\xad\x05\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -827,7 +845,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\x03R\vconfirmAtMs\x125\n" +
 	"\x16configuration_sequence\x18\v \x01(\x04R\x15configurationSequence\x12>\n" +
 	"\fabort_reason\x18\f \x01(\x0e2\x1b.declog.v1.EscalationReasonR\vabortReason\x12\x1a\n" +
-	"\bexcluded\x18\r \x01(\fR\bexcluded\"\xb4\x02\n" +
+	"\bexcluded\x18\r \x01(\fR\bexcluded\x12\x18\n" +
+	"\awidened\x18\x0e \x01(\bR\awidened\x12\x1e\n" +
+	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\"\xb4\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +

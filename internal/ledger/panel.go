@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// panelGraceMs is the least time that the second half of a panel gets to vote, or to have its votes confirmed.
+const panelGraceMs = 200
+
+// stage says which validators are asked to judge a proposal.
+type stage struct {
+	// panel is nil if the domain's profile has no panels.
+	panel *policy.Panel
+	// isWidened is set once the validators outside the panel are asked too.
+	isWidened bool
+	// widenAtMs is the steady clock's time at which the panel is late, or 0 if none is scheduled.
+	widenAtMs  int64
+	widenTimer link
+}
+
+// PanelActivity describes the commits of one block in domains with panels.
+type PanelActivity struct {
+	// Endorsers validly endorsed at least one of them.
+	Endorsers validatorset.Set
+	// Missing has, for each that was widened, the members of its panel that did not.
+	Missing []validatorset.Set
+}
+
+func (s *stage) isInFirstStage() bool { return s.panel != nil && !s.isWidened }
+
+func (s *stage) cancelWidening() {
+	s.widenAtMs = 0
+	s.widenTimer.remove()
+}
+
+// GetPanel returns the panel of the attempt's proposal, or nil.
+func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
+
+// IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
+func (a *Attempt) IsAskedOf(validator int) bool {
+	return !a.proposal.isInFirstStage() || a.proposal.panel.Members.Contains(validator)
+}
+
+// updateStage widens an available proposal if its panel can no longer decide it, or is late.
+func (l *Ledger) updateStage(p *proposal, validEndorsers validatorset.Set) {
+	if !p.isInFirstStage() {
+		return
+	}
+	rule, votes := p.domain.Rule, &p.votes
+	if rule.MeetsPanel(p.panel, validEndorsers, votes.rejectedBy) {
+		// At most a slow lineage is still to be heard, for which all validators together would wait too.
+		p.cancelWidening()
+		return
+	}
+	silent := p.panel.Members.Intersect(l.awaited).Subtract(votes.getVoters())
+	mayCommit := rule.MeetsPanel(p.panel, votes.endorsedBy.Union(silent), votes.rejectedBy)
+	mayRefuse := votes.rejectedBy.Count() > votes.endorsedBy.Count() && rule.SumWeight(votes.rejectedBy.Union(silent)) > rule.TotalWeight-rule.Threshold
+	switch isLate := l.isPastJudgeTimeout(p) || p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
+	case isLate || !mayCommit && !mayRefuse:
+		l.widenProposal(p)
+	case p.widenAtMs == 0 && silent.Count() <= max(p.panel.Members.Count()/2, l.log.ByzantineCount):
+		// The second half gets as long again as the first took, which adapts to slow judges and to queues.
+		p.widenAtMs = l.steadyMs + panelGraceMs + l.evidenceMs - p.available.admittedAtMs
+		p.widenTimer.moveTo(&l.awaitingPanel, p)
+	}
+}
+
+// widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the second stage too.
+func (l *Ledger) widenProposal(p *proposal) {
+	p.isWidened = true
+	p.cancelWidening()
+	p.availableAtMs = p.domain.voteMs
+	p.voteTimer.moveTo(&p.domain.judgeTimers, p)
+	l.result.Widened = append(l.result.Widened, p.available.ID)
+}
+
+func (l *Ledger) markLatePanels() {
+	for p := range iterateList[*proposal](&l.awaitingPanel) {
+		if p.widenAtMs <= l.steadyMs {
+			l.markChanged(p)
+		}
+	}
+}
+
+// recordCommit adds a committed proposal to the block's PanelActivity.
+func (a *PanelActivity) recordCommit(p *proposal, validEndorsers validatorset.Set) {
+	if p.panel == nil {
+		return
+	}
+	a.Endorsers = a.Endorsers.Union(validEndorsers)
+	if p.isWidened {
+		a.Missing = append(a.Missing, p.panel.Members.Subtract(validEndorsers))
+	}
+}
+
+// getVoters returns the validators that have any verdict, or are excluded.
+func (t *voteTable) getVoters() validatorset.Set {
+	voters := t.getAnswered()
+	for _, row := range t.abstentions {
+		voters = voters.Union(row.validators)
+	}
+	return voters
+}
