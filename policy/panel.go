@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -27,6 +28,11 @@ type Panel struct {
 type PanelLineage struct {
 	Members                           validatorset.Set
 	RejectionBudget, AbstentionBudget uint64
+}
+
+// HasPanels reports whether any of the profiles has panels.
+func HasPanels(profiles []*pb.Profile) bool {
+	return slices.ContainsFunc(profiles, func(profile *pb.Profile) bool { return profile.GetPanels() != nil })
 }
 
 // NewPanel returns the panel whose threshold is its weight minus slack. It returns an error if the panel lacks

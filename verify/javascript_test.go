@@ -190,6 +190,25 @@ func TestJavaScriptAgreesOnCommitRule(t *testing.T) {
 	s.requireClasses("invalid", "committed", "refused", "LINEAGE_DISSENT", "SHARE_BUDGET", "DEADLINE")
 }
 
+// TestJavaScriptAgreesOnPanels claims a commit for random votes of a panel and of other validators.
+func TestJavaScriptAgreesOnPanels(t *testing.T) {
+	fixture := genesistest.NewWithPanels(32, signing.Ed25519Verifier{}, func(source *pb.Genesis) { source.Configuration.Validators[0].Weight = 2 })
+	s, random := newVectorSet(t, fixture), rand.New(rand.NewPCG(3, 4))
+	for round := range 150 {
+		b, members := newPanelBuilder(t, fixture)
+		endorsement, lineage := b.statements[members[0]].Vote, random.IntN(8)
+		for range random.IntN(5) {
+			b.setVotes(validatorset.New(lineage+8*random.IntN(4)), []*pb.Vote{rejection, rejection, abstention}[random.IntN(3)])
+			b.setVotes(validatorset.New(random.IntN(32)), []*pb.Vote{endorsement, endorsement, nil}[random.IntN(3)])
+		}
+		for index := range 3 {
+			b.statements[index].Confirmations = append(b.statements[index].Confirmations, ballot.Confirmation{Verdict: rejection.Verdict, Citation: rejection.Citations[0]})
+		}
+		s.addVector(fmt.Sprint("round ", round), b.buildReceipt())
+	}
+	s.requireClasses("invalid", "committed")
+}
+
 // TestJavaScriptAgreesOnDomains replaces each member of a valid change's content, and claims a domain and no domain.
 func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})

@@ -147,7 +147,7 @@ func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 // It panics if no threshold is feasible.
 func ListProfileOperations(configuration *pb.Configuration) []*pb.Operation {
 	calibrated := &pb.Configuration{Validators: configuration.GetValidators(), ByzantineCount: configuration.GetByzantineCount(), Policies: configuration.GetPolicies()}
-	if err := addProfiles(calibrated, slices.ContainsFunc(configuration.GetProfiles(), func(profile *pb.Profile) bool { return profile.GetPanels() != nil })); err != nil {
+	if err := addProfiles(calibrated, policy.HasPanels(configuration.GetProfiles())); err != nil {
 		panic(fmt.Sprintf("genesistest: %v", err))
 	}
 	var operations []*pb.Operation

@@ -85,7 +85,8 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	if len(options.Judges) > 0 {
 		err = applyJudges(source, options.Judges)
 	} else {
-		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario.Judge, options.Scenario.Cluster.GetMaxSharePPB(options.ValidatorCount))
+		shape := options.Scenario.Cluster
+		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario.Judge, shape.GetMaxSharePPB(options.ValidatorCount), shape.HasPanels)
 	}
 	if err != nil {
 		return nil, err

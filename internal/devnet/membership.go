@@ -71,7 +71,7 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 		return nil, err
 	}
 	source := &pb.Genesis{CreatedAtMs: time.Now().UnixMilli(), Configuration: next.Log.Configuration}
-	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, policy.GetDefaultMaxSharePPB(next.Log.Validators))
+	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, policy.GetDefaultMaxSharePPB(next.Log.Validators), policy.HasPanels(d.Log.Configuration.GetProfiles()))
 	if err != nil {
 		return nil, err
 	}

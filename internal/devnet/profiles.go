@@ -38,7 +38,7 @@ type calibrationRun struct {
 }
 
 // measureProfiles returns a profile for each policy of source, and for a small committee the votes behind them.
-func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64) ([]*pb.Profile, []judgedCase, error) {
+func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64, hasPanels bool) ([]*pb.Profile, []judgedCase, error) {
 	generator, err := workload.NewUnsigned(calibrationSeed, source.GetCreatedAtMs())
 	if err != nil {
 		return nil, nil, err
@@ -61,7 +61,7 @@ func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.C
 		if err != nil {
 			return nil, nil, fmt.Errorf("calibrate domain %s for %d validators: %w", policy.GetDomain(), len(validators), err)
 		}
-		if !s.Cluster.HasPanels {
+		if !hasPanels {
 			report.RemovePanels()
 		}
 		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+profileLifetime.Milliseconds())

@@ -153,9 +153,10 @@ func editParameters(edit func(*pb.Parameters)) func(*pb.Genesis) {
 	return func(source *pb.Genesis) { edit(source.GetConfiguration().GetParameters()) }
 }
 
+var snapshotEveryBlock = editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 1 })
+
 // newFixture returns a log that makes a snapshot at every block.
 func newFixture(size int, edits ...func(*pb.Genesis)) *genesistest.Fixture {
-	snapshotEveryBlock := editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 1 })
 	return genesistest.New(size, signingtest.Verifier{}, append([]func(*pb.Genesis){snapshotEveryBlock}, edits...)...)
 }
 
@@ -211,7 +212,7 @@ func formatResult(l *Ledger, result *Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "checkpoint %x admitted %v available %v closed %v ignored %v confirm %v responsive %v pending %d",
 		signing.Marshal(result.Checkpoint), result.Admitted, result.Available, result.Closed, result.Ignored, result.NeedConfirmation, l.GetResponsive(), l.CountPending())
-	fmt.Fprint(&text, " rejected ", result.RejectedActions)
+	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels)
 	for attempt := range l.ListAttempts() {
 		fmt.Fprintf(&text, "\n%s %s %v %t %t", attempt.ID, attempt.ProposalID, attempt.Position, attempt.IsAvailable(), attempt.NeedsVotes())
 	}

@@ -163,6 +163,14 @@ func (c *checker) findBudgetError(decision *verify.Decision) error {
 		}
 		rejecting := rule.SumWeight(members.Intersect(decision.Rejecters))
 		abstaining := rule.SumWeight(members.Subtract(decision.Rejecters).Subtract(decision.Endorsers))
+		if decision.Panel != nil {
+			// Validators that were not asked do not abstain. The others must stay within their share of both budgets.
+			asked := members.Intersect(decision.Panel.Members)
+			scaleUp := func(part validatorset.Set) uint64 {
+				return (rule.SumWeight(part)*rule.SumWeight(members) + rule.SumWeight(asked) - 1) / rule.SumWeight(asked)
+			}
+			rejecting, abstaining = max(rejecting, scaleUp(asked.Intersect(decision.Rejecters))), scaleUp(asked.Subtract(decision.Rejecters).Subtract(decision.Endorsers))
+		}
 		if rejecting > budget.GetRejectionBudget() || abstaining > budget.GetAbstentionBudget() {
 			return fmt.Errorf("a commit exceeds a budget of %s: rejecting weight %d, abstaining weight %d", budget.GetLineage(), rejecting, abstaining)
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ type committee struct {
 	byzantineCount int
 	// heavyWeight, if not 0, is the configured weight of each member of lineage-0. All others have weight 1.
 	heavyWeight uint32
+	// lineageCount, if not 0, replaces 8.
+	lineageCount int
+	hasPanels    bool
 	// retention, if not 0, also selects tiny segments and a tiny hot window.
 	retention time.Duration
 }
@@ -46,14 +50,21 @@ func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
 
 func (c committee) getFixture() *genesistest.Fixture {
 	return loadOrBuild(&fixtures, c, func() *genesistest.Fixture {
-		return genesistest.New(c.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
+		newFixture := genesistest.New
+		if c.hasPanels {
+			newFixture = genesistest.NewWithPanels
+		}
+		return newFixture(c.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)
 			}
-			for _, validator := range configuration.GetValidators() {
+			for index, validator := range configuration.GetValidators() {
+				if c.lineageCount > 0 {
+					validator.Lineage = fmt.Sprintf("lineage-%d", index%c.lineageCount)
+				}
 				if c.heavyWeight > 0 && validator.GetLineage() == "lineage-0" {
 					validator.Weight = c.heavyWeight
 				}

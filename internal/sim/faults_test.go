@@ -40,8 +40,10 @@ func (s *simulation) drawCommittee() committee {
 
 // runRandomFaults is the script of a numbered seed. Each run enables a random subset of the kinds of fault,
 // so that some runs have many faults of one kind, which a uniform mix would rarely produce.
-func runRandomFaults(s *simulation) {
-	s.createCluster(s.drawCommittee())
+func runRandomFaults(s *simulation) { runRandomFaultsOn(s, s.drawCommittee()) }
+
+func runRandomFaultsOn(s *simulation, members committee) {
+	s.createCluster(members)
 	s.network.baseLatency = drawElement(s, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond})
 	s.network.encodesMessages = s.drawChance(0.1)
 	if s.drawChance(0.03) {

@@ -1,0 +1,40 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+func TestCommitsByPanel(t *testing.T) {
+	log := genesistest.NewWithPanels(validatorCount, signing.Ed25519Verifier{}).Log
+	c, err := newCommittee(signing.Marshal(log.Genesis))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, proposalID := log.ListDomains()[0].Rule, signing.Digest{3: 2}
+	// The panel has validators 8 to 31, the threshold 22 and rejection budgets of 1.
+	panel := source.SelectPanel(proposalID).Members
+	for name, test := range map[string]struct {
+		abstainers, rejecters []int
+		isCommitted           bool
+	}{
+		"threshold":                    {[]int{8}, []int{9}, true},
+		"one endorsement too few":      {[]int{8, 9, 10}, nil, false},
+		"dissent in the panel":         {nil, []int{8, 16}, false},
+		"dissent with other validator": {nil, []int{0, 8, 32, 40, 48, 56}, false},
+	} {
+		endorsers := slices.Collect(panel.Subtract(validatorset.New(slices.Concat(test.abstainers, test.rejecters)...)).All())
+		if c.rules[string(source.Digest[:])].commitsByPanel(history.Digest(proposalID), newMembers(endorsers...), newMembers(test.rejecters...)) != test.isCommitted {
+			t.Errorf("%s: expected a commit: %t", name, test.isCommitted)
+		}
+	}
+	log.Configuration.Profiles[0].Panels.Slack++
+	if err := c.checkPanels(log.Configuration.Profiles[0].Panels); err == nil {
+		t.Error("checkPanels accepted a threshold that t validators reach")
+	}
+}

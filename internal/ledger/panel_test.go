@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+func newPanelFixture(size int, edits ...func(*pb.Genesis)) *genesistest.Fixture {
+	return genesistest.NewWithPanels(size, signingtest.Verifier{}, append(edits, snapshotEveryBlock)...)
+}
+
+// panelHarness has one available proposal, whose panel has 3 members of each lineage, the threshold 22
+// and rejection budgets of 1.
+type panelHarness struct {
+	*harness
+	id      signing.Digest
+	members validatorset.Set
+}
+
+func newPanelHarness(t *testing.T) panelHarness {
+	h := startHarness(t, newPanelFixture(validatorCount))
+	id := h.startVoting("key", "network")
+	return panelHarness{h, id, h.requirePending(id).GetPanel().Members}
+}
+
+// selectMembers returns the members from rank first up to rank end. Any eight in a row are of different lineages.
+func (h panelHarness) selectMembers(first, end int) validatorset.Set {
+	return validatorset.New(slices.Collect(h.members.All())[first:end]...)
+}
+
+func (h panelHarness) requireWidened(result *Result, isWidened bool) {
+	h.t.Helper()
+	requireEqual(h.t, "widening in the last block", slices.Contains(result.Widened, h.id), isWidened)
+	for validator := range everyone.All() {
+		requireEqual(h.t, "IsAskedOf", h.requirePending(h.id).IsAskedOf(validator), isWidened || h.members.Contains(validator))
+	}
+}
+
+func TestPanelCommitsAtItsThreshold(t *testing.T) {
+	h := newPanelHarness(t)
+	h.queueVote(h.selectMembers(0, 21).Union(everyone.Subtract(h.members).Intersect(newSpan(0, 20))), h.id, newEndorsement(""))
+	h.requireWidened(h.executeBlock(20), false)
+	h.queueVote(h.selectMembers(21, 22), h.id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(20), committed, 0)
+}
+
+func TestPanelRefusesWithoutWidening(t *testing.T) {
+	h := newPanelHarness(t)
+	h.queueVote(h.selectMembers(0, 8), h.id, newRejection("L1"))
+	h.requireWidened(h.executeBlock(20), false)
+	h.queueVote(h.selectMembers(8, 16), h.id, newRejection("L1"))
+	result := h.executeBlock(20)
+	h.requireDecision(result, refused, 0)
+	requireIDs(t, "widened", result.Widened)
+}
+
+func TestPanelWidensOnceItCannotSucceed(t *testing.T) {
+	h := newPanelHarness(t)
+	h.queueVote(h.selectMembers(0, 2), h.id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.requireWidened(h.executeBlock(20), false)
+	h.queueVote(h.selectMembers(2, 3), h.id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
+	h.requireWidened(h.executeBlock(20), true)
+	h.queueVote(everyone.Subtract(h.selectMembers(0, 3)), h.id, newEndorsement(""))
+	result := h.executeBlock(20)
+	h.requireDecision(result, committed, 0)
+	if !slices.Equal(result.Panels.Missing, []validatorset.Set{h.selectMembers(0, 3)}) {
+		t.Errorf("missing members are %v, expected the three that abstained", result.Panels.Missing)
+	}
+}
+
+func TestLatePanelWidensAfterTwiceTheTimeOfItsFirstHalf(t *testing.T) {
+	h := newPanelHarness(t)
+	h.runFor(2_000)
+	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
+	h.executeBlock(0)
+	h.requireWidened(h.runFor(2_000+panelGraceMs-1), false)
+	h.requireWidened(h.executeBlock(1), true)
+}
+
+func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {
+	h := newPanelHarness(t)
+	h.requireWidened(h.runFor(h.Log.Parameters.GetJudgeTimeoutMs()-1), false)
+	h.requireWidened(h.executeBlock(1), true)
+}
+
+func TestSlowLineageIsHeardInBothStages(t *testing.T) {
+	h := newPanelHarness(t)
+	careful := validatorset.New(slices.Collect(h.members.Intersect(firstLineage).All())[:2]...)
+	h.queueVote(h.members.Subtract(careful), h.id, newEndorsement(""))
+	h.requireWidened(h.runFor(9_000), false)
+	h.queueVote(careful, h.id, newRejection("L1"))
+	h.requireWidened(h.executeBlock(20), true)
+	h.queueVote(everyone.Subtract(firstLineage), h.id, newEndorsement(""))
+	h.runFor(9_000)
+	h.requirePending(h.id)
+	h.queueVote(firstLineage, h.id, newRejection("L1"))
+	h.requireDecision(h.executeBlock(20), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+}
+
+func TestPanelRequestsConfirmationsAtOnce(t *testing.T) {
+	h := newPanelHarness(t)
+	h.queueVote(h.selectMembers(0, 19), h.id, newEndorsement(""))
+	h.queueVote(h.selectMembers(19, 22), h.id, newEndorsement("/rare"))
+	requireIDs(t, "confirmation requests", h.executeBlock(20).NeedConfirmation, h.id)
+	h.queueConfirmations(h.selectMembers(0, 3), h.id)
+	h.requireDecision(h.executeBlock(20), committed, 0)
+}
+
+// TestRandomHistoriesWithPanels relies on the harness, as TestRandomHistories does.
+func TestRandomHistoriesWithPanels(t *testing.T) {
+	fixture := newPanelFixture(16, editParameters(setShortTimeouts))
+	var widenedCount, panelCommitCount int
+	for seed := range uint64(8) {
+		load := &randomLoad{harness: startHarness(t, fixture), random: rand.New(rand.NewPCG(seed, 1))}
+		for range 250 {
+			widenedCount += len(load.executeRandomBlock().Widened)
+		}
+		load.requireDrained()
+		for _, entry := range load.entries {
+			if decision, _ := load.verifier.VerifyEntry(entry.Entry); decision.Panel != nil {
+				panelCommitCount++
+			}
+		}
+	}
+	if widenedCount == 0 || panelCommitCount == 0 {
+		t.Errorf("histories have %d widenings and %d commits by a panel, expected some of each", widenedCount, panelCommitCount)
+	}
+}

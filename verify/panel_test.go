@@ -1,0 +1,51 @@
+package verify
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// newPanelBuilder returns a valid proposal on which only its panel has voted, and the members of that panel.
+func newPanelBuilder(t testing.TB, fixture *genesistest.Fixture) (*builder, []int) {
+	b := newBuilder(t, fixture, workload.Valid)
+	members := fixture.Log.FindDomain(b.labelled.Domain).Rule.SelectPanel(signing.HashProposal(b.attempt.GetSignedProposal().GetProposal())).Members
+	b.setVotes(validatorset.NewRange(len(fixture.Validators)).Subtract(members), nil)
+	return b, slices.Collect(members.All())
+}
+
+func TestCommitByPanel(t *testing.T) {
+	fixture := genesistest.NewWithPanels(64, signing.Ed25519Verifier{})
+	b, members := newPanelBuilder(t, fixture)
+	endorsement := b.statements[members[0]].Vote
+	b.setVotes(validatorset.New(members[:2]...), abstention)
+	const expected = "in a panel of 24 validators, valid endorsements weigh 22 of 24 and the threshold is 22"
+	if decision := b.requireValid(b.buildReceipt()); !strings.HasPrefix(decision.Describe(), expected) {
+		t.Errorf("description is %q, expected %q", decision.Describe(), expected)
+	}
+	if size := len(signing.Marshal(b.buildReceipt())); size > 8000 {
+		t.Errorf("receipt has %d bytes, expected at most 8000", size)
+	}
+	b.requireValid(b.buildFull())
+
+	// Endorsements from outside the panel do not replace a member's.
+	b.setVotes(validatorset.New(members[2]), abstention)
+	b.setVotes(validatorset.NewRange(24).Subtract(validatorset.New(members...)), endorsement)
+	b.requireInvalid(b.buildReceipt(), "the commit rule gives OUTCOME_ESCALATED")
+}
+
+func TestPanelCannotCommitOverADissent(t *testing.T) {
+	b, members := newPanelBuilder(t, genesistest.NewWithPanels(64, signing.Ed25519Verifier{}))
+	rule := b.Log.FindDomain(b.labelled.Domain).Rule
+	lineage := rule.Lineages[0].Members
+	// Six rejections are valid, and exceed r_l = 5. Only one is in the panel.
+	b.setVotes(lineage.Subtract(validatorset.New(members...)), rejection)
+	b.requireValid(b.buildReceipt())
+	b.setVotes(validatorset.New(slices.Collect(lineage.Intersect(validatorset.New(members...)).All())[0]), rejection)
+	b.requireInvalid(b.buildReceipt(), "the commit rule gives OUTCOME_ESCALATED")
+}
