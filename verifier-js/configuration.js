@@ -1,4 +1,5 @@
 // The section "Configurations" of docs/formats.md.
+import {identifyMembership} from './epochs.js';
 import {buildSignedMessage, decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {encodeMessage} from './protobuf.js';
 
@@ -65,28 +66,31 @@ function openRoute(genesisPolicies, certificate) {
  * Returns the Configuration under which the entry was decided, with at least the parts that concern the entry.
  * @param {Buffer} logId
  * @param {Message} initial the configuration in genesis
+ * @param {Message} membership that of the entry's epoch
  * @param {Message} certificate
  * @returns {Message}
  */
-export function openConfiguration(logId, initial, certificate) {
+export function openConfiguration(logId, initial, membership, certificate) {
   const reference = certificate.entry.configuration;
   const excerpt = certificate.configuration;
-  if (!reference && !excerpt) return initial;
+  if (!reference && !excerpt && membership.epoch === 1n) return initial;
   requireCondition(reference && excerpt?.header && excerpt.client && excerpt.client_proof, 'configuration reference or excerpt is incomplete');
   requireCondition(excerpt.attestors.length === 0, 'a receipt must not list attestors');
   const {header, approvals, client, client_proof: proof} = excerpt;
+  requireCondition(identifyMembership(membership).equals(header.membership_digest), 'configuration is of another epoch');
   const headerDigest = hashMessage('configuration-header', 'ConfigurationHeader', header);
   requireCondition(approvals.at(-1)?.header_digest.equals(headerDigest), 'the last approval is not for the header');
   const digest = hashConfiguration(headerDigest, followApprovals(logId, initial.operators, approvals));
   requireCondition(digest.equals(reference.digest) && header.sequence === reference.sequence, 'entry names another configuration');
   verifyInclusion('Client', client, {index: proof.index, size: header.client_count, path: proof.hashes, root: header.client_root});
 
-  const quarantined = decodeBitmap(header.quarantined, initial.validators.length);
+  const quarantined = decodeBitmap(header.quarantined, membership.validators.length);
   /** @type {Map<string, string>} */
   const judgeVersions = new Map(header.judge_versions.map((/** @type {Message} */ {lineage, version}) => [lineage, version]));
   return {
     ...initial,
-    validators: initial.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (
+    byzantine_count: membership.byzantine_count,
+    validators: membership.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (
       {...validator, quarantined: quarantined.includes(index), judge_version: judgeVersions.get(validator.lineage) ?? validator.judge_version})),
     clients: [client],
     policies: openRoute(initial.policies, certificate),

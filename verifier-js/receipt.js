@@ -2,6 +2,7 @@
 import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';
+import {followEpochs, getOrderingQuorum, verifyCheckpoint} from './epochs.js';
 import {buildSignedMessage, decodeBitmap, encodeUint64, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
 import {applyCommitRule, findValidVoters} from './rule.js';
@@ -10,22 +11,6 @@ import {applyCommitRule, findValidVoters} from './rule.js';
 
 /** The reasons of the escalations that do not follow from votes. */
 const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
-
-/** @param {number} validatorCount */
-const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount + Math.floor((validatorCount - 1) / 3)) / 2) + 1;
-
-/**
- * @param {Buffer} logId
- * @param {Message[]} validators
- * @param {Message} quorumCertificate
- */
-function verifyCheckpoint(logId, validators, {header, signers, signatures}) {
-  const members = decodeBitmap(signers, validators.length);
-  requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
-    'checkpoint lacks the signatures of an ordering quorum');
-  const message = buildSignedMessage(logId, 'block-vote', header.epoch, hashMessage('block', 'BlockHeader', header));
-  members.forEach((member, position) => verifySignature(validators[member], message, signatures.subarray(64 * position, 64 * (position + 1))));
-}
 
 /**
  * Returns the proposal ID.
@@ -53,7 +38,7 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
  */
 function findProfile({validators, profiles}, policyDigest, ledgerTimeMs) {
   const committeeDigest = hashParts('committee', ...validators.map((/** @type {Message} */ validator) =>
-    encodeMessage('Validator', {...validator, public_key: null, quarantined: null})));
+    encodeMessage('Validator', {...validator, public_key: null, quarantined: null, peer_address: null, api_address: null})));
   const quarantined = [...validators.keys()].filter((index) => validators[index].quarantined);
   return profiles.find((/** @type {Message} */ profile) =>
     profile.policy_digest.equals(policyDigest) && profile.committee_digest.equals(committeeDigest) &&
@@ -102,11 +87,13 @@ export function verifyReceipt(genesisJSON, receiptJSON) {
   const [header, proposal] = [checkpoint?.header, entry?.decision?.signed_proposal?.proposal];
   requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
   requireCondition([genesis, certificate, header, entry, proposal].every(({version}) => version === 1n), 'a version is not 1');
-  requireCondition(header.epoch === 1n && entry.epoch === 1n && certificate.epochs.length === 0, 'epochs other than 1 are not supported');
 
-  verifyCheckpoint(logId, genesis.configuration.validators, checkpoint);
+  const memberships = followEpochs(logId, genesis.configuration, certificate.epochs);
+  const membership = memberships.find(({epoch}) => epoch === entry.epoch);
+  requireCondition(membership, 'no proof establishes the epoch of the entry');
+  verifyCheckpoint(logId, memberships[memberships.length - 1], checkpoint);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
-  const configuration = openConfiguration(logId, genesis.configuration, certificate);
+  const configuration = openConfiguration(logId, genesis.configuration, membership, certificate);
   const proposalId = verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
   verifyOutcome(configuration, certificate);
   return {

@@ -133,7 +133,7 @@ func (b *builder) buildEntry() *pb.Entry {
 			b.addValidator(&findRow(confirmation.Verdict, confirmation.Citation).ConfirmedBy, index)
 		}
 	}
-	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: 1, Height: 5, LedgerTimeMs: testTimeMs, Decision: record, Configuration: b.Log.Reference}
+	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: b.Log.GetEpoch(), Height: 5, LedgerTimeMs: testTimeMs, Decision: record, Configuration: b.Log.Reference}
 	return proto.CloneOf(entry)
 }
 
@@ -146,12 +146,12 @@ func (b *builder) certifyEntry(entry *pb.Entry) *pb.Certificate {
 	requireNoError(b.t, err)
 	digest := signing.Hash("unrelated")
 	header := &pb.BlockHeader{
-		Version: signing.FormatVersion, Epoch: 1, Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
+		Version: signing.FormatVersion, Epoch: b.Log.GetEpoch(), Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
 		Checkpoint: &pb.Checkpoint{Height: 5, LogSize: tree.Size(), LogRoot: tree.Hash(), SnapshotDigest: digest[:]},
 	}
 	certificate := &pb.Certificate{
 		Version: signing.FormatVersion, LogId: b.Log.ID[:], Entry: entry, InclusionProof: proof,
-		Checkpoint: b.CertifyHeader(header),
+		Checkpoint: b.CertifyHeader(header), Epochs: b.Log.ListEpochProofs(),
 	}
 	if entry.GetConfiguration() == nil {
 		b.Log.GetRoot().AttachExcerpt(certificate)

@@ -60,7 +60,7 @@ func (s *vectorSet) formatMessage(message proto.Message) json.RawMessage {
 
 func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
 	vector, class := map[string]any{"name": name, "receipt": s.formatMessage(receipt), "expected": nil}, "invalid"
-	if decision, err := s.verifier.VerifyCertificate(receipt); err != nil {
+	if decision, err := New(s.verifier.log).VerifyCertificate(receipt); err != nil {
 		vector["error"] = err.Error()
 	} else {
 		change, outcome := decision.GetProposal().GetChange(), strings.ToLower(strings.TrimPrefix(decision.Outcome.String(), "OUTCOME_"))
@@ -151,6 +151,16 @@ func TestJavaScriptAgreesAfterConfigurationChanges(t *testing.T) {
 		s.addVector("statement of a quarantined validator", certifyInConfiguration(b, log, buildEntry(statement)))
 	}
 	s.addMutations(b, log, buildEntry(ballot.Statement{Stored: true, Checked: true}))
+}
+
+func TestJavaScriptAgreesAfterMembershipChanges(t *testing.T) {
+	first := genesistest.New(4, signing.Ed25519Verifier{})
+	s, last := newVectorSet(t, first), replaceValidators(first, 2)
+	b, early := newBuilder(t, last, workload.Valid), recertify(newBuilder(t, first, workload.Valid).buildReceipt(), last)
+	s.addMutations(b, last.Log, b.buildEntry())
+	s.addVector("entry of a later epoch than its checkpoint", recertify(b.buildReceipt(), first))
+	s.addVector("entry of the first epoch", early)
+	mutateFields("entry of the first epoch", early.ProtoReflect(), func(path string) { s.addVector(path, early) })
 }
 
 // TestJavaScriptAgreesOnCommitRule uses uneven weights with a scaled lineage, and claims every result for random votes.

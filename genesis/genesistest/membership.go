@@ -2,6 +2,7 @@ package genesistest
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,5 +53,46 @@ func ListMembershipOperations(log *genesis.Log, change *pb.MembershipChange) []*
 		}
 		configuration.Validators = append(configuration.Validators, member.GetValidator())
 	}
-	return append(ListProfileOperations(configuration), &pb.Operation{Body: &pb.Operation_SetMembership{SetMembership: change}})
+	return append([]*pb.Operation{{Body: &pb.Operation_SetMembership{SetMembership: change}}}, ListProfileOperations(configuration)...)
+}
+
+// ReplaceValidator returns the fixture of the next epoch, in which "validator-<number>" has the given index.
+// The change is the entry at entryIndex, whose content it also returns.
+func (f *Fixture) ReplaceValidator(index, number int, entryIndex uint64) (*Fixture, *pb.Governance) {
+	key := DeriveKey(newValidator(number).GetName())
+	change := &pb.MembershipChange{ByzantineCount: uint32(f.Log.ByzantineCount)}
+	for _, validator := range f.Log.Validators {
+		change.Members = append(change.Members, &pb.Member{Validator: validator})
+	}
+	change.Members[index] = f.NewMember(number, key)
+	operations, configuration := ListMembershipOperations(f.Log, change), proto.CloneOf(f.Log.Configuration)
+	configuration.Validators, configuration.Profiles = nil, nil
+	members := operations[0].GetSetMembership().GetMembers()
+	for _, member := range members {
+		configuration.Validators = append(configuration.Validators, member.GetValidator())
+	}
+	for _, operation := range operations[1:] {
+		configuration.Profiles = append(configuration.Profiles, operation.GetInstallProfile())
+	}
+	derived := requireLog(f.Log.DeriveEpoch(configuration, members))
+	digest := derived.GetDigest()
+	signed := f.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Change{Change: &pb.ConfigurationChange{
+		Sequence: derived.Sequence, Operations: operations, ConfigurationDigest: digest[:],
+	}}}, "operator-0", "operator-1")
+	version := f.Log.Install(derived, signing.HashAction(signed.GetAction()), signed.GetSignatures(), entryIndex).Version
+
+	end := &pb.EpochEnd{BlockId: digest[:], MembershipDigest: genesis.IdentifyMembership(derived.Membership)}
+	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: f.Log.GetEpoch(), Checkpoint: &pb.Checkpoint{LogSize: entryIndex + 1, EpochEnd: end}}
+	next := *f
+	next.Log = requireLog(requireLog(f.Log.OpenEpochs(&pb.EpochProof{Membership: derived.Membership, Certificate: f.CertifyHeader(header)})).OpenVersion(version))
+	next.ValidatorKeys, next.Validators = slices.Clone(f.ValidatorKeys), slices.Clone(f.Validators)
+	next.ValidatorKeys[index], next.Validators[index] = key, newSigner(f.Log.Committee.Verifier, key)
+	return &next, &pb.Governance{Action: signed.GetAction(), Signatures: signed.GetSignatures(), Installed: version}
+}
+
+func requireLog(log *genesis.Log, err error) *genesis.Log {
+	if err != nil {
+		panic(fmt.Sprintf("genesistest: %v", err))
+	}
+	return log
 }

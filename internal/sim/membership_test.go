@@ -238,3 +238,27 @@ func runRandomMembershipFaults(s *simulation) {
 }
 
 func TestMembershipSeeds(t *testing.T) { runSeeds(t, runRandomMembershipFaults, max(*seedCount/4, 1)) }
+
+// The first entries are only in sealed segments when their validators leave, move and lose their object stores.
+func TestArchiveSurvivesTheReplacementOfEveryValidator(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 5)
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted()
+		s.operator.changeMembership(spares[4:], nil)
+		s.runUntilHandedOver()
+		for index, entering := range [][]*node{spares[:1], nil, spares[1:2], spares[2:3]} {
+			s.operator.changeMembership(entering, s.nodes[index:index+1])
+			s.runUntilHandedOver()
+			s.nodes[index].retire()
+			s.nodes[index].eraseBucket()
+		}
+		stopLoad()
+		for _, n := range []*node{spares[0], spares[4]} {
+			n.eraseDisk()
+			n.eraseBucket()
+			n.start()
+			n.runUntilRepaired()
+		}
+	})
+}

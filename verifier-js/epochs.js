@@ -1,0 +1,47 @@
+// The section "Epochs" of docs/formats.md.
+import {buildSignedMessage, decodeBitmap, hashMessage, requireCondition, verifySignature} from './primitives.js';
+
+/** @import {Message} from './protobuf.js' */
+
+/** @param {number} validatorCount */
+export const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount + Math.floor((validatorCount - 1) / 3)) / 2) + 1;
+
+/**
+ * @param {Buffer} logId
+ * @param {Message} membership
+ * @param {Message} quorumCertificate
+ */
+export function verifyCheckpoint(logId, {epoch, validators}, {header, signers, signatures}) {
+  requireCondition(header?.version === 1n && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
+  const members = decodeBitmap(signers, validators.length);
+  requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
+    'checkpoint lacks the signatures of an ordering quorum');
+  const message = buildSignedMessage(logId, 'block-vote', header.epoch, hashMessage('block', 'BlockHeader', header));
+  members.forEach((member, position) => verifySignature(validators[member], message, signatures.subarray(64 * position, 64 * (position + 1))));
+}
+
+/**
+ * Returns the digest by which checkpoints and configurations name a membership.
+ * @param {Message} membership
+ */
+export const identifyMembership = (membership) => membership.epoch === 1n ? Buffer.alloc(0) : hashMessage('membership', 'Membership', membership);
+
+/**
+ * Returns the Membership of each epoch, from that of genesis on.
+ * @param {Buffer} logId
+ * @param {Message} initial the configuration in genesis
+ * @param {Message[]} proofs
+ */
+export function followEpochs(logId, {validators, byzantine_count: byzantineCount}, proofs) {
+  /** @type {Message[]} */
+  const memberships = [{epoch: 1n, validators, byzantine_count: byzantineCount}];
+  for (const {membership, certificate} of proofs) {
+    const previous = memberships[memberships.length - 1];
+    const end = certificate?.header?.checkpoint?.epoch_end;
+    requireCondition(membership?.epoch === previous.epoch + 1n && end?.block_id.length === 32 && identifyMembership(membership).equals(end.membership_digest),
+      `the proof after epoch ${previous.epoch} does not name the membership of the next`);
+    verifyCheckpoint(logId, previous, certificate);
+    memberships.push(membership);
+  }
+  return memberships;
+}
