@@ -28,19 +28,8 @@ type Case struct {
 	JudgeVersion string
 
 	mutex     sync.Mutex
-	documents []parsedDocument
+	items     []*parsedItem // By index in the manifest; nil until parsed.
 	citations []checkedCitation
-}
-
-type parsedDocument struct {
-	item uint32
-	root gjson.Result
-	err  error
-}
-
-type sharedDocument struct {
-	digest string
-	root   gjson.Result
 }
 
 type citationKey struct {
@@ -59,35 +48,18 @@ type checkedCitation struct {
 func (c *Case) ParseItem(item uint32) (gjson.Result, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.parseItemLocked(item)
+	parsed := c.parseItemLocked(item)
+	return parsed.root, parsed.err
 }
 
-func (c *Case) parseItemLocked(item uint32) (gjson.Result, error) {
-	for _, document := range c.documents {
-		if document.item == item {
-			return document.root, document.err
-		}
+func (c *Case) parseItemLocked(item uint32) *parsedItem {
+	if c.items == nil {
+		c.items = make([]*parsedItem, len(c.Bundle.Contents))
 	}
-	root, err := c.parseOrReuseItem(item)
-	c.documents = append(c.documents, parsedDocument{item: item, root: root, err: err})
-	return root, err
-}
-
-// parseOrReuseItem caches, in the policy, the latest item that is attested for no resource in particular.
-// Such an item, like the policy hash, is the same in most proposals.
-func (c *Case) parseOrReuseItem(item uint32) (gjson.Result, error) {
-	source, content := c.Bundle.Manifest.GetItems()[item-1], c.getContent(item)
-	if source.GetAttestation() == nil || source.GetAttestation().GetResource() != "" || len(content) > MaxValueBytes {
-		return parseDocument(content)
+	if c.items[item-1] == nil {
+		c.items[item-1] = c.Policy.parseOrReuseItem(c.Bundle.Manifest.GetItems()[item-1], c.getContent(item))
 	}
-	if shared := c.Policy.sharedDocument.Load(); shared != nil && shared.digest == string(source.GetDigest()) {
-		return shared.root, nil
-	}
-	root, err := parseDocument(content)
-	if err == nil {
-		c.Policy.sharedDocument.Store(&sharedDocument{digest: string(source.GetDigest()), root: root})
-	}
-	return root, err
+	return c.items[item-1]
 }
 
 func (c *Case) getContent(item uint32) []byte { return TrimByteOrderMark(c.Bundle.Contents[item-1]) }
@@ -105,6 +77,9 @@ func (c *Case) checkMemoized(key citationKey) error {
 	if err != nil {
 		err = fmt.Errorf("item %d (%q), location %q: %w", key.item, c.Bundle.Manifest.GetItems()[key.item-1].GetName(), key.location, err)
 	}
+	if c.citations == nil {
+		c.citations = make([]checkedCitation, 0, len(c.Policy.predicates))
+	}
 	if len(c.citations) < maxMemoizedCitations {
 		c.citations = append(c.citations, checkedCitation{key: key, err: err})
 	}
@@ -113,24 +88,48 @@ func (c *Case) checkMemoized(key citationKey) error {
 
 // checkLocation checks that the location exists and, for an endorsement, that its value satisfies the predicate.
 func (c *Case) checkLocation(key citationKey) error {
-	var value gjson.Result
-	var err error
 	if key.location == "" || strings.HasPrefix(key.location, "L") {
-		text := c.getContent(key.item)
-		if key.location != "" {
-			text, err = findLine(text, key.location)
-		}
-		if err == nil && key.isEndorsement {
-			value, err = parseText(text)
-		}
-	} else if value, err = c.parseItemLocked(key.item); err == nil {
-		value, err = resolvePointer(value, jsontext.Pointer(key.location))
+		return c.checkText(key)
+	}
+	parsed := c.parseItemLocked(key.item)
+	if parsed.err != nil {
+		return parsed.err
+	}
+	isReusable := key.isEndorsement && parsed.isShared() && !c.Policy.predicates[key.obligation-1].readsChange
+	if isReusable && parsed.isSatisfied(key) {
+		return nil
+	}
+	value, err := resolvePointer(parsed.root, jsontext.Pointer(key.location))
+	if err != nil || !key.isEndorsement {
+		return err
+	}
+	if err = c.checkPredicate(key.obligation, value); err == nil && isReusable {
+		parsed.markSatisfied(key)
+	}
+	return err
+}
+
+// checkText is checkLocation for a line or a whole item.
+func (c *Case) checkText(key citationKey) (err error) {
+	text := c.getContent(key.item)
+	if key.location != "" {
+		text, err = findLine(text, key.location)
 	}
 	if err != nil || !key.isEndorsement {
 		return err
 	}
+	value, err := parseText(text)
+	if err != nil {
+		return err
+	}
+	return c.checkPredicate(key.obligation, value)
+}
+
+func (c *Case) checkPredicate(obligation uint32, value gjson.Result) error {
 	if err := checkValueLimits(value.Raw); err != nil {
 		return err
 	}
-	return evaluateExpression(c.Policy.predicates[key.obligation-1], &activation{policy: c.Policy, change: c.Change, value: convertValue(value)})
+	return c.Policy.predicates[obligation-1].evaluate(&activation{
+		policy: c.Policy, change: c.Change, value: convertValue(value), valueSize: max(len(value.Raw), len(value.Str)),
+	})
 }

@@ -230,3 +230,27 @@ func FuzzCheckCitation(f *testing.F) {
 		}
 	})
 }
+
+func TestSharedItemIsCheckedAgainstEachChangeAndLocation(t *testing.T) {
+	item := newReport(`[22, 23]`)
+	item.Attestation = newAttestation("registry", "", 1)
+	for predicate, expectedForOtherChange := range map[string]string{
+		"value == 22": "",
+		"[1].all(x, value == change.content.port)": "false",
+		"value == .change.content.port":            "false",
+	} {
+		policy := compilePolicy(t, newPolicySource(predicate))
+		check := func(c *justification.Case, location, expected string) {
+			t.Helper()
+			assertError(t, justification.CheckCitation(c, endorse, &pb.Citation{Obligation: 1, Item: 1, Location: location}), expected)
+		}
+		check(newCase(t, policy, item), "/0", "")
+		check(newCase(t, policy, item), "/1", "false")
+		other := newCase(t, policy, item)
+		var err error
+		if other.Change, err = justification.ParseChange(&pb.Change{Action: "test.run", Content: `{"port":80}`}); err != nil {
+			t.Fatal(err)
+		}
+		check(other, "/0", expectedForOtherChange)
+	}
+}

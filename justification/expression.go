@@ -20,6 +20,8 @@ import (
 const (
 	maxExpressionLength = 4096
 	maxExpressionCost   = 100_000
+	// minEstimatedSize exceeds the length of policy.digest and of any number or time converted to a string.
+	minEstimatedSize = 256
 )
 
 var loadMatchEnvironment = sync.OnceValues(func() (*cel.Env, error) {
@@ -44,7 +46,17 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 	return environment.Extend(cel.Variable("value", cel.DynType))
 })
 
-func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (cel.Program, error) {
+// expression is a compiled CEL expression. Counting cost doubles the time of an evaluation, so it is counted
+// only for inputs that are large enough to reach maxExpressionCost.
+type expression struct {
+	counted, uncounted cel.Program
+	// maxUncountedSize is the input size up to which the static worst case is within the limit.
+	maxUncountedSize int
+	// readsChange is false if the result depends only on the value and the policy.
+	readsChange bool
+}
+
+func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (*expression, error) {
 	environment, err := loadEnvironment()
 	if err != nil {
 		return nil, err
@@ -59,23 +71,38 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	if err := checkDeterminism(checked.NativeRep().Expr()); err != nil {
 		return nil, err
 	}
-	options := []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize)}
-	estimate, err := environment.EstimateCost(checked, worstCaseEstimator{})
-	if err != nil {
+	compiled := &expression{}
+	for _, reference := range checked.NativeRep().ReferenceMap() {
+		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
+	}
+	if compiled.maxUncountedSize, err = findMaxUncountedSize(environment, checked); err != nil {
 		return nil, err
 	}
-	// Counting cost slows evaluation, so only an expression that could reach the limit is counted.
-	if estimate.Max > maxExpressionCost {
-		options = append(options, cel.CostLimit(maxExpressionCost))
+	if compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize)); err != nil {
+		return nil, err
 	}
-	return environment.Program(checked, options...)
+	if compiled.maxUncountedSize < MaxValueBytes {
+		compiled.counted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost))
+	}
+	return compiled, err
 }
 
-// worstCaseEstimator gives every string, list and map the largest size that an input can have.
-type worstCaseEstimator struct{}
+// findMaxUncountedSize returns 0 if even small inputs could reach maxExpressionCost.
+func findMaxUncountedSize(environment *cel.Env, checked *cel.Ast) (int, error) {
+	for size := MaxValueBytes; size >= minEstimatedSize; size /= 4 {
+		estimate, err := environment.EstimateCost(checked, worstCaseEstimator{maxSize: uint64(size)})
+		if err != nil || estimate.Max <= maxExpressionCost {
+			return size, err
+		}
+	}
+	return 0, nil
+}
 
-func (worstCaseEstimator) EstimateSize(cost.AstNode) *cost.SizeEstimate {
-	return &cost.SizeEstimate{Max: MaxValueBytes}
+// worstCaseEstimator gives every string, list and map the size maxSize.
+type worstCaseEstimator struct{ maxSize uint64 }
+
+func (e worstCaseEstimator) EstimateSize(cost.AstNode) *cost.SizeEstimate {
+	return &cost.SizeEstimate{Max: e.maxSize}
 }
 
 func (worstCaseEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstNode) *cost.CallEstimate {
@@ -84,12 +111,12 @@ func (worstCaseEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost
 
 // checkDeterminism refuses the constructs of standard CEL whose result can differ between machines.
 func checkDeterminism(root ast.Expr) (err error) {
-	ast.PreOrderVisit(root, ast.NewExprVisitor(func(expression ast.Expr) {
-		switch expression.Kind() {
+	ast.PreOrderVisit(root, ast.NewExprVisitor(func(node ast.Expr) {
+		switch node.Kind() {
 		case ast.MapKind, ast.StructKind:
 			err = errors.New("map and message literals are not allowed, because their iteration order is undefined")
 		case ast.CallKind:
-			if call := expression.AsCall(); strings.HasPrefix(call.FunctionName(), "get") && len(call.Args()) > 0 {
+			if call := node.AsCall(); strings.HasPrefix(call.FunctionName(), "get") && len(call.Args()) > 0 {
 				err = fmt.Errorf("%s with a time zone is not allowed, because it depends on the local time zone database", call.FunctionName())
 			}
 		}
@@ -102,6 +129,8 @@ type activation struct {
 	policy *Policy
 	change *Change
 	value  ref.Val
+	// valueSize is the length of the value's text.
+	valueSize int
 }
 
 func (a *activation) ResolveName(name string) (any, bool) {
@@ -124,8 +153,17 @@ func (a *activation) Parent() interpreter.Activation { return nil }
 
 var errPredicateFalse = errors.New("the predicate is false")
 
-// evaluateExpression returns nil only if program yields true.
-func evaluateExpression(program cel.Program, variables *activation) error {
+// evaluate returns nil only if the expression yields true.
+func (e *expression) evaluate(variables *activation) error {
+	// No string, list or map in a variable is larger than the variable's text.
+	inputSize := max(variables.valueSize, minEstimatedSize)
+	if change := variables.change; e.readsChange {
+		inputSize = max(inputSize, len(change.GetContent()), len(change.GetResource()), len(change.GetAction()))
+	}
+	program := e.uncounted
+	if e.counted != nil && inputSize > e.maxUncountedSize {
+		program = e.counted
+	}
 	result, _, err := program.Eval(variables)
 	if err != nil {
 		return fmt.Errorf("evaluate the predicate: %w", err)

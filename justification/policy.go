@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
@@ -23,10 +22,10 @@ type Policy struct {
 	Digest signing.Digest
 
 	digestValue ref.Val
-	match       cel.Program // Nil if the policy covers every change with one of its actions.
-	predicates  []cel.Program
+	match       *expression // Nil if the policy covers every change with one of its actions.
+	predicates  []*expression
 
-	sharedDocument atomic.Pointer[sharedDocument]
+	sharedItem atomic.Pointer[parsedItem]
 }
 
 // CompilePolicy validates source and compiles its CEL expressions.
@@ -68,7 +67,7 @@ func (p *Policy) compileSource() (err error) {
 	return nil
 }
 
-func compileObligation(obligation *pb.Obligation) (cel.Program, error) {
+func compileObligation(obligation *pb.Obligation) (*expression, error) {
 	switch {
 	case obligation.GetName() == "":
 		return nil, errors.New("name is empty")
@@ -87,5 +86,5 @@ func (p *Policy) Matches(change *Change) bool {
 	if !slices.Contains(p.Source.GetActions(), change.GetAction()) {
 		return false
 	}
-	return p.match == nil || evaluateExpression(p.match, &activation{policy: p, change: change}) == nil
+	return p.match == nil || p.match.evaluate(&activation{policy: p, change: change}) == nil
 }
