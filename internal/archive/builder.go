@@ -59,20 +59,23 @@ type builder struct {
 	isComplete bool
 	readAhead  []decodedEntry
 
-	rows       []byte
+	// rows are joined only once, in finish, because a growing buffer would copy a segment five times.
+	rows       [][]byte
+	rowBytes   uint64
 	header     pb.SegmentHeader
 	filters    pb.StripeFilters
 	rationales rationaleBuffer
 
 	// The remaining fields hold the open stripes.
-	entries    *pb.EntryRange
-	entryBytes uint64
-	evidence   []byte
-	nodes      []*pb.TreeNode
-	keys       map[string]bool
-	filter     pebble.FilterWriter
-	blocks     pb.BlockList
-	blockBytes uint64
+	entries       *pb.EntryRange
+	entryBytes    uint64
+	evidence      [][]byte
+	evidenceBytes uint64
+	nodes         []*pb.TreeNode
+	keys          map[string]bool
+	filter        pebble.FilterWriter
+	blocks        pb.BlockList
+	blockBytes    uint64
 }
 
 // newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
@@ -195,11 +198,11 @@ func (b *builder) addEntry() error {
 			b.filter.AddKey(key)
 		}
 	}
-	b.readAhead, b.entries.Entries, b.evidence = b.readAhead[1:], append(b.entries.Entries, entry.encoded), append(b.evidence, shard...)
+	b.readAhead, b.entries.Entries, b.evidence = b.readAhead[1:], append(b.entries.Entries, entry.encoded), append(b.evidence, shard)
 	b.segment.EndIndex, b.segment.EndTimeMs = b.tree.End(), entry.GetLedgerTimeMs()
-	b.entryBytes += uint64(len(entry.encoded))
+	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+uint64(len(shard))
 	b.weight += uint64(len(shard)) + b.layout.GetShardSize(uint64(len(entry.encoded)))
-	if b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || len(b.evidence) >= maxEvidenceRunBytes {
+	if b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || b.evidenceBytes >= maxEvidenceRunBytes {
 		return b.closeEntryStripe()
 	}
 	return nil
@@ -236,14 +239,14 @@ func (b *builder) closeEntryStripe() (err error) {
 		return nil
 	}
 	stripe := &pb.EntryStripe{
-		EndIndex: b.segment.EndIndex, EndTimeMs: b.segment.EndTimeMs, EvidenceOffset: uint64(len(b.rows)),
+		EndIndex: b.segment.EndIndex, EndTimeMs: b.segment.EndTimeMs, EvidenceOffset: b.rowBytes,
 		Nodes: selectLargeNodes(b.nodes, uint64(len(b.entries.Entries))),
 	}
-	b.rows = append(b.rows, b.evidence...)
+	b.rows, b.rowBytes = append(b.rows, b.evidence...), b.rowBytes+b.evidenceBytes
 	stripe.Entries, err = b.appendUnit(b.entries)
 	b.header.EntryStripes, b.filters.Filters = append(b.header.EntryStripes, stripe), append(b.filters.Filters, b.filter.Finish(nil))
 	clear(b.keys)
-	b.entries, b.entryBytes, b.evidence, b.nodes = nil, 0, b.evidence[:0], nil
+	b.entries, b.entryBytes, b.evidence, b.evidenceBytes, b.nodes = nil, 0, nil, 0, nil
 	return err
 }
 
@@ -262,9 +265,10 @@ func (b *builder) appendUnit(message proto.Message) (*pb.Extent, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoding, shards := b.layout.Encode(packed)
-	extent := &pb.Extent{Offset: uint64(len(b.rows)), Encoding: encoding}
-	b.rows = b.layout.appendUnitRow(b.rows, shards[b.layout.shardIndex])
+	encoding, shard := b.layout.EncodeShard(packed, b.layout.shardIndex)
+	extent := &pb.Extent{Offset: b.rowBytes, Encoding: encoding}
+	row := b.layout.appendUnitRow(make([]byte, 0, b.layout.getUnitRowSize(extent)), shard)
+	b.rows, b.rowBytes = append(b.rows, row), b.rowBytes+uint64(len(row))
 	return extent, nil
 }
 

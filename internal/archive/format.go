@@ -97,9 +97,11 @@ func (l layout) encodeTrailer(logID signing.Digest, segment *pb.Segment) []byte 
 	return binary.BigEndian.AppendUint32(trailer, uint32(len(trailer)))
 }
 
-func (l layout) finishObject(rows []byte, logID signing.Digest, segment *pb.Segment) []byte {
-	object := append(rows, l.encodeTrailer(logID, segment)...)
-	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
+func (l layout) finishObject(rows [][]byte, logID signing.Digest, segment *pb.Segment) []byte {
+	object := bytes.Join(append(rows, l.encodeTrailer(logID, segment), make([]byte, checksumBytes)), nil)
+	end := len(object) - checksumBytes
+	binary.BigEndian.PutUint32(object[end:], crc32.Checksum(object[:end], castagnoliTable))
+	return object
 }
 
 func (l layout) verifyObject(object []byte, logID signing.Digest, segment *pb.Segment) error {

@@ -48,8 +48,11 @@ func (r *rationaleBuffer) addBlock(config *Config, block *pb.Block) error {
 func listRationaleDigests(block *pb.Block, validator int) (digests []signing.Digest) {
 	ballots, _ := ballot.DecodePayload(block.GetPayload())
 	for _, signed := range ballots {
+		if ballot.PeekValidator(signed) != uint32(validator) {
+			continue
+		}
 		body, err := ballot.Decode(signed)
-		if err != nil || int(body.GetValidator()) != validator {
+		if err != nil {
 			continue
 		}
 		statements, _ := ballot.DecodeStatements(body)

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -82,7 +81,7 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 func (r *restoration) runSteps(steps []restoreStep) {
 	if len(steps) == 0 {
 		r.runBucketWrite(func() error {
-			return r.config.Bucket.Put(r.formatOwnKey(r.segment), r.layout.finishObject(slices.Clip(r.rows), r.config.Log.ID, r.segment))
+			return r.config.Bucket.Put(r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
 		}, r.done)
 		return
 	}

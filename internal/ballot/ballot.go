@@ -4,6 +4,7 @@ package ballot
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"unsafe"
 
@@ -20,7 +21,8 @@ const (
 	// bytesPerAttempt bounds the memory that decoding allocates per byte of body. An admissible attempt is larger.
 	bytesPerAttempt = 64
 
-	attemptsField protowire.Number = 5
+	validatorField protowire.Number = 2
+	attemptsField  protowire.Number = 5
 )
 
 // Sign sorts statements by position, encodes them into ballot, and signs it.
@@ -74,6 +76,17 @@ func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
 	return ballot, nil
 }
 
+// PeekValidator returns the validator of a ballot that Decode accepts, without decoding its attempts.
+func PeekValidator(signed *pb.SignedBallot) (validator uint32) {
+	for field := range listFields(signed.GetBody(), validatorField) {
+		if _, wireType, tagSize := protowire.ConsumeTag(field); wireType == protowire.VarintType {
+			value, _ := protowire.ConsumeVarint(field[tagSize:])
+			validator = uint32(value)
+		}
+	}
+	return validator
+}
+
 // BuildClaim returns the signature that must be valid for signed, whose decoded body is ballot.
 func BuildClaim(committee *signing.Committee, signed *pb.SignedBallot, ballot *pb.Ballot) (signing.Claim, error) {
 	if uint64(ballot.GetValidator()) >= uint64(committee.GetSize()) {
@@ -99,18 +112,22 @@ func Verify(committee *signing.Committee, signed *pb.SignedBallot) (*pb.Ballot, 
 	return ballot, nil
 }
 
-// countFields counts the occurrences of a field in an encoded message, up to the first malformed field.
-func countFields(encoded []byte, field protowire.Number) int {
-	count := 0
-	for len(encoded) > 0 {
-		number, _, length := protowire.ConsumeField(encoded)
-		if length < 0 {
-			break
+// listFields yields each occurrence of a field in an encoded message, with its tag, up to the first malformed field.
+func listFields(encoded []byte, field protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for remaining := encoded; len(remaining) > 0; {
+			number, _, length := protowire.ConsumeField(remaining)
+			if length < 0 || number == field && !yield(remaining[:length]) {
+				return
+			}
+			remaining = remaining[length:]
 		}
-		if number == field {
-			count++
-		}
-		encoded = encoded[length:]
+	}
+}
+
+func countFields(encoded []byte, field protowire.Number) (count int) {
+	for range listFields(encoded, field) {
+		count++
 	}
 	return count
 }

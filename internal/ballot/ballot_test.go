@@ -254,6 +254,10 @@ func FuzzDecodePayload(f *testing.F) {
 			if ballot, err := Verify(testCommittee, signed); err == nil && int(ballot.GetValidator()) >= testCommittee.GetSize() {
 				t.Fatalf("Verify accepted validator %d", ballot.GetValidator())
 			}
+			peeked := PeekValidator(signed)
+			if ballot, err := Decode(signed); err == nil && ballot.GetValidator() != peeked {
+				t.Fatalf("PeekValidator returned %d, expected %d", peeked, ballot.GetValidator())
+			}
 		}
 	})
 }

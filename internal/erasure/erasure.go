@@ -79,21 +79,27 @@ func (c *Coder) Encode(data []byte) (*pb.Encoding, []*pb.Shard) {
 	return &pb.Encoding{ShardRoot: root[:], PackedSize: uint64(len(data))}, shards
 }
 
+// EncodeShard is Encode for a caller that keeps only the shard at index. It does not allocate the others.
+func (c *Coder) EncodeShard(data []byte, index int) (*pb.Encoding, *pb.Shard) {
+	word := c.codewords.Get().(*codeword)
+	defer c.codewords.Put(word)
+	c.fillCodeword(word, data)
+	root := word.tree.getRoot()
+	return &pb.Encoding{ShardRoot: root[:], PackedSize: uint64(len(data))}, &pb.Shard{
+		ShardRoot: root[:], Index: uint32(index), Data: bytes.Clone(word.rows[index][:word.shardSize]), Proof: word.tree.buildProof(index),
+	}
+}
+
 // DeriveShard re-encodes data and returns the shard at index, or ErrRootMismatch.
 func (c *Coder) DeriveShard(encoding *pb.Encoding, data []byte, index int) (*pb.Shard, error) {
 	if uint64(len(data)) != encoding.GetPackedSize() {
 		return nil, fmt.Errorf("%w: data has %d bytes, expected %d", ErrRootMismatch, len(data), encoding.GetPackedSize())
 	}
-	word := c.codewords.Get().(*codeword)
-	defer c.codewords.Put(word)
-	c.fillCodeword(word, data)
-	if root := word.tree.getRoot(); !bytes.Equal(root[:], encoding.GetShardRoot()) {
-		return nil, fmt.Errorf("%w: computed %s, expected %x", ErrRootMismatch, root, encoding.GetShardRoot())
+	_, shard := c.EncodeShard(data, index)
+	if !bytes.Equal(shard.GetShardRoot(), encoding.GetShardRoot()) {
+		return nil, fmt.Errorf("%w: computed %x, expected %x", ErrRootMismatch, shard.GetShardRoot(), encoding.GetShardRoot())
 	}
-	return &pb.Shard{
-		ShardRoot: encoding.GetShardRoot(), Index: uint32(index),
-		Data: bytes.Clone(word.rows[index][:word.shardSize]), Proof: word.tree.buildProof(index),
-	}, nil
+	return shard, nil
 }
 
 // VerifyShard checks that shard is the one at index under the encoding's root.
