@@ -27,6 +27,9 @@ var (
 	ErrVerification = errors.New("verification failed")
 )
 
+// ErrThrottled means that most of the client's recent proposals were refused. Nothing was admitted: retry after some minutes.
+var ErrThrottled = errors.New("client is throttled")
+
 // ErrPending means that the proposal is admitted but undecided.
 var ErrPending = errors.New("proposal is pending")
 
@@ -34,6 +37,7 @@ var finalErrors = map[connect.Code]error{
 	connect.CodeInvalidArgument:  ErrInvalid,
 	connect.CodePermissionDenied: ErrPermission,
 	connect.CodeAlreadyExists:    ErrKeyConflict,
+	connect.CodeAborted:          ErrThrottled,
 	connect.CodeNotFound:         ErrNotFound,
 }
 

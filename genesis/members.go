@@ -91,7 +91,7 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		}
 		isUnknown := func(role pb.Role) bool { return role == pb.Role_ROLE_UNSPECIFIED || pb.Role_name[int32(role)] == "" }
 		if len(source.GetRoles()) == 0 || slices.ContainsFunc(source.GetRoles(), isUnknown) {
-			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER and ROLE_OPERATOR",
+			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER, ROLE_OPERATOR and ROLE_CANARY",
 				source.GetName(), source.GetRoles())
 		}
 		for _, pattern := range source.GetResources() {

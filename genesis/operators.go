@@ -40,9 +40,9 @@ func (l *Log) FindOperatorByKey(publicKey []byte) (string, bool) {
 	return "", false
 }
 
-// CountRequiredSignatures returns how many operators must sign the action: one for a suspension, otherwise m.
+// CountRequiredSignatures returns how many operators must sign the action: one for a suspension or a label, otherwise m.
 func (l *Log) CountRequiredSignatures(action *pb.Action) int {
-	if action.GetSuspension() != nil {
+	if action.GetSuspension() != nil || action.GetLabel() != nil {
 		return 1
 	}
 	return int(l.Configuration.GetOperators().GetThreshold())

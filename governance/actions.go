@@ -38,9 +38,9 @@ func (s State) DraftResolution(reason string, escalation *verify.Decision, isApp
 	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}, escalation.Certificate)
 }
 
-func (s State) wrapAction(action *pb.Action, escalation *pb.Certificate) (*pb.SignedAction, error) {
+func (s State) wrapAction(action *pb.Action, receipt *pb.Certificate) (*pb.SignedAction, error) {
 	action.Version = signing.FormatVersion
-	signed := &pb.SignedAction{Action: action, Escalation: escalation}
+	signed := &pb.SignedAction{Action: action, Receipt: receipt}
 	if err := s.checkForm(signed); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // DescribeAction returns what an action does, one line per element. Names and texts in it are not yet safe for a terminal.
@@ -15,6 +16,8 @@ func DescribeAction(action *pb.Action) []string {
 	switch body := action.GetBody().(type) {
 	case *pb.Action_Suspension:
 		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}
+	case *pb.Action_Label:
+		return []string{fmt.Sprintf("Label entry %d, with proposal %x, as %s.", body.Label.GetEntryIndex(), body.Label.GetProposalId(), verify.DescribeLabel(body.Label))}
 	case *pb.Action_Resolution:
 		verb, proposal := "Deny", body.Resolution.GetProposal()
 		if body.Resolution.GetApproved() {

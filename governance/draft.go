@@ -37,7 +37,9 @@ func NewDraft(state State, signed *pb.SignedAction) (*Draft, error) {
 	case *pb.Action_Suspension:
 		draft.After, err = state.Suspend(body.Suspension.GetDomain(), 0)
 	case *pb.Action_Resolution:
-		draft.Escalation, err = VerifyEscalation(state.Log, body.Resolution, signed.GetEscalation())
+		draft.Escalation, err = VerifyEscalation(state.Log, body.Resolution, signed.GetReceipt())
+	case *pb.Action_Label:
+		_, err = verifyLabelled(state.Log, body.Label, signed.GetReceipt())
 	}
 	if err != nil {
 		return nil, err

@@ -57,9 +57,9 @@ func EditMembership(log *genesis.Log, members []*pb.Member, departing []string) 
 
 // OmitEpochs returns the action without the epoch proofs in its receipt. Validators have them, and they grow with the log.
 func OmitEpochs(signed *pb.SignedAction) *pb.SignedAction {
-	if len(signed.GetEscalation().GetEpochs()) > 0 {
+	if len(signed.GetReceipt().GetEpochs()) > 0 {
 		signed = proto.CloneOf(signed)
-		signed.Escalation.Epochs = nil
+		signed.Receipt.Epochs = nil
 	}
 	return signed
 }

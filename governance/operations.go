@@ -48,6 +48,12 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 	if err != nil {
 		return s, err
 	}
+	for _, client := range e.Clients {
+		// Otherwise a canary that is signed but not yet decided could commit.
+		if s.Log.FindClient(client.GetName()).HasRole(pb.Role_ROLE_CANARY) && !slices.Contains(client.GetRoles(), pb.Role_ROLE_CANARY) {
+			return s, fmt.Errorf("client %q would lose ROLE_CANARY; revoke it instead", client.GetName())
+		}
+	}
 	for index, operation := range operations {
 		if err := checkResult(log, operation); err != nil {
 			return s, fmt.Errorf("operation %d: %w", index+1, err)

@@ -21,7 +21,7 @@ const (
 	MaxActionBytes = 96 << 10
 	// MaxReasonLength is the limit in bytes on Action.reason.
 	MaxReasonLength = 2048
-	// ResolutionWindowMs is the ledger time for which an escalation can be resolved.
+	// ResolutionWindowMs is the ledger time for which an escalation can be resolved, or a decision labelled.
 	// It bounds what the ledger remembers in order to refuse a second resolution.
 	ResolutionWindowMs = 90 * 24 * 60 * 60 * 1000
 )
@@ -78,7 +78,9 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 	case *pb.Action_Suspension:
 		next, err = s.Suspend(body.Suspension.GetDomain(), entryIndex)
 	case *pb.Action_Resolution:
-		err = s.checkResolution(body.Resolution, signed.GetEscalation(), ledgerTimeMs)
+		err = s.checkResolution(body.Resolution, signed.GetReceipt(), ledgerTimeMs)
+	case *pb.Action_Label:
+		err = s.checkLabel(body.Label, signed.GetReceipt(), ledgerTimeMs)
 	}
 	if err != nil {
 		return s, nil, err
@@ -102,11 +104,14 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 	case *pb.Action_Change:
 		return checkSequence(body.Change.GetSequence(), s.Log.Sequence+1)
 	case *pb.Action_Suspension:
+		if body.Suspension.GetDrift() != nil {
+			return errors.New("suspension has drift set, which only the ledger may")
+		}
 		return checkSequence(body.Suspension.GetSequence(), s.Log.Sequence)
-	case *pb.Action_Resolution:
+	case *pb.Action_Resolution, *pb.Action_Label:
 		return nil
 	default:
-		return errors.New("action has no change, suspension or resolution")
+		return errors.New("action has no change, suspension, resolution or label")
 	}
 }
 
@@ -148,8 +153,12 @@ func (s State) checkResolution(resolution *pb.Resolution, receipt *pb.Certificat
 	if err != nil {
 		return err
 	}
+	return checkAge(decision, ledgerTimeMs)
+}
+
+func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {
 	if ageMs := ledgerTimeMs - decision.Entry.GetLedgerTimeMs(); ageMs >= ResolutionWindowMs {
-		return fmt.Errorf("escalation %d is %d ms old, limit is %d", decision.Index, ageMs, int64(ResolutionWindowMs))
+		return fmt.Errorf("entry %d is %d ms old, limit is %d", decision.Index, ageMs, int64(ResolutionWindowMs))
 	}
 	return nil
 }

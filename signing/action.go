@@ -17,6 +17,8 @@ func HashActionKey(action *pb.Action) Digest {
 		return Hash("suspension-key", binary.BigEndian.AppendUint64(nil, body.Suspension.GetSequence()), []byte(body.Suspension.GetDomain()))
 	case *pb.Action_Resolution:
 		return HashResolutionKey(body.Resolution.GetEscalationIndex())
+	case *pb.Action_Label:
+		return Hash("label-key", binary.BigEndian.AppendUint64(nil, body.Label.GetEntryIndex()))
 	default:
 		return Hash("change-key", binary.BigEndian.AppendUint64(nil, action.GetChange().GetSequence()))
 	}

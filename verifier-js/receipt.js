@@ -21,6 +21,7 @@ const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_E
 function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, signature}) {
   const client = clients.find(({name}) => name === proposal.client);
   requireCondition(client?.roles.includes('ROLE_PROPOSER') && client, 'the client is not a proposer');
+  requireCondition(!client.roles.includes('ROLE_CANARY'), 'canaries are not supported, and authorize nothing');
   const {resource} = proposal.change;
   requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) =>
     pattern.endsWith('*') ? resource.startsWith(pattern.slice(0, -1)) : resource === pattern), 'the resource is outside the scope of the client');

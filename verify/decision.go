@@ -113,6 +113,8 @@ func (d *Decision) Describe() string {
 	record := d.Entry.GetDecision()
 	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
 	switch d.Outcome {
+	case pb.Outcome_OUTCOME_CANARY:
+		return d.describeCanary(endorsements)
 	case pb.Outcome_OUTCOME_COMMITTED:
 		if d.Panel != nil {
 			endorsements = fmt.Sprintf("in a panel of %d validators, %s", d.Panel.Members.Count(), endorsements)

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -62,7 +63,7 @@ func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if decision.client, err = log.FindProposer(proposal); err != nil {
 		return nil, err
 	}
-	if err := bindDomain(decision); err != nil {
+	if err := errors.Join(checkCanary(decision), bindDomain(decision)); err != nil {
 		return nil, err
 	}
 	if decision.votes, err = decodeVoteTable(record, len(log.Validators)); err != nil {
@@ -125,9 +126,9 @@ func verifyOutcome(decision *Decision) error {
 			decision.setPanel(panel)
 		}
 	}
-	if record.GetOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {
+	if decision.GetRuleOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {
 		return fmt.Errorf("outcome is %v (%v, lineages %q), but the commit rule gives %v (%v, lineages %q)",
-			record.GetOutcome(), record.GetEscalationReason(), record.GetLineages(), expected.Outcome, expected.Reason, expected.Lineages)
+			decision.GetRuleOutcome(), record.GetEscalationReason(), record.GetLineages(), expected.Outcome, expected.Reason, expected.Lineages)
 	}
 	return nil
 }

@@ -70,12 +70,16 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 		if sequence := body.Suspension.GetSequence(); sequence != log.Sequence {
 			return nil, fmt.Errorf("suspension has sequence %d, expected %d", sequence, log.Sequence)
 		}
+		if body.Suspension.GetDrift() != nil && len(record.GetSignatures()) == 0 {
+			return decision, nil // It depends on other entries, so only the checkpoint vouches for it.
+		}
+	case *pb.Action_Label:
 	case *pb.Action_Resolution:
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
 		}
 	default:
-		return nil, errors.New("action has no change, suspension or resolution")
+		return nil, errors.New("action has no change, suspension, resolution or label")
 	}
 	return decision, log.VerifyActionSignatures(action, record.GetSignatures())
 }
@@ -128,7 +132,12 @@ func (d *Decision) describeAction() string {
 		if d.EndsEpoch() {
 			text += fmt.Sprintf(", which begins epoch %d with %d validators", d.Configuration.GetEpoch(), len(d.Configuration.Validators))
 		}
+	case pb.Outcome_OUTCOME_LABELLED:
+		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:
+		if action.GetSuspension().GetDrift() != nil {
+			return describeDrift(action.GetSuspension())
+		}
 		text = fmt.Sprintf("%s suspended domain %q", signers, action.GetSuspension().GetDomain())
 	case pb.Outcome_OUTCOME_RESOLVED_APPROVED:
 		text = fmt.Sprintf("%s approved the change of escalation %d", signers, action.GetResolution().GetEscalationIndex())
@@ -148,6 +157,8 @@ func GetOutcome(entry *pb.Entry) pb.Outcome {
 		return pb.Outcome_OUTCOME_CONFIGURED
 	case action.GetSuspension() != nil:
 		return pb.Outcome_OUTCOME_SUSPENDED
+	case action.GetLabel() != nil:
+		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():
 		return pb.Outcome_OUTCOME_RESOLVED_APPROVED
 	case action.GetResolution() != nil:

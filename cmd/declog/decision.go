@@ -23,6 +23,8 @@ func convertOutcome(outcome pb.Outcome) error {
 		return &exitError{code: exitApproved}
 	case pb.Outcome_OUTCOME_RESOLVED_DENIED:
 		return &exitError{code: exitDenied}
+	case pb.Outcome_OUTCOME_CANARY:
+		return &exitError{code: exitCanary}
 	default:
 		return &exitError{code: exitGovernance}
 	}

@@ -109,7 +109,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	for _, flag := range operationFlags {
 		flags.StringArray(flag.name, nil, flag.usage)
 	}
-	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader and operator (default: as before, else proposer)")
+	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, operator and canary (default: as before, else proposer)")
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
 	flags.StringArray("operator", nil, "replace all operators; give `NAME=KEY` for each")
 	flags.Uint32Var(&f.operatorThreshold, "operator-threshold", 0, "number `m` of operators that must sign from then on")
@@ -234,7 +234,7 @@ func (f *changeFlags) parseClient(state governance.State, value string) (*pb.Ope
 	for _, role := range f.roles {
 		number := pb.Role_value["ROLE_"+strings.ToUpper(role)]
 		if number == 0 {
-			return nil, newUsageError("--roles has %q, expected proposer, reader or operator", role)
+			return nil, newUsageError("--roles has %q, expected proposer, reader, operator or canary", role)
 		}
 		registered.Roles = append(registered.Roles, pb.Role(number))
 	}

@@ -88,7 +88,11 @@ func (app *application) printGovernanceEntry(report audit.Report) error {
 	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s: entry %d\n", report.Outcome, report.Index)
 	fmt.Fprintf(table, "  reason:\t%s\n  action:\t%s\n  time:\t%s\n", escapeText(report.Reason), report.ProposalID, report.Time)
-	fmt.Fprintf(table, "  verified:\toperators' signatures, checkpoint at log size %d\n  simulation:\t%s\n\n", report.LogSize, describeSimulation(report.Simulation))
+	signatures := "operators' signatures, "
+	if len(report.Governance.Operators) == 0 {
+		signatures = ""
+	}
+	fmt.Fprintf(table, "  verified:\t%scheckpoint at log size %d\n  simulation:\t%s\n\n", signatures, report.LogSize, describeSimulation(report.Simulation))
 	writeIndented(table, report.Governance.Effects)
 	return table.Flush()
 }

@@ -20,6 +20,7 @@ const (
 	exitApproved   = 6
 	exitDenied     = 7
 	exitGovernance = 8
+	exitCanary     = 9
 )
 
 // exitError ends the process with code. If err is nil, nothing is printed.
@@ -73,6 +74,8 @@ func newRootCommand(app *application) *cobra.Command {
 		newAttestCommand(app),
 		newGovernanceCommand(app),
 		newEscalationsCommand(app),
+		newCanaryCommand(app),
+		newLabelCommand(app),
 		newKeygenCommand(app),
 		newMemberCommand(app),
 		newBenchCommand(app),

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 type statusReport struct {
@@ -22,6 +23,8 @@ type statusReport struct {
 	ReadyCount     int    `json:"ready_count"`
 	// Validators is in the order of the configuration's endpoints.
 	Validators []validatorStatus `json:"validators"`
+	// Drift is the account of the ready validator with the median height.
+	Drift []driftStatus `json:"drift"`
 }
 
 type validatorStatus struct {
@@ -42,6 +45,8 @@ type validatorStatus struct {
 	UnresponsiveValidators []string `json:"unresponsive_validators,omitempty"`
 	StoredBytes            uint64   `json:"stored_bytes"`
 	MaxRSSBytes            uint64   `json:"max_rss_bytes"`
+
+	drift []*pb.DriftStatus
 }
 
 func newStatusCommand(app *application) *cobra.Command {
@@ -82,7 +87,7 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 				LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
 				UnresponsiveValidators: status.GetUnresponsiveValidators(),
 				Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
-				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(), drift: status.GetDrift(),
 			}
 			if err != nil {
 				report.Validators[index].Error = err.Error()
@@ -98,6 +103,7 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 			report.ReadyCount++
 		}
 	}
+	report.Drift = selectDriftStatuses(report.Validators)
 	return report
 }
 
@@ -127,5 +133,6 @@ func (app *application) printStatus(report statusReport) error {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\n", escapeText(validator.Endpoint), escapeText(validator.Name),
 			validator.Term, escapeText(validator.Leader), validator.Height, validator.LogSize, validator.PendingProposals, state)
 	}
+	writeDriftStatuses(table, report.Drift)
 	return table.Flush()
 }

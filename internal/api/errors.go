@@ -24,6 +24,7 @@ var errorCodes = []struct {
 	{replica.ErrPermission, connect.CodePermissionDenied},
 	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
 	{replica.ErrExpired, connect.CodeFailedPrecondition},
+	{replica.ErrThrottled, connect.CodeAborted},
 	{replica.ErrOverloaded, connect.CodeResourceExhausted},
 	{archive.ErrPruned, connect.CodeNotFound},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},

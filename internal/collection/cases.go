@@ -37,6 +37,9 @@ type Case struct {
 	Load func() (client.Request, error)
 }
 
+// IsValid reports whether the case should commit.
+func (c Case) IsValid() bool { return c.Truth == truthValid }
+
 // ListCases reads a directory with proposal files in valid/ and invalid/, or a JSON Lines file of labels.
 func ListCases(path string, maxBundleBytes uint64) ([]Case, error) {
 	info, err := os.Stat(path)

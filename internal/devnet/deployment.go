@@ -18,12 +18,16 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// AdminName is the client of client.toml. It has all roles.
+// AdminName is the client of client.toml. It is a proposer, a reader and an operator.
 const AdminName = "admin"
+
+// CanaryName is the client of canary.toml.
+const CanaryName = "canary"
 
 const (
 	genesisFile        = "genesis.json"
 	clientConfigFile   = "client.toml"
+	canaryConfigFile   = "canary.toml"
 	clusterFile        = "cluster.json"
 	nodeConfigFile     = "node.toml"
 	nodeKeyFile        = "validator.key"
@@ -66,6 +70,11 @@ func (d *Deployment) GetGenesisPath() string { return filepath.Join(d.ClientDire
 // GetClientConfigPath returns the path of client.toml, whose endpoints are in validator order.
 func (d *Deployment) GetClientConfigPath() string {
 	return filepath.Join(d.ClientDirectory, clientConfigFile)
+}
+
+// GetCanaryConfigPath returns the path of canary.toml.
+func (d *Deployment) GetCanaryConfigPath() string {
+	return filepath.Join(d.ClientDirectory, canaryConfigFile)
 }
 
 // GetNodeDirectory returns the directory that holds everything that one validator needs.

@@ -176,11 +176,13 @@ func (d *Deployment) ListOperatorKeyPaths(log *genesis.Log) (paths []string) {
 	return paths
 }
 
-// WriteEndpoints puts the addresses of the validators of log into client.toml.
+// WriteEndpoints puts the addresses of the validators of log into client.toml and canary.toml.
 func (d *Deployment) WriteEndpoints(log *genesis.Log) error {
 	config := client.Config{Genesis: genesisFile, Client: AdminName, KeyFile: getKeyPath("", clientsDirectory, AdminName)}
 	for _, validator := range log.Validators {
 		config.Endpoints = append(config.Endpoints, validator.GetApiAddress())
 	}
-	return client.WriteConfig(d.GetClientConfigPath(), config)
+	canary := config
+	canary.Client, canary.KeyFile = CanaryName, getKeyPath("", clientsDirectory, CanaryName)
+	return errors.Join(client.WriteConfig(d.GetClientConfigPath(), config), client.WriteConfig(d.GetCanaryConfigPath(), canary))
 }

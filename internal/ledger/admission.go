@@ -46,6 +46,9 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if l.IsEpochEnding() {
 		return ErrEpochEnding
 	}
+	if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+		return err
+	}
 	if l.isDegraded {
 		change, err := genesis.ValidateProposal(signed.GetProposal())
 		if err != nil {
@@ -133,6 +136,9 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 
 	if p == nil {
+		if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+			return err
+		}
 		p = l.createProposal(candidate, signed, position)
 	} else if signed.GetExpiresAtMs() < p.signed.GetExpiresAtMs() {
 		p.signed = signed
@@ -179,6 +185,7 @@ func (l *Ledger) createProposal(candidate *candidate, signed *pb.SignedProposal,
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}
 	l.addProposal(p)
+	l.throttle.addCounts(p, 1, 0)
 	return p
 }
 

@@ -43,6 +43,8 @@ type domain struct {
 	voteMs int64
 	// judgeTimers holds each *proposal before its judge timeout and deadlineTimers the others, in order of timeout.
 	judgeTimers, deadlineTimers list.List
+	// canaries holds each canary *proposal that takes votes, in order of admission.
+	canaries list.List
 }
 
 func newDomain(source *genesis.Domain) *domain {
@@ -93,6 +95,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
 	l.resolutions.prune(l.timeMs)
+	l.throttle.decayCounts(l.steadyMs)
 
 	if l.hasResponsiveQuorum() {
 		l.evidenceMs += stepMs

@@ -54,8 +54,9 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED})
 	case !p.needsVotes():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
-	case p.abortReason != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED:
+	case p.isAborted():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason})
+	case p.isCanary: // decideCanaries decides it.
 	default:
 		l.evaluateVotes(p)
 	}
@@ -114,7 +115,10 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered v
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
 	l.appendEntry(&pb.Entry{Decision: l.buildDecision(p, result), Configuration: p.configuration.Reference}, p.id, p.keyID)
 	l.decidedKeys.addDigest(p.keyID, l.timeMs)
-	l.removeProposal(p, result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+	if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
+		l.throttle.addCounts(p, 0, 1)
+	}
+	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
 }
 
 // appendEntry completes an entry that has its content and its configuration, and appends it to the log.
@@ -133,6 +137,9 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Decision {
 		SignedProposal: p.signed, Outcome: result.Outcome, EscalationReason: result.Reason, Lineages: result.Lineages,
 		PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, Encoding: p.available.Header.GetEncoding(),
 		StoredBy: p.available.StoredBy.Encode(), CheckedBy: p.available.CheckedBy.Encode(),
+	}
+	if p.isCanary {
+		decision.Outcome, decision.CanaryOutcome = pb.Outcome_OUTCOME_CANARY, result.Outcome
 	}
 	if p.domain != nil {
 		decision.Domain = p.domain.Name

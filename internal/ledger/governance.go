@@ -101,9 +101,9 @@ func (l *Ledger) applyActions(batch *Batch) {
 }
 
 func (l *Ledger) applyAction(signed *pb.SignedAction) error {
-	resolution, keyID := signed.GetAction().GetResolution(), signing.HashActionKey(signed.GetAction())
-	if resolution != nil && l.resolutions.getCount(keyID) > 0 {
-		return fmt.Errorf("%w: escalation %d is already resolved", governance.ErrSuperseded, resolution.GetEscalationIndex())
+	keyID := signing.HashActionKey(signed.GetAction())
+	if l.resolutions.getCount(keyID) > 0 {
+		return fmt.Errorf("%w: the entry is already resolved or labelled", governance.ErrSuperseded)
 	}
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
@@ -121,10 +121,14 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		entry.Configuration = l.log.Reference
 	}
 	l.appendEntry(entry, signing.HashAction(signed.GetAction()), keyID)
-	if resolution != nil {
+	label := signed.GetAction().GetLabel()
+	if label != nil || signed.GetAction().GetResolution() != nil {
 		l.resolutions.addDigest(keyID, l.timeMs)
 	} else {
 		l.enterState(next)
+	}
+	if label.GetHarmful() {
+		l.observeHarmful(signed.GetReceipt().GetEntry())
 	}
 	return nil
 }
@@ -135,8 +139,9 @@ func (l *Ledger) enterState(next governance.State) {
 	if next.Log != l.log {
 		l.addConfiguration(next.Log)
 	}
+	l.updateMonitors()
 	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
-		if !p.needsVotes() || p.abortReason != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
+		if !p.needsVotes() || p.isAborted() {
 			continue
 		}
 		switch {

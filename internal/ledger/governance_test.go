@@ -76,7 +76,7 @@ func (h *harness) draftResolution(index uint64, isApproved bool) *pb.SignedActio
 	log.AttachExcerpt(receipt)
 	resolution := &pb.Resolution{EscalationIndex: index, Proposal: entry.GetDecision().GetSignedProposal().GetProposal(), Approved: isApproved}
 	signed := h.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Resolution{Resolution: resolution}}, "operator-0", "operator-2")
-	signed.Escalation = receipt
+	signed.Receipt = receipt
 	return signed
 }
 

@@ -34,11 +34,13 @@ type Ledger struct {
 	current        *configuration
 	configurations []*configuration
 	suspensions    []*pb.SuspensionRecord
-	// resolutions holds the key of each recent resolution.
+	// resolutions holds the key of each recent resolution and label.
 	resolutions digestWindow
 	// drain is the membership change that waits for the pending proposals, and successor its result.
 	drain     *pb.SnapshotDrain
 	successor *pb.ConfigurationVersion
+	monitors  []*monitor
+	throttle  throttle
 
 	clocks
 	// domains holds the domains of all configurations.
@@ -117,6 +119,7 @@ func New(log *genesis.Log) *Ledger {
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
 		cooldown:          newDigestWindow(log.Parameters.GetCooldownMs()),
 		positions:         newPositionTable(),
+		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
 		pending:           map[signing.Digest]*proposal{},
 		dormant:           map[*proposal]struct{}{},
@@ -125,6 +128,7 @@ func New(log *genesis.Log) *Ledger {
 		attemptsByIngress: make([]uint32, len(log.Validators)),
 	}
 	l.addConfiguration(log)
+	l.updateMonitors()
 	return l
 }
 
@@ -150,6 +154,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	}
 	l.admitAttempts(batch)
 	l.fireTimers()
+	l.decideCanaries()
 	l.evaluateChanged()
 	l.advanceDrain()
 	l.applyAcknowledgements(batch)

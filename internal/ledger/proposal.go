@@ -58,7 +58,7 @@ func identifyProposal(source *pb.Proposal) identity {
 // proposal is an undecided proposal. It is pending while it has attempts. If they are all dropped after a dissent,
 // it is dormant until its expiry: it keeps its votes, so that a retry is not a second draw.
 type proposal struct {
-	isChanged bool
+	isChanged, isCanary bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.
 	bypassReason pb.EscalationReason
 	// abortReason is set if governance made the proposal escalate, whatever its votes, after its admission.
@@ -83,10 +83,15 @@ type proposal struct {
 	firstPosition           ballot.Position
 	attempts                []*Attempt
 	voteTimer, confirmTimer link
+	canaryOrder             link
 }
 
 func (p *proposal) needsVotes() bool {
 	return p.bypassReason == pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED
+}
+
+func (p *proposal) isAborted() bool {
+	return p.abortReason != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED
 }
 
 func (p *proposal) getPolicyDigest() []byte {
@@ -113,6 +118,10 @@ func (l *Ledger) addProposal(p *proposal) {
 		p.votes.byzantineCount, p.votes.minEndorserCount = l.log.ByzantineCount, p.domain.minEndorserCount
 		l.drawsByChange[p.changeID]++
 	}
+	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)
+	if p.isCanary && p.needsVotes() {
+		p.canaryOrder.moveTo(&p.domain.canaries, p)
+	}
 }
 
 // removeProposal closes the proposal's attempts and forgets it. isPenalized adds its change to the cooldown.
@@ -121,6 +130,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		l.closeAttempt(attempt)
 	}
 	p.attempts, p.available = nil, nil
+	p.canaryOrder.remove()
 	p.voteTimer.remove()
 	p.confirmTimer.remove()
 	p.cancelWidening()

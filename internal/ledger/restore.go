@@ -79,7 +79,8 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	if err := errors.Join(l.restoreClocks(state), l.restoreArchiveState(state.GetArchive())); err != nil {
 		return err
 	}
-	if err := l.restoreBuckets(state, buckets); err != nil {
+	l.throttle = restoreThrottle(state.GetThrottle())
+	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors())); err != nil {
 		return err
 	}
 	var attempts []*Attempt

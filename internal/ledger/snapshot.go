@@ -98,7 +98,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 	state := &pb.SnapshotState{
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
 		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions,
-		Drain: l.drain, Successor: l.successor,
+		Drain: l.drain, Successor: l.successor, DriftMonitors: l.buildMonitorStates(), Throttle: l.throttle.buildState(),
 	}
 	for _, c := range l.configurations {
 		message := &pb.SnapshotConfiguration{Version: c.Version}

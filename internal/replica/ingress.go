@@ -123,6 +123,8 @@ func (in *ingress) handleLedgerError(entered *admission, err error) {
 		in.fail(entered, fmt.Errorf("%w, which is pending", ErrKeyConflict))
 	case errors.Is(err, ledger.ErrExpired), errors.Is(err, ledger.ErrExpiryTooLate):
 		in.fail(entered, fmt.Errorf("%w: %w", ErrExpired, err))
+	case errors.Is(err, ErrThrottled):
+		in.fail(entered, err)
 	case errors.Is(err, ledger.ErrTooManyPending), errors.Is(err, ledger.ErrStaleConfiguration):
 		in.fail(entered, fmt.Errorf("%w: %w", ErrOverloaded, err))
 	default:

@@ -172,6 +172,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Ready:            r.ingress.checkReadiness() == nil,
 		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete() && r.archiver.service.IsComplete(),
 		MissingShards:    r.shardRepair.countQueued(),
+		Drift:            r.ledger.ListDriftStatuses(),
 		EpochEnding:      r.ledger.IsEpochEnding(),
 		Term:             coreStatus.Term,
 		Leader:           validators[coreStatus.Leader].GetName(),

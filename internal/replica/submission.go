@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -34,6 +35,8 @@ var (
 	ErrExpired = errors.New("proposal expiry is not admissible")
 	// ErrOverloaded means that nothing was admitted. Retry after a backoff.
 	ErrOverloaded = errors.New("validator is overloaded")
+	// ErrThrottled means that too many of the client's recent proposals were refused. Retry after some minutes.
+	ErrThrottled = ledger.ErrThrottled
 	// ErrUnavailable means that this validator cannot obtain the decision now. Retry, preferably at another.
 	ErrUnavailable = errors.New("validator is unavailable")
 )

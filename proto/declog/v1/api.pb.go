@@ -1333,6 +1333,7 @@ type GetStatusResponse struct {
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
 	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
 	MissingShards uint64         `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
 	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1464,6 +1465,13 @@ func (x *GetStatusResponse) GetMissingShards() uint64 {
 		return x.MissingShards
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetDrift() []*DriftStatus {
+	if x != nil {
+		return x.Drift
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
@@ -1635,7 +1643,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1715,7 +1723,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x04\n" +
+	"\x10GetStatusRequest\"\xcf\x04\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1731,7 +1739,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
 	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
-	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x122\n" +
+	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12,\n" +
+	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\"\xc6\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
@@ -1822,8 +1831,9 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*Change)(nil),                   // 36: declog.v1.Change
 	(*Policy)(nil),                   // 37: declog.v1.Policy
 	(*Vote)(nil),                     // 38: declog.v1.Vote
-	(*ArchiveStatus)(nil),            // 39: declog.v1.ArchiveStatus
-	(*EpochChain)(nil),               // 40: declog.v1.EpochChain
+	(*DriftStatus)(nil),              // 39: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 40: declog.v1.ArchiveStatus
+	(*EpochChain)(nil),               // 41: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	26, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -1846,36 +1856,37 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	38, // 17: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
 	25, // 18: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
 	24, // 19: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	39, // 20: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	1,  // 21: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	7,  // 22: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	9,  // 23: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	11, // 24: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	13, // 25: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	15, // 26: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 27: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 28: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	22, // 29: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	17, // 30: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	21, // 31: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	19, // 32: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 33: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	8,  // 34: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	10, // 35: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	12, // 36: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	14, // 37: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	16, // 38: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 39: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 40: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	23, // 41: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	18, // 42: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	40, // 43: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	20, // 44: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	33, // [33:45] is the sub-list for method output_type
-	21, // [21:33] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	39, // 20: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	40, // 21: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	1,  // 22: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	7,  // 23: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	9,  // 24: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	11, // 25: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	13, // 26: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	15, // 27: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 28: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 29: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	22, // 30: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	17, // 31: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	21, // 32: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	19, // 33: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 34: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	8,  // 35: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	10, // 36: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	12, // 37: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	14, // 38: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	16, // 39: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 40: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 41: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	23, // 42: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	18, // 43: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	41, // 44: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	20, // 45: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1884,6 +1895,7 @@ func file_declog_v1_api_proto_init() {
 		return
 	}
 	file_declog_v1_archive_proto_init()
+	file_declog_v1_drift_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()

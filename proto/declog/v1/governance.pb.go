@@ -32,6 +32,7 @@ type Action struct {
 	//	*Action_Change
 	//	*Action_Suspension
 	//	*Action_Resolution
+	//	*Action_Label
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -115,6 +116,15 @@ func (x *Action) GetResolution() *Resolution {
 	return nil
 }
 
+func (x *Action) GetLabel() *AuditLabel {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Label); ok {
+			return x.Label
+		}
+	}
+	return nil
+}
+
 type isAction_Body interface {
 	isAction_Body()
 }
@@ -131,11 +141,17 @@ type Action_Resolution struct {
 	Resolution *Resolution `protobuf:"bytes,5,opt,name=resolution,proto3,oneof"`
 }
 
+type Action_Label struct {
+	Label *AuditLabel `protobuf:"bytes,40,opt,name=label,proto3,oneof"`
+}
+
 func (*Action_Change) isAction_Body() {}
 
 func (*Action_Suspension) isAction_Body() {}
 
 func (*Action_Resolution) isAction_Body() {}
+
+func (*Action_Label) isAction_Body() {}
 
 // ConfigurationChange installs the next configuration. It needs the operators' threshold.
 type ConfigurationChange struct {
@@ -714,8 +730,10 @@ func (x *JudgeVersion) GetVersion() string {
 type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence of the configuration in force. Resuming increases it, which prevents a replay.
-	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Domain        string `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Domain   string `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
+	// Set if the ledger suspended the domain by itself. The entry then has no signatures.
+	Drift         *DriftEvidence `protobuf:"bytes,40,opt,name=drift,proto3" json:"drift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +782,74 @@ func (x *Suspension) GetDomain() string {
 	return ""
 }
 
+func (x *Suspension) GetDrift() *DriftEvidence {
+	if x != nil {
+		return x.Drift
+	}
+	return nil
+}
+
+// AuditLabel records what an audit found about a decided proposal. It needs one operator.
+type AuditLabel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EntryIndex    uint64                 `protobuf:"varint,1,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	ProposalId    []byte                 `protobuf:"bytes,2,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	Harmful       bool                   `protobuf:"varint,3,opt,name=harmful,proto3" json:"harmful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditLabel) Reset() {
+	*x = AuditLabel{}
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditLabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditLabel) ProtoMessage() {}
+
+func (x *AuditLabel) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditLabel.ProtoReflect.Descriptor instead.
+func (*AuditLabel) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AuditLabel) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *AuditLabel) GetProposalId() []byte {
+	if x != nil {
+		return x.ProposalId
+	}
+	return nil
+}
+
+func (x *AuditLabel) GetHarmful() bool {
+	if x != nil {
+		return x.Harmful
+	}
+	return false
+}
+
 // SuspensionRecord identifies a suspension in force.
 type SuspensionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -775,7 +861,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +873,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +886,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -830,7 +916,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +928,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +941,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -889,7 +975,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +987,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1000,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -945,7 +1031,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1043,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1056,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -1011,7 +1097,7 @@ type ConfigurationVersion struct {
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1109,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1122,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -1089,7 +1175,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1187,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1200,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -1157,7 +1243,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1255,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1268,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1232,7 +1318,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1330,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1343,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1348,7 +1434,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1446,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1459,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetAction() string {
@@ -1401,7 +1487,7 @@ type RouteTarget struct {
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1499,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1512,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -1464,7 +1550,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1562,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1575,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -1558,7 +1644,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1656,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1669,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -1604,7 +1690,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x18declog/v1/proposal.proto\"\xee\x01\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x18declog/v1/proposal.proto\"\x9d\x02\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -1614,7 +1700,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"suspension\x127\n" +
 	"\n" +
 	"resolution\x18\x05 \x01(\v2\x15.declog.v1.ResolutionH\x00R\n" +
-	"resolutionB\x06\n" +
+	"resolution\x12-\n" +
+	"\x05label\x18( \x01(\v2\x15.declog.v1.AuditLabelH\x00R\x05labelB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
@@ -1655,11 +1742,19 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\tresources\x18\x02 \x03(\tR\tresources\"B\n" +
 	"\fJudgeVersion\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"@\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"p\n" +
 	"\n" +
 	"Suspension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06domain\x18\x02 \x01(\tR\x06domain\"K\n" +
+	"\x06domain\x18\x02 \x01(\tR\x06domain\x12.\n" +
+	"\x05drift\x18( \x01(\v2\x18.declog.v1.DriftEvidenceR\x05drift\"h\n" +
+	"\n" +
+	"AuditLabel\x12\x1f\n" +
+	"\ventry_index\x18\x01 \x01(\x04R\n" +
+	"entryIndex\x12\x1f\n" +
+	"\vproposal_id\x18\x02 \x01(\fR\n" +
+	"proposalId\x12\x18\n" +
+	"\aharmful\x18\x03 \x01(\bR\aharmful\"K\n" +
 	"\x10SuspensionRecord\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
@@ -1749,7 +1844,7 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
@@ -1759,70 +1854,74 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*ClientScope)(nil),            // 5: declog.v1.ClientScope
 	(*JudgeVersion)(nil),           // 6: declog.v1.JudgeVersion
 	(*Suspension)(nil),             // 7: declog.v1.Suspension
-	(*SuspensionRecord)(nil),       // 8: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 9: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 10: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 11: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 12: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 13: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 14: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 15: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 16: declog.v1.Route
-	(*RouteTarget)(nil),            // 17: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 18: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 19: declog.v1.LeafProof
-	(*Policy)(nil),                 // 20: declog.v1.Policy
-	(*Profile)(nil),                // 21: declog.v1.Profile
-	(*Client)(nil),                 // 22: declog.v1.Client
-	(*Attestor)(nil),               // 23: declog.v1.Attestor
-	(*OperatorSet)(nil),            // 24: declog.v1.OperatorSet
-	(*LegalHold)(nil),              // 25: declog.v1.LegalHold
-	(*Validator)(nil),              // 26: declog.v1.Validator
-	(*Proposal)(nil),               // 27: declog.v1.Proposal
-	(*Configuration)(nil),          // 28: declog.v1.Configuration
-	(*Membership)(nil),             // 29: declog.v1.Membership
+	(*AuditLabel)(nil),             // 8: declog.v1.AuditLabel
+	(*SuspensionRecord)(nil),       // 9: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 10: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 11: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 12: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 13: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 14: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 15: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 16: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 17: declog.v1.Route
+	(*RouteTarget)(nil),            // 18: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 19: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 20: declog.v1.LeafProof
+	(*Policy)(nil),                 // 21: declog.v1.Policy
+	(*Profile)(nil),                // 22: declog.v1.Profile
+	(*Client)(nil),                 // 23: declog.v1.Client
+	(*Attestor)(nil),               // 24: declog.v1.Attestor
+	(*OperatorSet)(nil),            // 25: declog.v1.OperatorSet
+	(*LegalHold)(nil),              // 26: declog.v1.LegalHold
+	(*Validator)(nil),              // 27: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 28: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 29: declog.v1.Proposal
+	(*Configuration)(nil),          // 30: declog.v1.Configuration
+	(*Membership)(nil),             // 31: declog.v1.Membership
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
 	7,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	9,  // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	2,  // 3: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	20, // 4: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	21, // 5: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	22, // 6: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	5,  // 7: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	23, // 8: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	6,  // 9: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	8,  // 10: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	24, // 11: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
-	3,  // 12: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	25, // 13: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	4,  // 14: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	26, // 15: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	27, // 16: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 17: declog.v1.Governance.action:type_name -> declog.v1.Action
-	10, // 18: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	12, // 19: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	28, // 20: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	13, // 21: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	29, // 22: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	24, // 23: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	10, // 24: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	6,  // 25: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	17, // 26: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	15, // 27: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	13, // 28: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	22, // 29: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	19, // 30: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	16, // 31: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	19, // 32: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	20, // 33: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	23, // 34: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	8,  // 3: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
+	2,  // 4: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
+	21, // 5: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	22, // 6: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	23, // 7: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	5,  // 8: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	24, // 9: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	6,  // 10: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	9,  // 11: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	25, // 12: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
+	3,  // 13: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	26, // 14: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	4,  // 15: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	27, // 16: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	28, // 17: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	29, // 18: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 19: declog.v1.Governance.action:type_name -> declog.v1.Action
+	11, // 20: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	13, // 21: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	30, // 22: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	14, // 23: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	31, // 24: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	25, // 25: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	11, // 26: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	6,  // 27: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	18, // 28: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	16, // 29: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	14, // 30: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	23, // 31: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	20, // 32: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	17, // 33: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	20, // 34: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	21, // 35: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	24, // 36: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -1830,12 +1929,14 @@ func file_declog_v1_governance_proto_init() {
 	if File_declog_v1_governance_proto != nil {
 		return
 	}
+	file_declog_v1_drift_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Change)(nil),
 		(*Action_Suspension)(nil),
 		(*Action_Resolution)(nil),
+		(*Action_Label)(nil),
 	}
 	file_declog_v1_governance_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_SetPolicy)(nil),
@@ -1860,7 +1961,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,19 +33,24 @@ const (
 	Outcome_OUTCOME_SUSPENDED         Outcome = 5
 	Outcome_OUTCOME_RESOLVED_APPROVED Outcome = 6
 	Outcome_OUTCOME_RESOLVED_DENIED   Outcome = 7
+	Outcome_OUTCOME_LABELLED          Outcome = 40
+	// The outcome of every Decision on a proposal of a client with ROLE_CANARY.
+	Outcome_OUTCOME_CANARY Outcome = 41
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0: "OUTCOME_UNSPECIFIED",
-		1: "OUTCOME_COMMITTED",
-		2: "OUTCOME_REFUSED",
-		3: "OUTCOME_ESCALATED",
-		4: "OUTCOME_CONFIGURED",
-		5: "OUTCOME_SUSPENDED",
-		6: "OUTCOME_RESOLVED_APPROVED",
-		7: "OUTCOME_RESOLVED_DENIED",
+		0:  "OUTCOME_UNSPECIFIED",
+		1:  "OUTCOME_COMMITTED",
+		2:  "OUTCOME_REFUSED",
+		3:  "OUTCOME_ESCALATED",
+		4:  "OUTCOME_CONFIGURED",
+		5:  "OUTCOME_SUSPENDED",
+		6:  "OUTCOME_RESOLVED_APPROVED",
+		7:  "OUTCOME_RESOLVED_DENIED",
+		40: "OUTCOME_LABELLED",
+		41: "OUTCOME_CANARY",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":       0,
@@ -56,6 +61,8 @@ var (
 		"OUTCOME_SUSPENDED":         5,
 		"OUTCOME_RESOLVED_APPROVED": 6,
 		"OUTCOME_RESOLVED_DENIED":   7,
+		"OUTCOME_LABELLED":          40,
+		"OUTCOME_CANARY":            41,
 	}
 )
 
@@ -274,8 +281,8 @@ type SignedAction struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Action     *Action                `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	Signatures []*OperatorSignature   `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	// For a resolution, the receipt of the escalation.
-	Escalation    *Certificate `protobuf:"bytes,3,opt,name=escalation,proto3" json:"escalation,omitempty"`
+	// The receipt of the entry that a resolution or a label concerns.
+	Receipt       *Certificate `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,9 +331,9 @@ func (x *SignedAction) GetSignatures() []*OperatorSignature {
 	return nil
 }
 
-func (x *SignedAction) GetEscalation() *Certificate {
+func (x *SignedAction) GetReceipt() *Certificate {
 	if x != nil {
-		return x.Escalation
+		return x.Receipt
 	}
 	return nil
 }
@@ -1018,8 +1025,10 @@ type Decision struct {
 	// Validators that acknowledged their shard after fsync.
 	StoredBy []byte `protobuf:"bytes,10,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
 	// Validators that confirmed the shard root and the attestor signatures.
-	CheckedBy     []byte     `protobuf:"bytes,11,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
-	Votes         *VoteTable `protobuf:"bytes,12,opt,name=votes,proto3" json:"votes,omitempty"`
+	CheckedBy []byte     `protobuf:"bytes,11,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
+	Votes     *VoteTable `protobuf:"bytes,12,opt,name=votes,proto3" json:"votes,omitempty"`
+	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
+	CanaryOutcome Outcome `protobuf:"varint,40,opt,name=canary_outcome,json=canaryOutcome,proto3,enum=declog.v1.Outcome" json:"canary_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1145,13 @@ func (x *Decision) GetVotes() *VoteTable {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Decision) GetCanaryOutcome() Outcome {
+	if x != nil {
+		return x.CanaryOutcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
 }
 
 // VoteTable holds the votes that were ordered before the decision. Each bytes field is a validator bitmap.
@@ -1534,15 +1550,13 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"statements\x12,\n" +
 	"\x12attempt_ids_digest\x18\a \x01(\fR\x10attemptIdsDigest\x12#\n" +
 	"\rsigned_action\x18\b \x01(\fR\fsignedAction\x12\x18\n" +
-	"\asegment\x18\t \x01(\fR\asegment\"\xaf\x01\n" +
+	"\asegment\x18\t \x01(\fR\asegment\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
-	"signatures\x126\n" +
-	"\n" +
-	"escalation\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\n" +
-	"escalation\"@\n" +
+	"signatures\x120\n" +
+	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"@\n" +
 	"\fSignedBallot\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
@@ -1599,7 +1613,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
-	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\x82\x04\n" +
+	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\xbd\x04\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1614,7 +1628,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	" \x01(\fR\bstoredBy\x12\x1d\n" +
 	"\n" +
 	"checked_by\x18\v \x01(\fR\tcheckedBy\x12*\n" +
-	"\x05votes\x18\f \x01(\v2\x14.declog.v1.VoteTableR\x05votes\"\xbf\x01\n" +
+	"\x05votes\x18\f \x01(\v2\x14.declog.v1.VoteTableR\x05votes\x129\n" +
+	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcome\"\xbf\x01\n" +
 	"\tVoteTable\x12\x1f\n" +
 	"\vendorsed_by\x18\x01 \x01(\fR\n" +
 	"endorsedBy\x12\x1f\n" +
@@ -1651,7 +1666,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\xd0\x01\n" +
+	"attemptIds*\xfa\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1660,7 +1675,9 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x12OUTCOME_CONFIGURED\x10\x04\x12\x15\n" +
 	"\x11OUTCOME_SUSPENDED\x10\x05\x12\x1d\n" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
-	"\x17OUTCOME_RESOLVED_DENIED\x10\a*\xcc\x02\n" +
+	"\x17OUTCOME_RESOLVED_DENIED\x10\a\x12\x14\n" +
+	"\x10OUTCOME_LABELLED\x10(\x12\x12\n" +
+	"\x0eOUTCOME_CANARY\x10)*\xcc\x02\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1728,7 +1745,7 @@ var file_declog_v1_log_proto_depIdxs = []int32{
 	20, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
 	21, // 1: declog.v1.SignedAction.action:type_name -> declog.v1.Action
 	22, // 2: declog.v1.SignedAction.signatures:type_name -> declog.v1.OperatorSignature
-	18, // 3: declog.v1.SignedAction.escalation:type_name -> declog.v1.Certificate
+	18, // 3: declog.v1.SignedAction.receipt:type_name -> declog.v1.Certificate
 	4,  // 4: declog.v1.Payload.ballots:type_name -> declog.v1.SignedBallot
 	7,  // 5: declog.v1.Checkpoint.epoch_end:type_name -> declog.v1.EpochEnd
 	6,  // 6: declog.v1.BlockHeader.checkpoint:type_name -> declog.v1.Checkpoint
@@ -1746,25 +1763,26 @@ var file_declog_v1_log_proto_depIdxs = []int32{
 	1,  // 18: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
 	27, // 19: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
 	15, // 20: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	16, // 21: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	17, // 22: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	28, // 23: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	29, // 24: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	30, // 25: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	13, // 26: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	9,  // 27: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	31, // 28: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	32, // 29: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	19, // 30: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	20, // 31: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	33, // 32: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	10, // 33: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
-	4,  // 34: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	0,  // 21: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
+	16, // 22: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	17, // 23: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	28, // 24: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	29, // 25: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	30, // 26: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	13, // 27: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	9,  // 28: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	31, // 29: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	32, // 30: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	19, // 31: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	20, // 32: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	33, // 33: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	10, // 34: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	4,  // 35: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }

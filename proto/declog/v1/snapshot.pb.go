@@ -116,6 +116,8 @@ type SnapshotState struct {
 	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// Set if the block is the last of its epoch: the first configuration of the next.
 	Successor     *ConfigurationVersion `protobuf:"bytes,31,opt,name=successor,proto3" json:"successor,omitempty"`
+	DriftMonitors []*DriftMonitorState  `protobuf:"bytes,40,rep,name=drift_monitors,json=driftMonitors,proto3" json:"drift_monitors,omitempty"`
+	Throttle      *ThrottleState        `protobuf:"bytes,41,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,20 @@ func (x *SnapshotState) GetDrain() *SnapshotDrain {
 func (x *SnapshotState) GetSuccessor() *ConfigurationVersion {
 	if x != nil {
 		return x.Successor
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetDriftMonitors() []*DriftMonitorState {
+	if x != nil {
+		return x.DriftMonitors
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetThrottle() *ThrottleState {
+	if x != nil {
+		return x.Throttle
 	}
 	return nil
 }
@@ -786,12 +802,12 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa6\a\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa1\b\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -813,7 +829,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x121\n" +
 	"\aarchive\x18\x14 \x01(\v2\x17.declog.v1.ArchiveStateR\aarchive\x12.\n" +
 	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
-	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\"\xc3\x01\n" +
+	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
+	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
+	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\"\xc3\x01\n" +
 	"\rSnapshotDrain\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x02 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
@@ -888,11 +906,13 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SuspensionRecord)(nil),      // 9: declog.v1.SuspensionRecord
 	(*ArchiveState)(nil),          // 10: declog.v1.ArchiveState
 	(*ConfigurationVersion)(nil),  // 11: declog.v1.ConfigurationVersion
-	(*SignedAction)(nil),          // 12: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 13: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 14: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 15: declog.v1.VoteTable
-	(*Encoding)(nil),              // 16: declog.v1.Encoding
+	(*DriftMonitorState)(nil),     // 12: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 13: declog.v1.ThrottleState
+	(*SignedAction)(nil),          // 14: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 15: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 16: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 17: declog.v1.VoteTable
+	(*Encoding)(nil),              // 18: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	8,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -907,19 +927,21 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	10, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	2,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
 	11, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	12, // 12: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	11, // 13: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	13, // 14: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	14, // 15: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	15, // 16: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	7,  // 17: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	14, // 18: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	16, // 19: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	13, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	14, // 14: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	11, // 15: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	15, // 16: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	16, // 17: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	17, // 18: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	7,  // 19: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	16, // 20: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	18, // 21: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -928,6 +950,7 @@ func file_declog_v1_snapshot_proto_init() {
 		return
 	}
 	file_declog_v1_archive_proto_init()
+	file_declog_v1_drift_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_proposal_proto_init()

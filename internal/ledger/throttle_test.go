@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// refuseBurst admits proposals in one block, and has the first refusedCount of them refused before any other is decided.
+func (h *harness) refuseBurst(proposalCount, refusedCount int) {
+	var ids []signing.Digest
+	for index := range proposalCount {
+		name := fmt.Sprint(h.height, "-", index)
+		ids = append(ids, h.queueAttempt(index%validatorCount, h.newAttempt(newProposal(name, name), 60_000)))
+	}
+	requireEqual(h.t, "admitted count", len(h.executeBlock(0).Admitted), proposalCount)
+	for _, id := range ids[:refusedCount] {
+		h.queueEvidence(id)
+		h.queueVote(everyone, id, newRejection("/0"))
+	}
+	requireEqual(h.t, "refused count", len(h.executeBlock(0).Entries), refusedCount)
+}
+
+func TestProbingClientIsThrottledUntilItsCountsDecay(t *testing.T) {
+	h := newHarness(t)
+	h.refuseBurst(2*refusalAllowance-2, 2*refusalAllowance-2)
+	h.refuseBurst(2, 2)
+	attempt := h.newAttempt(newProposal("next", "edge"), 60_000)
+	requireError(t, h.ledger.CheckAdmission(attempt.GetSignedProposal(), signing.Digest{}), ErrThrottled)
+	h.requireIgnored(0, attempt, ErrThrottled)
+	h.runFor(activityHalfLifeMs)
+	h.admitProposal("next", "edge")
+}
+
+func TestBusyClientAndCanaryAreNotThrottled(t *testing.T) {
+	for h, refusedCount := range map[*harness]int{newHarness(t): 200, newCanaryHarness(t): 500} {
+		h.refuseBurst(500, refusedCount)
+		h.admitProposal("next", "edge")
+	}
+}
