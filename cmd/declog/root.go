@@ -80,6 +80,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newMemberCommand(app),
 		newBenchCommand(app),
 		newChaosCommand(app),
+		newEvaluateCommand(app),
 		newCalibrateCommand(app),
 		newJudgeCommand(app),
 		newDemoCommand(app),

@@ -135,6 +135,12 @@ func ReadLoadKeys(clientConfigPath string, log *genesis.Log) (*LoadKeys, error) 
 	return keys, nil
 }
 
+// ReadCanaryKey reads the key of the canary client.
+func (d *Deployment) ReadCanaryKey() (NamedKey, error) {
+	key, err := signing.ReadKeyFile(getKeyPath(d.ClientDirectory, clientsDirectory, CanaryName))
+	return NamedKey{Name: CanaryName, Key: key}, err
+}
+
 func readAttestorKeys(clientDirectory string, log *genesis.Log) (map[string]signing.PrivateKey, error) {
 	keys := map[string]signing.PrivateKey{}
 	for _, attestor := range log.Genesis.GetConfiguration().GetAttestors() {

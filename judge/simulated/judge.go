@@ -86,19 +86,26 @@ func NewCommittee(config Config, validators []*pb.Validator) *Committee {
 // DecideAll returns the verdict that each validator would sign: its judge's, or an abstention if that fails
 // justification.CheckVote. It reads the bundle once, because the choice of locations does not affect a verdict.
 func (m *Committee) DecideAll(c *justification.Case) []pb.Verdict {
+	signed, _ := m.DecideWithUnchecked(c)
+	return signed
+}
+
+// DecideWithUnchecked is DecideAll, and also returns the judges' verdicts before the check.
+func (m *Committee) DecideWithUnchecked(c *justification.Case) (signed, unchecked []pb.Verdict) {
 	caseKey := hashCase(c)
 	a := assessCase(c, 0)
-	var verdictByBehavior [behaviorCount]pb.Verdict
-	verdicts := make([]pb.Verdict, len(m.models))
+	var signedByBehavior, uncheckedByBehavior [behaviorCount]pb.Verdict
+	signed, unchecked = make([]pb.Verdict, len(m.models)), make([]pb.Verdict, len(m.models))
 	for index := range m.models {
 		drawn := m.models[index].drawBehavior(caseKey, m.models[index].validator.GetJudgeVersion(), &a)
-		if verdictByBehavior[drawn] == pb.Verdict_VERDICT_UNSPECIFIED {
-			verdictByBehavior[drawn] = pb.Verdict_VERDICT_ABSTAIN
-			if vote := a.buildJudgment(drawn).Vote; justification.CheckVote(c, vote) == nil {
-				verdictByBehavior[drawn] = vote.GetVerdict()
+		if signedByBehavior[drawn] == pb.Verdict_VERDICT_UNSPECIFIED {
+			vote := a.buildJudgment(drawn).Vote
+			signedByBehavior[drawn], uncheckedByBehavior[drawn] = vote.GetVerdict(), vote.GetVerdict()
+			if justification.CheckVote(c, vote) != nil {
+				signedByBehavior[drawn] = pb.Verdict_VERDICT_ABSTAIN
 			}
 		}
-		verdicts[index] = verdictByBehavior[drawn]
+		signed[index], unchecked[index] = signedByBehavior[drawn], uncheckedByBehavior[drawn]
 	}
-	return verdicts
+	return signed, unchecked
 }
