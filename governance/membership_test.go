@@ -100,8 +100,8 @@ func TestHandoverCountsIncompleteValidatorsAsLost(t *testing.T) {
 func TestOmitEpochsLeavesItsArgumentIntact(t *testing.T) {
 	last := genesistest.New(4, signingtest.Verifier{})
 	last, _ = last.ReplaceValidator(0, 4, 0)
-	signed := &pb.SignedAction{Escalation: &pb.Certificate{Version: signing.FormatVersion, Epochs: last.Log.ListEpochProofs()}}
-	if omitted := OmitEpochs(signed); !proto.Equal(omitted.GetEscalation(), &pb.Certificate{Version: signing.FormatVersion}) || len(signed.GetEscalation().GetEpochs()) != 1 {
+	signed := &pb.SignedAction{Receipt: &pb.Certificate{Version: signing.FormatVersion, Epochs: last.Log.ListEpochProofs()}}
+	if omitted := OmitEpochs(signed); !proto.Equal(omitted.GetReceipt(), &pb.Certificate{Version: signing.FormatVersion}) || len(signed.GetReceipt().GetEpochs()) != 1 {
 		t.Errorf("OmitEpochs gave %v and left %v", omitted, signed)
 	}
 }

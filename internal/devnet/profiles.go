@@ -19,6 +19,8 @@ const (
 	profileLifetime = 365 * 24 * time.Hour
 	// calibrationSeed differs from the small seeds of load generators, so that a load is new data.
 	calibrationSeed = 0xca11b8a7e
+	// calibrationTimeMs is fixed, because the times in the evidence affect the judges' errors and so the profiles.
+	calibrationTimeMs = 1_700_000_000_000
 	// A committee of largeCommitteeSize or more gets enough cases of each label for the default risks.
 	// A smaller one rarely meets those risks, and starts sooner with fewer cases.
 	largeCommitteeSize       = 48
@@ -39,7 +41,7 @@ type calibrationRun struct {
 
 // measureProfiles returns a profile for each policy of source, and for a small committee the votes behind them.
 func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64, hasPanels bool) ([]*pb.Profile, []judgedCase, error) {
-	generator, err := workload.NewUnsigned(calibrationSeed, source.GetCreatedAtMs())
+	generator, err := workload.NewUnsigned(calibrationSeed, calibrationTimeMs)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,7 +28,7 @@ func (l *Ledger) hasEnoughVotes(p *proposal) bool {
 }
 
 func (l *Ledger) decideCanary(p *proposal) {
-	tally := policy.Tally{IsPastDeadline: true}
+	tally := policy.Tally{IsPastDeadline: true, Panel: p.panel, IsWidened: p.isWidened}
 	tally.Endorsers, tally.Rejecters = p.votes.findValidVoters()
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0

@@ -56,7 +56,11 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.bypassReason})
 	case p.isAborted():
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason})
-	case p.isCanary: // decideCanaries decides it.
+	case p.isCanary:
+		// A panel has too few members of each lineage for the drift test. decideCanaries takes over.
+		if p.isInFirstStage() {
+			l.widenProposal(p)
+		}
 	default:
 		l.evaluateVotes(p)
 	}

@@ -15,12 +15,10 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// newCanaryHarness returns a harness whose only client is a canary.
-func newCanaryHarness(t *testing.T) *harness {
-	return newHarness(t, func(source *pb.Genesis) {
-		client := source.GetConfiguration().GetClients()[0]
-		client.Roles = append(client.Roles, pb.Role_ROLE_CANARY)
-	})
+// addCanaryRole makes the only client a canary.
+func addCanaryRole(source *pb.Genesis) {
+	client := source.GetConfiguration().GetClients()[0]
+	client.Roles = append(client.Roles, pb.Role_ROLE_CANARY)
 }
 
 // judgeProposal has endorsers endorse a new proposal on resource, and all others reject it.
@@ -58,7 +56,7 @@ func (h *harness) requireRejected(signed *pb.SignedAction, cause string) {
 }
 
 func TestCanaryAuthorizesNothing(t *testing.T) {
-	h := newCanaryHarness(t)
+	h := newHarness(t, addCanaryRole)
 	result := h.judgeProposal("edge", everyone)
 	requireEqual(t, "canary_outcome", h.requireDecision(result, pb.Outcome_OUTCOME_CANARY, 0).GetCanaryOutcome(), committed)
 	forged := proto.CloneOf(result.Entries[0].Entry)
@@ -77,7 +75,7 @@ func TestCanaryAuthorizesNothing(t *testing.T) {
 }
 
 func TestCanariesWaitForAllVotesAndKeepTheirOrder(t *testing.T) {
-	h := newCanaryHarness(t)
+	h := newHarness(t, addCanaryRole)
 	first, second := h.startVoting("first", "edge"), h.startVoting("second", "core")
 	h.queueVote(everyone.Subtract(firstLineage), first, newRejection("/0"))
 	h.queueVote(everyone, second, newRejection("/0"))
@@ -91,8 +89,21 @@ func TestCanariesWaitForAllVotesAndKeepTheirOrder(t *testing.T) {
 	requireEqual(t, "first key", h.entries[0].Entry.GetDecision().GetSignedProposal().GetProposal().GetIdempotencyKey(), "first")
 }
 
+func TestCanaryIsJudgedBeyondItsPanel(t *testing.T) {
+	h := startHarness(t, newPanelFixture(validatorCount, addCanaryRole))
+	id := h.startVoting("key", "edge")
+	members := h.requirePending(id).GetPanel().Members
+	h.queueVote(members, id, newEndorsement("/0"))
+	h.executeBlock(0)
+	for validator := range everyone.All() {
+		requireEqual(t, "IsAskedOf", h.requirePending(id).IsAskedOf(validator), true)
+	}
+	h.queueVote(everyone.Subtract(members), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	requireEqual(t, "canary_outcome", h.requireDecision(h.executeBlock(0), pb.Outcome_OUTCOME_CANARY, 0).GetCanaryOutcome(), committed)
+}
+
 func TestFlippedLineageSuspendsUntilResumed(t *testing.T) {
-	h := newCanaryHarness(t)
+	h := newHarness(t, addCanaryRole)
 	for index := range 20 {
 		h.judgeProposal(fmt.Sprint("byzantine-", index), validatorset.New(0, 8, 16, 24, 32))
 		h.judgeProposal("repeated", firstLineage)

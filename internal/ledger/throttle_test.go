@@ -34,7 +34,7 @@ func TestProbingClientIsThrottledUntilItsCountsDecay(t *testing.T) {
 }
 
 func TestBusyClientAndCanaryAreNotThrottled(t *testing.T) {
-	for h, refusedCount := range map[*harness]int{newHarness(t): 200, newCanaryHarness(t): 500} {
+	for h, refusedCount := range map[*harness]int{newHarness(t): 200, newHarness(t, addCanaryRole): 500} {
 		h.refuseBurst(500, refusedCount)
 		h.admitProposal("next", "edge")
 	}
