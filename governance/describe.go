@@ -60,6 +60,10 @@ func describeOperation(operation *pb.Operation) string {
 		return fmt.Sprintf("Register attestor %q with key %s.", body.RegisterAttestor.GetName(), formatKey(body.RegisterAttestor.GetPublicKey()))
 	case *pb.Operation_RevokeAttestor:
 		return fmt.Sprintf("Revoke attestor %q: its attestations are refused, and pending proposals whose policy accepts them escalate.", body.RevokeAttestor)
+	case *pb.Operation_PlaceHold:
+		return fmt.Sprintf("Place legal hold %q: entry %d and all later ones are not deleted.", body.PlaceHold.GetName(), body.PlaceHold.GetFirstIndex())
+	case *pb.Operation_ReleaseHold:
+		return fmt.Sprintf("Release legal hold %q: entries beyond the retention period are deleted for good.", body.ReleaseHold)
 	case *pb.Operation_Quarantine:
 		return fmt.Sprintf("Quarantine %q: its votes and confirmations are ignored.", body.Quarantine)
 	case *pb.Operation_Release:

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -66,6 +67,17 @@ var operationFlags = []operationFlag{
 	{"judge-version", "switch a lineage's judges: `LINEAGE=VERSION`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
 		lineage, version, err := splitAssignment(value)
 		return &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: lineage, Version: version}}}, err
+	}},
+	{"release-hold", "end the legal hold `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_ReleaseHold{ReleaseHold: name}}, nil
+	}},
+	{"place-hold", "keep an entry and all later ones beyond the retention period: `NAME=INDEX`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		name, digits, _ := strings.Cut(value, "=")
+		index, err := strconv.ParseUint(digits, 10, 64)
+		if err != nil {
+			return nil, newUsageError("--place-hold is %q, expected NAME=INDEX", value)
+		}
+		return &pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: name, FirstIndex: index}}}, nil
 	}},
 	{"resume", "end the suspension of `DOMAIN`", func(_ *changeFlags, state governance.State, domain string) (*pb.Operation, error) {
 		if record := state.FindSuspension(domain); record != nil {

@@ -150,6 +150,9 @@ func (app *application) printGovernanceStatus(state governance.State) error {
 	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "configuration %d\n  operators:\t%d of %q\n", state.Log.Sequence, configuration.GetOperators().GetThreshold(), operators)
 	fmt.Fprintf(table, "  judge versions:\t%q\n  quarantined:\t%q\n", slices.Compact(slices.Sorted(slices.Values(versions))), quarantined)
+	for _, hold := range configuration.GetLegalHolds() {
+		fmt.Fprintf(table, "  legal hold:\t%q from entry %d\n", hold.GetName(), hold.GetFirstIndex())
+	}
 	fmt.Fprintf(table, "  attestors:\t%q\n  clients:\t%d\n\n  DOMAIN\tREVISION\tSTATE\n", attestors, len(configuration.GetClients()))
 	for _, domain := range domains {
 		fmt.Fprintf(table, "  %s\t%d\t%s\n", escapeText(domain.Domain), state.Log.FindDomain(domain.Domain).Policy.Source.GetRevision(), domain.State)

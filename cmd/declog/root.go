@@ -63,6 +63,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newSubmitCommand(app),
 		newGetCommand(app),
 		newLogCommand(app),
+		newSearchCommand(app),
 		newExplainCommand(app),
 		newRecountCommand(app),
 		newAuditCommand(app),

@@ -28,25 +28,46 @@ type statusReport struct {
 }
 
 type validatorStatus struct {
-	Epoch                  uint64   `json:"epoch"`
-	EpochEnding            bool     `json:"epoch_ending"`
-	MissingShards          uint64   `json:"missing_shards"`
-	Endpoint               string   `json:"endpoint"`
-	Error                  string   `json:"error,omitempty"`
-	Name                   string   `json:"name"`
-	Ready                  bool     `json:"ready"`
-	HistoryComplete        bool     `json:"history_complete"`
-	Term                   uint64   `json:"term"`
-	Leader                 string   `json:"leader"`
-	Height                 uint64   `json:"height"`
-	LogSize                uint64   `json:"log_size"`
-	LedgerTimeMs           int64    `json:"ledger_time_ms"`
-	PendingProposals       uint64   `json:"pending_proposals"`
-	UnresponsiveValidators []string `json:"unresponsive_validators,omitempty"`
-	StoredBytes            uint64   `json:"stored_bytes"`
-	MaxRSSBytes            uint64   `json:"max_rss_bytes"`
+	Epoch                  uint64        `json:"epoch"`
+	EpochEnding            bool          `json:"epoch_ending"`
+	MissingShards          uint64        `json:"missing_shards"`
+	Endpoint               string        `json:"endpoint"`
+	Error                  string        `json:"error,omitempty"`
+	Name                   string        `json:"name"`
+	Ready                  bool          `json:"ready"`
+	HistoryComplete        bool          `json:"history_complete"`
+	Term                   uint64        `json:"term"`
+	Leader                 string        `json:"leader"`
+	Height                 uint64        `json:"height"`
+	LogSize                uint64        `json:"log_size"`
+	LedgerTimeMs           int64         `json:"ledger_time_ms"`
+	PendingProposals       uint64        `json:"pending_proposals"`
+	UnresponsiveValidators []string      `json:"unresponsive_validators,omitempty"`
+	StoredBytes            uint64        `json:"stored_bytes"`
+	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
+	Archive                archiveStatus `json:"archive"`
 
 	drift []*pb.DriftStatus
+}
+
+type archiveStatus struct {
+	SealedLogSize      uint64 `json:"sealed_log_size"`
+	FirstRetainedIndex uint64 `json:"first_retained_index"`
+	MissingSegments    uint64 `json:"missing_segments"`
+	HotBytes           uint64 `json:"hot_bytes"`
+	HotWindowBytes     uint64 `json:"hot_window_bytes"`
+	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
+	ObjectStoreError   string `json:"object_store_error,omitempty"`
+}
+
+func convertArchiveStatus(status *pb.ArchiveStatus) archiveStatus {
+	if status == nil {
+		return archiveStatus{}
+	}
+	return archiveStatus{
+		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, MissingSegments: status.MissingSegments,
+		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
+	}
 }
 
 func newStatusCommand(app *application) *cobra.Command {
@@ -88,6 +109,7 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 				UnresponsiveValidators: status.GetUnresponsiveValidators(),
 				Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
 				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(), drift: status.GetDrift(),
+				Archive: convertArchiveStatus(status.GetArchive()),
 			}
 			if err != nil {
 				report.Validators[index].Error = err.Error()
@@ -125,6 +147,10 @@ func (app *application) printStatus(report statusReport) error {
 			state = "changing membership"
 		case !validator.Ready:
 			state = "recovering"
+		case validator.Archive.ObjectStoreError != "":
+			state = "ready, object store failed: " + escapeText(validator.Archive.ObjectStoreError)
+		case validator.Archive.MissingSegments > 1: // The latest one is often still on its way.
+			state = fmt.Sprintf("ready, restoring history: %d segments left", validator.Archive.MissingSegments)
 		case validator.MissingShards > 0:
 			state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
 		case !validator.HistoryComplete:

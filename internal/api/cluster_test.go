@@ -46,9 +46,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newFixture(isSimulation bool) *genesistest.Fixture {
+func newFixture(isSimulation bool, edits ...func(*pb.Genesis)) *genesistest.Fixture {
 	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
 		source.Simulation = isSimulation
+		for _, edit := range edits {
+			edit(source)
+		}
 		source.Configuration.Parameters.MaxBundleBytes = maxBundleBytes
 		source.Configuration.Parameters.MaxPendingPerIngress = maxPendingPerIngress
 		for _, added := range singleRoleClients {
@@ -85,7 +88,11 @@ func findFreeAddresses(count int) []string {
 
 // startCluster runs the first runningCount validators, and waits until they are ready if all run.
 func startCluster(t *testing.T, runningCount int) *testCluster {
-	fixture, directory, addresses := newFixture(true), t.TempDir(), findFreeAddresses(8)
+	return startClusterWith(t, newFixture(true), runningCount, 0)
+}
+
+func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount int, hotBytes uint64) *testCluster {
+	directory, addresses := t.TempDir(), findFreeAddresses(8)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var nodes sync.WaitGroup
 	t.Cleanup(func() { cancel(); nodes.Wait() })
@@ -100,6 +107,7 @@ func startCluster(t *testing.T, runningCount int) *testCluster {
 	for index, validator := range fixture.Log.Validators[:runningCount] {
 		config := node.Config{
 			Genesis: genesisPath, KeyFile: filepath.Join(directory, validator.GetName()+".key"), DataDirectory: "data",
+			Archive:   node.ArchiveConfig{HotWindowBytes: hotBytes},
 			APIListen: addresses[index], PeerListen: addresses[4+index], Peers: peers,
 		}
 		if err := signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]); err != nil {

@@ -29,7 +29,7 @@ const (
 
 const (
 	// maxStepItems entries and blocks take a few milliseconds.
-	maxStepItems  = 256
+	maxStepItems  = 512
 	readAheadSize = 64
 )
 

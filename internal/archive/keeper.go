@@ -16,6 +16,8 @@ const (
 	maxProbeInterval = 10 * time.Second
 	// checkPause paces the checks that find an object in place.
 	checkPause = 5 * time.Millisecond
+	// maxScrubAttempts keeps one object from holding up the scrub of the others.
+	maxScrubAttempts = 60
 )
 
 // numberRange is a half-open range of segment numbers or entry indexes.
@@ -50,6 +52,10 @@ type keeper struct {
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
+	retryAt              time.Duration
+	// corrupt holds the objects that this pass of the scrub has found corrupt and has not restored.
+	corrupt           numberRange
+	scrubFailureCount int
 
 	scrubNumber         uint64
 	scrubAt, nextPassAt time.Duration
@@ -67,7 +73,7 @@ func newKeeper(service *Service, progress *pb.ArchiveProgress) *keeper {
 
 func (k *keeper) addUnverified(added numberRange) { k.unverified = k.unverified.join(added) }
 
-func (k *keeper) getUnverified() numberRange { return k.unverified.join(k.deferred) }
+func (k *keeper) getUnverified() numberRange { return k.unverified.join(k.deferred).join(k.corrupt) }
 
 func (k *keeper) advance() {
 	if k.isBusy {
@@ -83,9 +89,9 @@ func (k *keeper) advance() {
 		k.pruneDirectory(firstNumber)
 	case !k.unverified.isEmpty():
 		k.sweepSegment(k.unverified.first)
-	case !k.deferred.isEmpty():
+	case !k.deferred.isEmpty() && now >= k.retryAt:
 		k.unverified, k.deferred = k.deferred, numberRange{}
-		k.resumeAfter(retryDelay)
+		k.resumeAfter(0)
 	case !stored.isEmpty() && now >= k.probeAt:
 		k.probeAt = now + min(maxProbeInterval, k.config.ScrubInterval)
 		k.probeBucket(stored)
@@ -141,7 +147,7 @@ func (k *keeper) sweepSegment(number uint64) {
 			k.resumeAfter(checkPause)
 			return
 		}
-		k.deferred = k.deferred.join(numberRange{number, number + 1})
+		k.deferred, k.retryAt = k.deferred.join(numberRange{number, number + 1}), k.config.Scheduler.GetElapsed()+2*retryDelay
 		k.resumeAfter(retryDelay)
 	}
 	k.inspectObject(number, k.checkTrailer, func(segment *pb.Segment, err error) {
@@ -169,7 +175,9 @@ func (k *keeper) probeBucket(stored numberRange) {
 func (k *keeper) scrubSegment(stored numberRange) {
 	now := k.config.Scheduler.GetElapsed()
 	if k.scrubNumber >= stored.end {
-		k.scrubNumber, k.scrubAt = 0, max(k.nextPassAt, now+retryDelay)
+		if k.scrubNumber, k.scrubAt = 0, max(k.nextPassAt, now+retryDelay); !k.corrupt.isEmpty() {
+			k.scrubNumber, k.scrubAt, k.corrupt = k.corrupt.first, now+retryDelay, numberRange{}
+		}
 		k.nextPassAt = k.scrubAt + k.config.ScrubInterval
 		k.resumeAfter(0)
 		return
@@ -178,10 +186,10 @@ func (k *keeper) scrubSegment(stored numberRange) {
 	var size uint64
 	finish := func(err error) {
 		k.scrubAt = k.config.Scheduler.GetElapsed() + getTransferTime(size, k.config.ScrubRate)
-		if err != nil {
+		if k.scrubFailureCount++; err != nil && k.scrubFailureCount < maxScrubAttempts {
 			k.scrubAt += retryDelay
 		} else {
-			k.scrubNumber++
+			k.scrubNumber, k.scrubFailureCount = k.scrubNumber+1, 0
 		}
 		k.resumeAfter(checkPause)
 	}
@@ -202,7 +210,14 @@ func (k *keeper) scrubSegment(stored numberRange) {
 			finish(nil)
 		} else {
 			// The object stays until its replacement is ready, because most of its rows are still of use.
-			k.restoreObject(segment, finish)
+			earlier := k.corrupt
+			k.corrupt = earlier.join(numberRange{segment.GetNumber(), segment.GetNumber() + 1})
+			k.restoreObject(segment, func(err error) {
+				if err == nil || k.scrubFailureCount+1 < maxScrubAttempts {
+					k.corrupt = earlier
+				}
+				finish(err)
+			})
 		}
 	})
 }

@@ -80,9 +80,6 @@ func (b *s3Bucket) Get(key string) ([]byte, error) {
 
 func (b *s3Bucket) GetRange(key string, offset, length uint64) ([]byte, error) {
 	var options minio.GetObjectOptions
-	if length == 0 || offset > 1<<62 {
-		return nil, io.ErrUnexpectedEOF
-	}
 	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ const (
 	// lagSampleCount calls of Advance pass before the builder reads what was finalized, so that late shards can arrive.
 	lagSampleCount = 8
 	// stepPause keeps a builder that is behind from occupying a core.
-	stepPause = 2 * time.Millisecond
+	stepPause = time.Millisecond
 	// uploadStaggerRate, in bytes per second, spreads the uploads of one segment by all validators over time.
 	uploadStaggerRate = 400 << 20
 	maxUploadDelay    = 3 * time.Second

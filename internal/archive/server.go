@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -52,7 +53,8 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	scheduler, quota := s.config.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
 	maxLength := max(2*s.config.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
-	if quota.queuedCount >= maxQueuedReads || quota.paidUntil > now+readBurstTime || request.GetLength() > maxLength || request.GetShardCount() == 0 {
+	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
+	if !isValid || quota.queuedCount >= maxQueuedReads || quota.paidUntil > now+readBurstTime {
 		if peer == s.config.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {

@@ -53,8 +53,8 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 		digest := hashSegment(encoded)
 		if a.addAcknowledgement(int(record.Ballot.GetValidator()), digest); l.isDurable(segment, digest) {
 			segment.SealedAtMs = l.timeMs
-			kept := slices.DeleteFunc(slices.Clone(a.catalog), func(other *pb.Segment) bool { return other.GetNumber() >= segment.GetSubtreeFirstNumber() })
-			a.catalog, a.acknowledgements = append(kept, segment), nil
+			a.catalog = slices.DeleteFunc(slices.Clone(a.catalog), func(other *pb.Segment) bool { return other.GetNumber() >= segment.GetSubtreeFirstNumber() })
+			a.catalog, a.acknowledgements = append(a.catalog, segment), nil
 			l.pruneCatalog()
 		}
 	}

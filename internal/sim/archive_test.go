@@ -64,10 +64,10 @@ func (n *node) readObjects() map[string]string {
 	return objects
 }
 
-// runUntilEvicted waits until no running node has the first entry on its disk.
-func (s *simulation) runUntilEvicted() {
+// runUntilEvicted waits until none of nodes has the first entry on its disk.
+func (s *simulation) runUntilEvicted(nodes []*node) {
 	s.runUntil(3*time.Minute, time.Second, func() error {
-		for _, n := range s.listHonestNodes() {
+		for _, n := range nodes {
 			if _, err := n.process.readEntry(0); err == nil {
 				return fmt.Errorf("%v still has entry 0; its status is {%v}", n, n.getArchiveStatus())
 			}
@@ -121,7 +121,7 @@ func TestLossOfDisksAndObjectStores(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, retention: longRetention})
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
-		s.runUntilEvicted()
+		s.runUntilEvicted(s.nodes)
 		stopLoad()
 		for victims := range slices.Chunk(s.nodes, 2) {
 			survivor, original := s.listOthers(victims)[0], victims[0].readObjects()

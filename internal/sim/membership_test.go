@@ -244,7 +244,7 @@ func TestArchiveSurvivesTheReplacementOfEveryValidator(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 5)
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
-		s.runUntilEvicted()
+		s.runUntilEvicted(s.listHonestNodes())
 		s.operator.changeMembership(spares[4:], nil)
 		s.runUntilHandedOver()
 		for index, entering := range [][]*node{spares[:1], nil, spares[1:2], spares[2:3]} {

@@ -43,7 +43,9 @@ func (s *Store) AppendShard(shard *pb.Shard) {
 		s.recordFailure(fmt.Errorf("append shard: shard_root: %w", err))
 		return
 	}
-	s.putRecordKey(keyShard, root, s.appendMessage(kindShard, root, shard))
+	appended := s.appendMessage(kindShard, root, shard)
+	s.putRecordKey(keyShard, root, appended)
+	s.recentShards.putLocation(root, appended)
 }
 
 // AppendRationale buffers a judge's free text under its digest.

@@ -85,7 +85,7 @@ func (s *Store) findKey(kind keyKind, digest signing.Digest) (indexValue, error)
 		searchOrder = slices.All(partitions)
 	}
 	for _, searched := range searchOrder {
-		value, isFound, err := s.findValue(kind, makePartitionKey(searched.Number, key))
+		value, isFound, err := s.findValue(makePartitionKey(searched.Number, key))
 		if err != nil {
 			return indexValue{}, fmt.Errorf("look up %s: %w", digest, err)
 		} else if isFound {
@@ -96,14 +96,10 @@ func (s *Store) findKey(kind keyKind, digest signing.Digest) (indexValue, error)
 }
 
 // findValue returns the smallest value in the buffer and the index.
-func (s *Store) findValue(kind keyKind, key indexKey) (indexValue, bool, error) {
+func (s *Store) findValue(key indexKey) (indexValue, bool, error) {
 	s.mutex.Lock()
 	buffered, isBuffered := s.keys.values[key]
-	isLatest := isBuffered && kind == keyShard && s.unindexedSegments <= s.window.Partitions[0].FirstSegment
 	s.mutex.Unlock()
-	if isLatest {
-		return buffered, true, nil
-	}
 	stored, isStored, err := s.index.findValue(key)
 	if isStored && (!isBuffered || isLess(stored, buffered)) {
 		return stored, true, err

@@ -65,16 +65,28 @@ func (s *Store) findEntry(kind keyKind, digest signing.Digest) (uint64, error) {
 
 func (s *Store) readKeyedRecord(key keyKind, kind recordKind, digest signing.Digest) ([]byte, error) {
 	return runRead(s, func() ([]byte, error) {
+		s.mutex.Lock()
+		recent, isRecent := s.recentShards.findLocation(digest)
+		s.mutex.Unlock()
+		if isRecent {
+			if content, err := s.readContent(recent, kind, digest); err == nil {
+				return content, nil
+			}
+		}
 		value, err := s.findKey(key, digest)
 		if err != nil {
 			return nil, err
 		}
-		payload, err := s.log.readPayload(invertAddress(decodeLocation(value[:])), kind)
-		if err != nil {
-			return nil, markCorrupt(err)
-		}
-		return cutKey(payload, digest[:])
+		return s.readContent(invertAddress(decodeLocation(value[:])), kind, digest)
 	})
+}
+
+func (s *Store) readContent(target location, kind recordKind, digest signing.Digest) ([]byte, error) {
+	payload, err := s.log.readPayload(target, kind)
+	if err != nil {
+		return nil, markCorrupt(err)
+	}
+	return cutKey(payload, digest[:])
 }
 
 func (s *Store) getProgress() (height, logSize uint64) {

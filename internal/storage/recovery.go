@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,7 +69,7 @@ func (r *logRecovery) scanSegments() (nextSegment uint32, err error) {
 	}
 	start := r.base.ScanStart
 	if r.base.Generation == 0 { // No manifest says which segments were evicted.
-		numbers, err := r.store.log.directory.listFileNumbers()
+		numbers, err := r.store.log.directory.listFilesBelow(math.MaxUint32)
 		if err != nil {
 			return 0, err
 		} else if len(numbers) > 0 {

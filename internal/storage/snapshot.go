@@ -39,7 +39,7 @@ func (s *Store) writeSnapshot(height, logSize uint64, parts [][]byte) error {
 	if err := s.snapshots.writeSnapshot(captured, parts); err != nil {
 		return err
 	}
-	if err := s.removeEvicted(previous.Window); err != nil {
+	if err := s.removeEvicted(previous); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -25,12 +25,8 @@ var (
 	ErrClosed = errors.New("storage is closed")
 )
 
-// The latest written slots and keys stay in memory, three of each per entry. The keys spare the archive an index
-// lookup for each shard.
-const (
-	cachedSlotCount = 3 * 2048
-	cachedKeyCount  = 3 * 8192
-)
+// cachedSlotCount is the number of written slots that stay in memory: three per entry.
+const cachedSlotCount = 3 * 2048
 
 // storedBlock describes a block above the latest snapshot.
 type storedBlock struct {
@@ -70,6 +66,7 @@ type Store struct {
 	safety            []byte // the latest encoded pb.SafetyState; nil if there is none
 	slots             writeBuffer[slotID, slotValue]
 	keys              writeBuffer[indexKey, indexValue]
+	recentShards      recentShards
 	keyScratch        indexKey
 	entryGaps         gapSet
 	blockGaps         gapSet
@@ -159,7 +156,7 @@ func (s *Store) flushDerived() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.slots.markWritten(len(slots), cachedSlotCount)
-		s.keys.markWritten(len(keys), cachedKeyCount)
+		s.keys.markWritten(len(keys), 0)
 		return nil
 	})
 }

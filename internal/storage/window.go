@@ -20,6 +20,9 @@ const (
 	admissionThreshold = 7
 )
 
+// minRemovedSegments log segments are deleted per snapshot, in addition to twice as many as were written.
+const minRemovedSegments = 4
+
 // Position is a prefix of history: the entries below Index and the blocks below Height.
 type Position struct{ Index, Height uint64 }
 
@@ -159,40 +162,54 @@ func (s *Store) findEvictedNode(node compact.NodeID) []byte {
 	return nil
 }
 
-// removeEvicted deletes the files and keys below a window that both remaining manifests have passed.
+// removeEvicted deletes files and keys below the window of previous, the older of the two remaining manifests.
+// It spreads the log segments over several snapshots, because deleting gigabytes at once delays the log's syncs.
 // The caller holds s.snapshotMutex.
-func (s *Store) removeEvicted(w window) error {
+func (s *Store) removeEvicted(previous *manifest) error {
+	w := previous.Window
 	if w.Evicted.End == nil || w.Partitions[0].Number <= s.removedPartitionCount {
 		return nil
 	}
+	defer s.files.close() // An open descriptor would keep the disk space.
+	numbers, err := s.log.directory.listFilesBelow(uint64(w.Partitions[0].FirstSegment))
+	maxCount := minRemovedSegments + 2*int(s.snapshots.current.LogEnd.getSegment()-previous.LogEnd.getSegment())
+	if err == nil {
+		err = s.log.directory.removeFiles(numbers[:min(len(numbers), maxCount)])
+	}
+	if err != nil || len(numbers) > maxCount {
+		return err
+	}
+	s.removedPartitionCount = w.Partitions[0].Number
+	return s.removeDerived(*w.Evicted.End, w.Partitions[0].Number)
+}
+
+func (s *Store) removeDerived(end Position, firstPartition uint32) error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	defer s.files.close() // An open descriptor would keep the disk space.
-	end := *w.Evicted.End
 	firstSlots := [tableCount]uint64{
 		entryTable: end.Index, blockTable: end.Height, nodeTable: getNodeSlot(compact.NewNodeID(0, end.Index)).getNumber(),
 	}
 	for id, firstSlot := range firstSlots {
-		if err := s.tables[id].directory.removeFilesBelow(firstSlot / slotsPerFile); err != nil {
+		numbers, err := s.tables[id].directory.listFilesBelow(firstSlot / slotsPerFile)
+		if err == nil {
+			err = s.tables[id].directory.removeFiles(numbers)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if err := s.log.directory.removeFilesBelow(uint64(w.Partitions[0].FirstSegment)); err != nil {
-		return err
-	}
-	if err := s.index.removeBelow(makePartitionKey(w.Partitions[0].Number, indexKey{})); err != nil {
+	if err := s.index.removeBelow(makePartitionKey(firstPartition, indexKey{})); err != nil {
 		return fmt.Errorf("delete index keys: %w", err)
 	}
-	s.removedPartitionCount = w.Partitions[0].Number
 	return nil
 }
 
-// listFileNumbers returns the numbered files in ascending order.
-func (d directory) listFileNumbers() ([]uint64, error) {
+// listFilesBelow returns the numbered files below end, in ascending order.
+func (d directory) listFilesBelow(end uint64) ([]uint64, error) {
 	names, err := d.fs.List(d.path)
 	var numbers []uint64
 	for _, name := range names {
-		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil && number < end {
 			numbers = append(numbers, number)
 		}
 	}
@@ -200,12 +217,11 @@ func (d directory) listFileNumbers() ([]uint64, error) {
 	return numbers, err
 }
 
-func (d directory) removeFilesBelow(end uint64) error {
-	numbers, err := d.listFileNumbers()
+func (d directory) removeFiles(numbers []uint64) error {
 	for _, number := range numbers {
-		if err == nil && number < end {
-			err = d.fs.Remove(d.getPath(formatFileNumber(number)))
+		if err := d.fs.Remove(d.getPath(formatFileNumber(number))); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

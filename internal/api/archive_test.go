@@ -1,0 +1,87 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const tinyHotBytes = 512 << 10
+
+// shrinkArchive lets validators delete local data a few seconds after its decision.
+func shrinkArchive(source *pb.Genesis) {
+	parameters := source.GetConfiguration().GetParameters()
+	parameters.MaxProposalLifetimeMs, parameters.EvidenceTimeoutMs, parameters.SnapshotIntervalBlocks = 4000, 1000, 8
+	parameters.Archive = &pb.ArchiveParameters{SegmentBytes: 16 << 10, IdempotencyWindowMs: 1, RetentionMs: time.Hour.Milliseconds()}
+}
+
+// submitUntilEvicted submits until no validator has the decision in its index, and returns all new decisions.
+func (c *testCluster) submitUntilEvicted(t *testing.T, evicted *verify.Decision) (decisions []*verify.Decision) {
+	for _, endpoint := range c.endpoints {
+		service := connectAs(t, genesistest.ClientName, endpoint)
+		for {
+			err := getError(service.GetDecision(c.ctx, selectProposal(evicted.ProposalID[:])))
+			if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), "Search covers earlier entries") {
+				break
+			}
+			decisions = append(decisions, must(c.client.Submit(c.ctx, c.newRequest(uint64(100+len(decisions)), workload.Valid))))
+		}
+	}
+	return decisions
+}
+
+func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	requests := []client.Request{c.newRequest(0, workload.Valid), c.newRequest(1, workload.Harmful)}
+	committed, refused := must(c.client.Submit(c.ctx, requests[0])), must(c.client.Submit(c.ctx, requests[1]))
+	later := c.submitUntilEvicted(t, refused)
+
+	var group errgroup.Group
+	for position, decision := range []*verify.Decision{committed, refused} {
+		group.Go(func() error {
+			full := must(c.client.GetFullCertificate(c.ctx, must(c.client.GetByID(c.ctx, decision.ProposalID))))
+			if !proto.Equal(full.Entry, decision.Entry) || !slices.EqualFunc(full.Certificate.GetEvidence().GetContents(), requests[position].Bundle.Contents, bytes.Equal) {
+				return fmt.Errorf("the full certificate of entry %d has another entry or other evidence", decision.Index)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Error(err)
+	}
+	readCount := 0
+	for decision, err := range c.client.ReadLog(c.ctx, 0) {
+		if readCount++; err != nil {
+			t.Fatalf("reading entry %d: %v, %v", readCount-1, decision, err)
+		}
+	}
+	var indexes []uint64
+	query := &pb.SearchQuery{Client: genesistest.ClientName, Resource: requests[1].Change.GetResource(), Outcome: pb.Outcome_OUTCOME_REFUSED}
+	for decision, err := range c.client.Search(c.ctx, query, 0) {
+		indexes = append(indexes, must(decision, err).Index)
+	}
+	if readCount < len(later) || !slices.Equal(indexes, []uint64{refused.Index}) {
+		t.Errorf("read %d of %d entries, and found %v, expected [%d]", readCount, len(later)+2, indexes, refused.Index)
+	}
+
+	proposer := connectAs(t, "proposer", c.endpoints[0])
+	requireCode(t, "search for another client", getError(proposer.Search(c.ctx, &pb.SearchRequest{Query: query})), connect.CodePermissionDenied)
+	requireCode(t, "short ID", getError(proposer.Search(c.ctx, &pb.SearchRequest{Query: &pb.SearchQuery{ProposalId: []byte{1}}})), connect.CodeInvalidArgument)
+	if own := must(proposer.Search(c.ctx, &pb.SearchRequest{})); len(own.GetCertificates()) > 0 {
+		t.Errorf("a proposer without entries found %d", len(own.GetCertificates()))
+	}
+}

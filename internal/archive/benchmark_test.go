@@ -1,0 +1,179 @@
+package archive
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+var maxEntryCount = flag.Int("archive.entries", 1_000_000, "log size at which BenchmarkHistory ends")
+
+func getProcessTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc) / (1 << 20)
+}
+
+func measureDirectory(path string) (size int64) {
+	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() { // A compaction may delete the file.
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
+
+// restart does what a replica does with its own data at a start, and returns the time that took.
+func (n *testNode) restart() time.Duration {
+	progress := callOnLoop(n, n.service.GetProgress)
+	n.stop()
+	start := time.Now()
+	recovered := n.openStore()
+	restored, _, err := ledger.Restore(n.fixture.Log, recovered.SnapshotParts)
+	requireNoError(n.t, err)
+	for _, block := range recovered.Blocks {
+		n.finalizeBlock(block, restored.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload())))
+	}
+	n.startService(progress)
+	if !bytes.Equal(restored.GetCheckpoint().GetLogRoot(), n.ledger.GetCheckpoint().GetLogRoot()) {
+		n.t.Fatalf("restarted at checkpoint {%v}, expected {%v}", restored.GetCheckpoint(), n.ledger.GetCheckpoint())
+	}
+	return time.Since(start)
+}
+
+// measureLatency returns the median and the 99th percentile of reads of random indexes below endIndex.
+func measureLatency(t testing.TB, endIndex uint64, readIndex func(uint64) error) string {
+	const readCount = 300
+	latencies := make([]time.Duration, readCount)
+	for position := range latencies {
+		start := time.Now()
+		requireNoError(t, readIndex(rand.Uint64N(endIndex)))
+		latencies[position] = time.Since(start).Round(100 * time.Microsecond)
+	}
+	slices.Sort(latencies)
+	return fmt.Sprintf("p50 %v p99 %v", latencies[readCount/2], latencies[readCount*99/100])
+}
+
+func (n *testNode) checkReceipt(index uint64) error {
+	_, err := n.readReceipt(index, n.ledger.GetCheckpoint())
+	return err
+}
+
+func (c *cluster) setDelays(network, bucket time.Duration) {
+	c.networkDelay.Store(int64(network))
+	for _, n := range c.nodes {
+		n.bucket.delay.Store(int64(bucket))
+	}
+}
+
+// BenchmarkHistory grows one log with the ledger, the stores and the archives of two of four validators, and prints the
+// costs that must not grow with it. Each stop is half a snapshot interval after a snapshot.
+func BenchmarkHistory(b *testing.B) {
+	const attemptsPerBlock, snapshotInterval, maxLagBlocks = 400, 50, 220
+	const measuredBlocks = 25 * snapshotInterval
+	c := newCluster(b, clusterOptions{
+		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: attemptsPerBlock, evidenceBytes: 16, isCompact: true},
+		runningCount:  2, segmentBytes: 16 << 20, hotBytes: 1 << 30, snapshotInterval: snapshotInterval, directory: b.TempDir(),
+	})
+	n := c.nodes[0]
+	for _, millionCount := range []int{1, 3, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100} {
+		if millionCount*1_000_000 > *maxEntryCount {
+			break
+		}
+		c.appendBlocks(millionCount*1_000_000/attemptsPerBlock+snapshotInterval/2-measuredBlocks-int(c.generator.height), maxLagBlocks)
+		start := getProcessTime(b)
+		c.appendBlocks(measuredBlocks, maxLagBlocks)
+		appendTime := (getProcessTime(b) - start) / (measuredBlocks * attemptsPerBlock)
+		for _, running := range c.nodes { // The earlier stops have filled the cache with their reads.
+			running.service.caches.headers.Purge()
+		}
+		heap := measureHeap()
+		restartTimes := []time.Duration{n.restart(), n.restart(), n.restart()}
+		slices.Sort(restartTimes)
+		evictedSize := c.ledger.GetCheckpoint().GetLogSize()
+		for _, err := n.store.GetEntries(evictedSize-1, 1, 0); err == nil && evictedSize > 1000; _, err = n.store.GetEntries(evictedSize-1, 1, 0) {
+			evictedSize -= 1000
+		}
+		fmt.Printf("%s entries %d: append %v, heap %.0f MiB, restart %v, disk %d MiB, objects %d MiB, catalog %d records, cold receipt below %d: %s\n",
+			time.Now().Format(time.TimeOnly), c.ledger.GetCheckpoint().GetLogSize(), appendTime, heap, restartTimes, measureDirectory(n.getPath("data"))>>20,
+			measureDirectory(n.getPath("bucket"))>>20, len(c.ledger.GetCatalog()), evictedSize, measureLatency(b, evictedSize, n.checkReceipt))
+	}
+}
+
+// BenchmarkFullCommittee seals 50 s of peak load on 64 validators, and prints the stored bytes and the read latency.
+func BenchmarkFullCommittee(b *testing.B) {
+	const evidenceBytes = 12_500
+	c := newCluster(b, clusterOptions{
+		workloadShape: workloadShape{validatorCount: 64, attemptsPerBlock: 40, evidenceBytes: evidenceBytes},
+		runningCount:  64, segmentBytes: 16 << 20, hotBytes: 64 << 20, snapshotInterval: 512, directory: b.TempDir(),
+	})
+	c.appendBlocks(2500, 700)
+	var storedBytes uint64
+	for _, segment := range c.ledger.GetCatalog() {
+		storedBytes += 64 * uint64(len(must(c.nodes[0].bucket.Get(c.nodes[0].service.formatOwnKey(segment)))))
+	}
+	sealedSize := c.getSealedSize()
+	fmt.Printf("%d decisions in %d segments: %d bytes each for %d of evidence, which is 64/22 of it plus %d\n",
+		sealedSize, len(c.ledger.GetCatalog()), storedBytes/sealedSize, evidenceBytes+3, storedBytes/sealedSize-(evidenceBytes+3)*64/22)
+
+	n := c.nodes[0]
+	n.eraseDisk()
+	endIndex := c.ledger.GetCatalog()[len(c.ledger.GetCatalog())-1].GetFirstIndex()
+	for _, bucketDelay := range []time.Duration{0, 20 * time.Millisecond} {
+		c.setDelays(time.Millisecond, bucketDelay)
+		readCold := func(readIndex func(uint64) error) string {
+			return measureLatency(b, endIndex, func(index uint64) error {
+				n.service.caches.headers.Purge()
+				n.service.caches.entries.Purge()
+				return readIndex(index)
+			})
+		}
+		fmt.Printf("round trip 2 ms, object store latency %v, empty caches: receipt %s, evidence %s\n", bucketDelay,
+			readCold(n.checkSealedReceipt), readCold(n.checkEvidence))
+	}
+
+	c.setDelays(time.Millisecond, 0)
+	start, cpuStart := time.Now(), getProcessTime(b)
+	c.destroyNodes(c.nodes[:21])
+	c.waitUntilRestored(c.nodes[:21])
+	fmt.Printf("21 destroyed validators restored their objects in %v, with %v of CPU per decision and validator\n",
+		time.Since(start).Round(time.Second), (getProcessTime(b)-cpuStart)/time.Duration(21*sealedSize))
+}
+
+// BenchmarkBuild reports the time that one validator spends per decision to turn its store into an object.
+func BenchmarkBuild(b *testing.B) {
+	c := newCluster(b, clusterOptions{
+		workloadShape: workloadShape{validatorCount: 64, attemptsPerBlock: 40, evidenceBytes: 12_500},
+		runningCount:  1, segmentBytes: 16 << 20, snapshotInterval: 512, directory: b.TempDir(),
+	})
+	c.appendBlocks(200, 700)
+	n := c.nodes[0]
+	for b.Loop() {
+		builder := newBuilder(n.service, 0, Catalog(nil).GetEnd(), 0)
+		for must(builder.advance(n.state.Load().Finalized)) {
+			continue
+		}
+		must(builder.finish([]*pb.Segment{}))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// acknowledgeSegment executes a block with the validators' acknowledgements, and returns the number of sealed segments.
+func (h *harness) acknowledgeSegment(validators validatorset.Set, segment *pb.Segment, stepMs int64) uint64 {
+	for validator := range validators.All() {
+		body := &pb.Ballot{Validator: uint32(validator), Segment: signing.Marshal(segment)}
+		h.extraBallots = append(h.extraBallots, ballot.Sign(h.Log.Committee.Scope, h.Validators[validator], body, nil))
+	}
+	h.executeBlock(stepMs)
+	return h.ledger.archive.getSealedCount()
+}
+
+func newSegment(number uint64, shardCount uint32) *pb.Segment {
+	return &pb.Segment{Number: number, SubtreeFirstNumber: number, ShardCount: shardCount}
+}
+
+func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
+	h, other := newHarness(t), newSegment(0, validatorCount)
+	other.EndIndex = 1
+	for step, test := range []struct {
+		validators    validatorset.Set
+		segment       *pb.Segment
+		expectedCount uint64
+	}{
+		{everyone, newSegment(1, validatorCount), 0},
+		{newSpan(0, 42), newSegment(0, validatorCount), 0},
+		{newSpan(0, 42), newSegment(0, validatorCount), 0},
+		{newSpan(42, 64), other, 0},
+		{newSpan(63, 64), newSegment(0, validatorCount), 1},
+		{everyone, other, 1},
+		// Of a committee of 100, any 34 shards are needed, so 55 must be stored to survive 21 losses.
+		{newSpan(0, 54), newSegment(1, 100), 1},
+		{newSpan(54, 55), newSegment(1, 100), 2},
+	} {
+		if count := h.acknowledgeSegment(test.validators, test.segment, 20); count != test.expectedCount {
+			t.Fatalf("%d segments are sealed after step %d, expected %d", count, step, test.expectedCount)
+		}
+	}
+}
+
+func TestDefaultRetentionIsThreeYears(t *testing.T) {
+	const dayMs = 24 * 3600 * 1000
+	h := newHarness(t)
+	for number, test := range []struct{ stepMs, expectedFirst int64 }{{0, 0}, {(3*365 + 30) * dayMs, 0}, {10 * dayMs, 1}} {
+		h.acknowledgeSegment(everyone, newSegment(uint64(number), validatorCount), test.stepMs)
+		if first := h.ledger.GetCatalog()[0].GetNumber(); first != uint64(test.expectedFirst) {
+			t.Fatalf("the first retained segment is %d after step %d, expected %d", first, number, test.expectedFirst)
+		}
+	}
+}

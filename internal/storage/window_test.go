@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+)
+
+const (
+	windowTestHeight = 200
+	windowTestBytes  = 16 << 10
+)
+
+// runWithFloor stores the heights from firstHeight on, and calls setFloor after each.
+func (h *history) runWithFloor(t *testing.T, store *Store, firstHeight uint64, setFloor func(Position)) {
+	for height := firstHeight; height <= h.getHeight(); height++ {
+		h.appendRound(store, height)
+		h.finalizeBlock(store, height)
+		if number, isFound := store.GetUnsettledPartition(); isFound {
+			store.SettlePartitions(number)
+		}
+		setFloor(Position{h.sizes[height], height + 1})
+		if height%2 == 0 {
+			requireNoError(t, h.saveSnapshot(store, height))
+		}
+	}
+}
+
+func openWindowStore(t *testing.T, fs vfs.FS, openIndex OpenIndexFunc) (*Store, *Recovered) {
+	options := makeOptions(fs, openIndex)
+	options.HotBytes = windowTestBytes
+	return openStore(t, options)
+}
+
+// checkSuffix requires all data from firstHeight on, with proofs and keys.
+func (h *history) checkSuffix(t *testing.T, store *Store, firstHeight uint64) {
+	t.Helper()
+	for height := firstHeight; height <= h.getHeight(); height++ {
+		_, blockErr := store.GetBlock(height)
+		_, shardErr := store.GetShard(makeDigest("shard", height))
+		requireNoError(t, errors.Join(blockErr, shardErr))
+	}
+	for index := h.sizes[firstHeight-1]; index < h.tree.Size(); index++ {
+		hashes, err := store.ProveInclusion(index, h.tree.Size())
+		requireNoError(t, err)
+		requireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, h.tree.Size(), h.tree.LeafHash(index), hashes, h.tree.Hash()))
+		if found, err := store.FindKey(h.entries[index].KeyID); err != nil || found != index {
+			t.Fatalf("FindKey of entry %d returned %d and error %v", index, found, err)
+		}
+	}
+}
+
+func TestEvictionBoundsTheDirectory(t *testing.T) {
+	for name, openIndex := range indexImplementations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, fs := newHistory(windowTestHeight), vfs.NewCrashableMem()
+			store, _ := openWindowStore(t, fs, openIndex)
+			h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, position) })
+			logBytes := 0
+			for _, path := range listFiles(t, fs, testDirectory+"/"+logDirectoryName) {
+				logBytes += len(readFile(t, fs, path))
+			}
+			if usage := store.GetWindowUsage(); usage.IsFull || logBytes > windowTestBytes || store.GetStoredBytes() < 5*windowTestBytes {
+				t.Fatalf("the log has %d bytes after %d were written, and the usage is %+v", logBytes, store.GetStoredBytes(), usage)
+			}
+			if _, isFound, err := store.index.findValue(makePartitionKey(0, store.deriveKey(keyProposal, h.entries[0].ProposalID))); isFound || err != nil {
+				t.Errorf("the index still has a key of the first partition, error %v", err)
+			}
+
+			// The fallback to the previous snapshot needs no deleted file, and the tree's slots below the window are dispensable.
+			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+			flipBit(t, crashed, testDirectory+"/snapshots/"+formatManifestName(store.snapshots.current.Generation), 9)
+			store, recovered := openWindowStore(t, crashed, openIndex)
+			for _, block := range recovered.Blocks {
+				h.finalizeBlock(store, block.GetHeader().GetHeight())
+			}
+			treePath, evictedSize := testDirectory+"/tree/"+formatFileNumber(0), store.window.Evicted.End.Index
+			tree := readFile(t, crashed, treePath)
+			clear(tree[:store.tables[nodeTable].getOffset(2*evictedSize-16)])
+			writeFile(t, crashed, treePath, tree)
+			h.checkSuffix(t, store, windowTestHeight-8)
+			_, entryErr := store.GetEntries(0, 1, 0)
+			_, blockErr := store.GetBlock(1)
+			_, hasEntryGap := store.GetEntryGap()
+			if !errors.Is(entryErr, ErrArchived) || !errors.Is(blockErr, ErrArchived) || hasEntryGap {
+				t.Errorf("evicted data gives %v and %v, and hasEntryGap is %t", entryErr, blockErr, hasEntryGap)
+			}
+		})
+	}
+}
+
+func TestNothingAboveTheFloorIsEvicted(t *testing.T) {
+	const floorHeight = 50
+	h := newHistory(windowTestHeight)
+	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
+	h.runWithFloor(t, store, 1, func(position Position) {
+		if position.Height <= floorHeight {
+			store.SetFloor(position, position)
+		}
+	})
+	h.checkSuffix(t, store, floorHeight)
+	if usage := store.GetWindowUsage(); !usage.IsFull {
+		t.Errorf("usage is %+v, expected a full window", usage)
+	}
+}
+
+func TestOwnOutageFillsTheWindowButNotTheDisk(t *testing.T) {
+	h := newHistory(windowTestHeight)
+	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
+	h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, Position{}) })
+	if usage := store.GetWindowUsage(); usage.UsedBytes > windowTestBytes+64 || usage.UsedBytes < windowTestBytes*3/4 {
+		t.Errorf("usage is %+v, expected nearly all of the window", usage)
+	}
+}
+
+func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
+	h, fs := newHistory(windowTestHeight), vfs.NewMem()
+	store, _ := openWindowStore(t, fs, OpenMemoryIndex)
+	h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, position) })
+	requireNoError(t, store.Close())
+	for _, path := range listFiles(t, fs, testDirectory) {
+		if strings.Contains(path, manifestPrefix) {
+			requireNoError(t, fs.Remove(path))
+		}
+	}
+	if _, recovered := openWindowStore(t, fs, OpenMemoryIndex); recovered.Safety.GetVotedView().GetRound() != windowTestHeight {
+		t.Errorf("recovered safety state {%v}, expected round %d", recovered.Safety, windowTestHeight)
+	}
+}
