@@ -79,6 +79,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newLabelCommand(app),
 		newKeygenCommand(app),
 		newMemberCommand(app),
+		newCapacityCommand(app),
 		newBenchCommand(app),
 		newChaosCommand(app),
 		newEvaluateCommand(app),
