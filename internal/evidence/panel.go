@@ -10,10 +10,11 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-const minCheckerCount = 3
+// spareCheckerCount checkers may be faulty or slow before an attempt has to wait for the other readers' checks.
+const spareCheckerCount = 2
 
-// IsChecker reports whether validator checks the attempt without being asked. An attempt has 2f+1 checkers,
-// at least 3 where the committee allows. They are members of panel, unless that is nil, and among those
+// IsChecker reports whether validator checks the attempt without being asked. An attempt needs f+1 checks and
+// has f+3 checkers where the committee allows. They are members of panel, unless that is nil, and among those
 // consecutive in the leader order, which alternates lineages.
 func IsChecker(log *genesis.Log, panel *policy.Panel, attemptID signing.Digest, validator int) bool {
 	candidates := log.Leaders
@@ -29,7 +30,7 @@ func IsChecker(log *genesis.Log, panel *policy.Panel, attemptID signing.Digest, 
 		}
 	}
 	first := int(binary.BigEndian.Uint32(attemptID[:]) % uint32(len(candidates)))
-	for offset := range max(2*log.ByzantineCount+1, minCheckerCount) {
+	for offset := range log.ByzantineCount + 1 + spareCheckerCount {
 		if candidates[(first+offset)%len(candidates)] == validator {
 			return true
 		}

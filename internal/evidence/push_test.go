@@ -252,11 +252,11 @@ func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
 				lineages[log.Validators[validator].GetLineage()] = true
 			}
 		}
-		if checkerCount != 11 || len(lineages) != 8 {
-			t.Fatalf("attempt %s has %d checkers from %d lineages, expected 11 from 8", id, checkerCount, len(lineages))
+		if checkerCount != 8 || len(lineages) != 8 {
+			t.Fatalf("attempt %s has %d checkers from %d lineages, expected 8 from 8", id, checkerCount, len(lineages))
 		}
 	}
-	if slices.Min(assignmentCounts) < 950 || slices.Max(assignmentCounts) > 1250 {
-		t.Fatalf("assignments per validator are %v, expected about 1100", assignmentCounts)
+	if slices.Min(assignmentCounts) < 690 || slices.Max(assignmentCounts) > 910 {
+		t.Fatalf("assignments per validator are %v, expected about 800", assignmentCounts)
 	}
 }
