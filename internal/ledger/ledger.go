@@ -21,6 +21,9 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// snapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
+const snapshotIntervalEntries = 1 << 15
+
 var rangeFactory = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
 
 // Ledger is the replicated state after the last executed block.
@@ -165,12 +168,18 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	result.Closed = slices.DeleteFunc(result.Closed, isPending)
 	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
 
-	if header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil {
+	if l.isSnapshotDue() {
 		result.Snapshot = l.buildSnapshot()
 	}
 	l.updateCheckpoint(result.Snapshot)
 	result.Checkpoint, l.result = l.checkpoint, nil
 	return result
+}
+
+// isSnapshotDue is called at the end of a block, before the checkpoint is updated.
+func (l *Ledger) isSnapshotDue() bool {
+	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil ||
+		l.frontier.End()/snapshotIntervalEntries != l.checkpoint.GetLogSize()/snapshotIntervalEntries
 }
 
 // updateCheckpoint replaces the checkpoint with that of l.header. snapshot is nil unless that block made one.
