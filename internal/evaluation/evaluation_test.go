@@ -1,0 +1,44 @@
+package evaluation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+)
+
+func TestIndependenceThreshold(t *testing.T) {
+	log := genesistest.New(64, signingtest.Verifier{}).Log
+	weights := log.ListDomains()[0].Rule.Weights
+	// P[Binomial(64, 0.5) > 47] is 3.9e-5 and P[> 46] is 1.1e-4. At 3%, the bound 2q - W > F decides.
+	for rate, expected := range map[float64]uint64{0.5: 5 + 47 + 1, 0.03: 35} {
+		if actual := findIndependenceThreshold(log, weights, rate, 1e-4); actual != expected {
+			t.Errorf("threshold at rate %v is %d, expected %d", rate, actual, expected)
+		}
+	}
+}
+
+func TestOfflineRunSeparatesTheRules(t *testing.T) {
+	report, err := Run(t.Context(), Options{ValidatorCount: 8, HarmfulCount: 200, DriftTrialCount: 1, OnProgress: func(string) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range report.Scenarios {
+		isEvidenceAttack := slices.Contains([]string{"forged attestations", "stale or misbound evidence"}, s.Name)
+		foolsPlainVoting := isEvidenceAttack || s.Name == "disguised domain" || s.Name == "poisoned source"
+		if s.Harmful[ruleDeclog] != 0 || foolsPlainVoting != (s.Harmful[ruleTwoThirds] == s.HarmfulCount) || isEvidenceAttack != (s.Harmful[ruleNoCheck] == s.HarmfulCount) {
+			t.Errorf("%s: the rules %q commit %v of %d harmful changes", s.Name, report.Rules, s.Harmful, s.HarmfulCount)
+		}
+	}
+	if normal := report.Scenarios[0]; normal.Valid[ruleDeclog] != normal.ValidCount {
+		t.Errorf("%d of %d valid changes commit", normal.Valid[ruleDeclog], normal.ValidCount)
+	}
+	if gross := report.Drifts[len(report.Drifts)-1]; gross.SuspendedCount != 1 || gross.HarmfulCommitted == 0 || report.FalseAlarm.SuspensionCount != 0 {
+		t.Errorf("gross drift gives %+v, and no drift %+v", gross, report.FalseAlarm)
+	}
+	if text := report.FormatMarkdown(); !strings.Contains(text, "| disguised domain | 20 | 20 | 20 | 20 | 0 |") {
+		t.Errorf("tables lack the disguised domain:\n%s", text)
+	}
+}
