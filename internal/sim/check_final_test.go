@@ -137,6 +137,15 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 // checkEvidenceIsRetrievable restores the bundle of every entry through a random honest node.
 func (s *simulation) checkEvidenceIsRetrievable() {
 	outstandingCount := 0
+	// A node that restarted with an empty disk has no entry to ask about until it has entered the latest epoch.
+	s.runUntil(repairTimeout, 20*time.Millisecond, func() error {
+		for _, n := range s.listHonestNodes() {
+			if n.process != nil && n.process.epoch.GetEpoch() < s.checker.verifier.GetLatestEpoch().GetEpoch() {
+				return fmt.Errorf("%v is still in epoch %d", n, n.process.epoch.GetEpoch())
+			}
+		}
+		return nil
+	})
 	runningNodes := slices.DeleteFunc(s.listHonestNodes(), func(n *node) bool { return n.process == nil })
 	for _, decision := range s.checker.entries {
 		if decision.Entry.GetDecision() == nil {
