@@ -31,6 +31,10 @@ func wrapTimeout(timeout *pb.Timeout) *pb.ConsensusMessage {
 	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Timeout{Timeout: timeout}}
 }
 
+func wrapCertificates(certificates *pb.CertificateSet, nonce []byte) *pb.ConsensusMessage {
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Update{Update: &pb.CertificateUpdate{Certificates: certificates, Nonce: nonce}}}
+}
+
 func buildComplaintMessage(committee *signing.Committee, term uint64) signing.Digest {
 	return committee.BuildMessage("complaint", encodeUint64(term))
 }

@@ -17,6 +17,8 @@ type peerState struct {
 	isDisconnected bool
 	disconnectedAt time.Duration
 	complainedAt   time.Duration
+	// activeUntil is the time until which the leader expects further votes from the validator.
+	activeUntil time.Duration
 	// ignoredUntil ends the penalty for invalid input, which bounds the CPU time that a peer can waste.
 	ignoredUntil time.Duration
 	// avoidedUntil is the time until which other peers are preferred for block requests.
@@ -99,6 +101,5 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 		return
 	}
 	state.nextUpdateAt = c.now + c.config.BlockInterval
-	update := &pb.CertificateUpdate{Certificates: c.getCertificates(), Nonce: nonce}
-	c.host.Send(peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Update{Update: update}})
+	c.host.Send(peer, wrapCertificates(c.getCertificates(), nonce))
 }

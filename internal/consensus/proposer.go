@@ -6,6 +6,14 @@ import (
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	// minEarlyCertificatePayloadBytes is the payload size from which executing a block takes longer than a broadcast.
+	minEarlyCertificatePayloadBytes = 8 << 10
+	// ignoredStragglerDivisor gives the fraction of the active validators for whose votes the leader does not wait.
+	ignoredStragglerDivisor = 10
 )
 
 // proposer holds the leader's latest proposal of the current term.
@@ -17,6 +25,10 @@ type proposer struct {
 	votes        collector
 	proposedAt   time.Duration
 	retransmitAt time.Duration
+	// voters holds the validators whose vote has arrived, valid or not, before or after the quorum.
+	voters validatorset.Set
+	// stragglerDeadline ends the wait for the votes beyond the quorum.
+	stragglerDeadline time.Duration
 }
 
 func (p *proposer) isCollecting() bool { return p.node != nil && p.node.certificate == nil }
@@ -36,12 +48,24 @@ func (c *Core) advanceProposer() {
 	if !nextView.isAfter(c.voter.votedView) || parent.id != c.highest.id {
 		return
 	}
-	if c.proposer.node != nil && !c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) {
+	if c.proposer.node != nil && (!c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) || c.isAwaitingStragglers()) {
 		return
 	}
 	if checkpoint := c.findCheckpoint(parent, nextView.round); checkpoint != nil {
 		c.proposeBlock(nextView, parent, checkpoint)
 	}
+}
+
+// isAwaitingStragglers reports whether the next proposal should wait for more votes. A host sends its records ahead
+// of its vote, and a decision needs those of more validators than a quorum: a short wait saves it a whole round.
+func (c *Core) isAwaitingStragglers() bool {
+	activeCount := 0
+	for index := range c.peers.states {
+		if c.now < c.peers.states[index].activeUntil {
+			activeCount++
+		}
+	}
+	return c.proposer.voters.Count() < activeCount-activeCount/ignoredStragglerDivisor && !c.checkDeadline(c.proposer.stragglerDeadline)
 }
 
 // getProposalInterval returns the time between the proposal of parent and that of its child.
@@ -96,12 +120,19 @@ func (c *Core) retransmitProposal() {
 
 func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 	p := &c.proposer
-	if !p.isCollecting() || !bytes.Equal(vote.GetBlockId(), p.node.id[:]) {
+	c.peers.states[signer].activeUntil = c.now + c.timers.leader
+	if p.node == nil || !bytes.Equal(vote.GetBlockId(), p.node.id[:]) {
 		return
 	}
-	if c.collectSignature(&p.votes, signer, p.voteMessage, vote.GetSignature()) && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
+	p.voters.Add(signer)
+	if p.isCollecting() && c.collectSignature(&p.votes, signer, p.voteMessage, vote.GetSignature()) && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
 		certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader()}
 		certificate.Signers, certificate.Signatures = p.votes.encode()
+		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
+		// With the certificate ahead of the next proposal, the followers execute its parent while the leader does.
+		if len(p.node.parent.block.GetPayload()) >= minEarlyCertificatePayloadBytes {
+			c.host.Broadcast(wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil))
+		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
 }

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestCertificatePrecedesTheProposalAfterALargeBlock(t *testing.T) {
+	c := startStableCluster(t, 16)
+	c.payloadBytes = minEarlyCertificatePayloadBytes
+	c.runFor(time.Second)
+	leader := c.getFutureLeader(0)
+	c.isBlocked = func(_, _ *simulatedNode, message *pb.ConsensusMessage) bool {
+		// Neither a later proposal nor gossip can bring the certificate.
+		return message.GetVote() == nil && message.GetUpdate() == nil
+	}
+	c.runFor(2 * testBlockInterval)
+	expected := leader.core.GetStatus().FinalizedHeight
+	for _, node := range c.nodes {
+		if height := node.core.GetStatus().FinalizedHeight; height != expected {
+			t.Errorf("validator %d has finalized height %d, expected the leader's height %d", node.validator, height, expected)
+		}
+	}
+}
+
+func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
+	const quorumDelay = 2 * testBlockInterval
+	for name, test := range map[string]struct {
+		stragglerCount int
+		extraDelay     time.Duration
+		expectedRound  time.Duration
+	}{
+		"a tenth is ignored":       {2, quorumDelay / 2, quorumDelay},
+		"a fifth is awaited":       {4, quorumDelay / 2, quorumDelay * 3 / 2},
+		"the wait doubles a round": {4, quorumDelay * 3 / 2, quorumDelay * 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startStableCluster(t, 20)
+			c.maxNetworkDelay, c.maxSyncDelay, c.minSyncDelay = 0, 0, quorumDelay
+			c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
+				isDelayed := message.GetVote() != nil && from.validator >= len(c.nodes)-test.stragglerCount
+				if isDelayed {
+					c.schedule(c.now+test.extraDelay, func() { to.receive(from.validator, message) })
+				}
+				return isDelayed
+			}
+			c.runFor(time.Second)
+			const expectedBlocks = 50
+			height := len(c.checker.finalized)
+			c.runFor(expectedBlocks * test.expectedRound)
+			if blockCount := len(c.checker.finalized) - height; blockCount < expectedBlocks-1 || blockCount > expectedBlocks+1 {
+				t.Errorf("%d blocks in %v, expected %d", blockCount, expectedBlocks*test.expectedRound, expectedBlocks)
+			}
+		})
+	}
+}
