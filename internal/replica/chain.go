@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,8 @@ type chain struct {
 	leader int
 	// decoded holds proposed blocks, so that each is decoded and verified once, ahead of its execution.
 	decoded map[signing.Digest]decodedBlock
-	// unverified holds the batches whose signature verification starts after the next vote.
-	unverified []*ledger.Batch
+	// undecoded holds the unfinalized blocks that were stored since the last sync began.
+	undecoded []storedBlock
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
 	// certificate is the latest certified checkpoint that the ledger has reached.
@@ -32,6 +33,11 @@ type chain struct {
 	finalizedAt time.Duration
 	quotas      quotas
 	reads       *readPacer
+}
+
+type storedBlock struct {
+	id    signing.Digest
+	block *pb.Block
 }
 
 type decodedBlock struct {
@@ -70,6 +76,25 @@ func (c *chain) SendBlocks(peer int, firstHeight uint64, build func([]*pb.Block)
 
 func (c *chain) StoreBlock(id signing.Digest, block *pb.Block) {
 	c.config.Store.AppendBlock(id, block)
+	c.undecoded = append(c.undecoded, storedBlock{id: id, block: block})
+}
+
+func (c *chain) Persist(state *pb.SafetyState, token uint64) {
+	c.config.Store.AppendSafety(state)
+	c.snapshots.runWhenDurable(func() {
+		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
+		c.outbox.sendBallot()
+		c.core.HandlePersisted(c.getElapsed(), token)
+		c.tickCore()
+	})
+	for _, stored := range c.undecoded {
+		c.decodeAhead(stored.id, stored.block)
+	}
+	c.undecoded = nil
+}
+
+// decodeAhead decodes a proposed block and checks its signatures while the replica waits for the disk and the next round.
+func (c *chain) decodeAhead(id signing.Digest, block *pb.Block) {
 	height := block.GetHeader().GetHeight()
 	if len(c.decoded) >= maxDecodedBlocks {
 		c.contentHeight = max(c.contentHeight, height)
@@ -83,35 +108,19 @@ func (c *chain) StoreBlock(id signing.Digest, block *pb.Block) {
 		}
 	}
 	if c.isParticipating() {
-		c.unverified = append(c.unverified, batch)
+		log := c.ledger.GetGovernance().Log
+		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
 		for offset, attempt := range batch.Attempts {
 			c.voter.handleProposed(attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
 		}
 	}
 }
 
-func (c *chain) Persist(state *pb.SafetyState, token uint64) {
-	c.config.Store.AppendSafety(state)
-	c.snapshots.runWhenDurable(func() {
-		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
-		c.outbox.sendBallot()
-		c.core.HandlePersisted(c.getElapsed(), token)
-		c.tickCore()
-	})
-	c.verifyAhead()
-}
-
-// verifyAhead checks the signatures of proposed blocks while the replica waits for the disk and the next round.
-func (c *chain) verifyAhead() {
-	log := c.ledger.GetGovernance().Log
-	for _, batch := range c.unverified {
-		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
-	}
-	c.unverified = nil
-}
+// hasUnfinalizedContent reports whether the leader must propose further blocks without an idle interval.
+func (c *chain) hasUnfinalizedContent() bool { return c.contentHeight > c.getFinalizedHeight() }
 
 func (c *chain) HasWork() bool {
-	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.contentHeight > c.getFinalizedHeight()
+	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.hasUnfinalizedContent()
 }
 
 func (c *chain) BuildPayload() []byte {
@@ -129,9 +138,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 		batch = ledger.DecodeBatch(block.GetPayload())
 	}
 	maps.DeleteFunc(c.decoded, func(_ signing.Digest, other decodedBlock) bool { return other.height <= header.GetHeight() })
-	if len(c.unverified) > maxDecodedBlocks {
-		c.unverified = nil // The replica follows without voting; Execute verifies each batch.
-	}
+	c.undecoded = slices.DeleteFunc(c.undecoded, func(other storedBlock) bool { return other.block.GetHeader().GetHeight() <= header.GetHeight() })
 
 	firstIndex := c.ledger.GetCheckpoint().GetLogSize()
 	c.quotas.prepareBlock(c.ledger, header)
@@ -177,7 +184,7 @@ func (c *chain) Certify(certificate *pb.QuorumCertificate) {
 }
 
 func (c *chain) EnterTerm(term uint64, leader int) {
-	c.leader = leader
+	c.leader, c.undecoded = leader, nil
 	c.pool.resetOverdue()
 	c.quotas.enterTerm(term)
 	c.watcher.enterTerm()

@@ -51,19 +51,28 @@ func (o *outbox) requestBallot() {
 		return
 	}
 	o.isTimerSet = true
-	sequence := o.sequence
-	o.config.Scheduler.RunAfter(max(o.sentAt+2*o.getBlockInterval()-o.getElapsed(), time.Millisecond), func() {
+	sequence, delay := o.sequence, max(o.sentAt+2*o.getBlockInterval()-o.getElapsed(), time.Millisecond)
+	if o.expectsBlock() {
+		delay = o.getBlockInterval()
+	}
+	o.config.Scheduler.RunAfter(delay, func() {
 		o.isTimerSet = false
-		switch {
-		case o.sequence == sequence && o.canSend():
+		switch isDue := o.sequence == sequence && !o.expectsBlock(); {
+		case isDue && o.canSend():
 			o.syncer.runAfterSync(func() {
 				o.sendBallot()
 				o.tickCore()
 			})
-		case o.sequence != sequence && o.hasQueuedContent():
+		case !isDue && o.hasQueuedContent():
 			o.requestBallot()
 		}
 	})
+}
+
+// expectsBlock reports whether a block vote will soon carry a ballot. Ballots between votes would add signatures
+// and fsyncs to a slow round, and reach no earlier block.
+func (o *outbox) expectsBlock() bool {
+	return o.chain.hasUnfinalizedContent() && o.sentAt != 0 && o.getElapsed()-o.sentAt < o.getLeaderTimeout()/2
 }
 
 func (o *outbox) hasQueuedContent() bool {
