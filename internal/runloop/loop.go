@@ -14,6 +14,7 @@ const (
 	maxBulkBatch = 16
 	// minOrderingWorkers keeps a worker free for computation while others block in fsync.
 	minOrderingWorkers = 4
+	minEvidenceWorkers = 2
 	diskWorkers        = 8
 	archiveWorkers     = 16
 )
@@ -37,7 +38,8 @@ type Loop struct {
 func Start() *Loop {
 	l := &Loop{startTime: time.Now(), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
 	coreCount := runtime.GOMAXPROCS(0)
-	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, coreCount)
+	// Go polls the network promptly only on an idle core, so evidence must leave some to ordering.
+	l.pools[PoolEvidence] = startWorkerPool(l, LaneBulk, max(coreCount/2, minEvidenceWorkers))
 	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
 	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
 	l.pools[PoolArchive] = startWorkerPool(l, LaneBulk, archiveWorkers)
