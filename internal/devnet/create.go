@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -24,6 +25,9 @@ const (
 	maxLoadClients    = 10_000
 	operatorCount     = 3
 	operatorThreshold = 2
+	// dedicatedBlockIntervalMs applies if each validator has its own host. Validators that share one keep
+	// the longer default, because every round costs each of them the same signature checks.
+	dedicatedBlockIntervalMs = 10
 )
 
 // Options configures Create.
@@ -125,6 +129,9 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		Parameters:     genesis.NewDefaultParameters(),
 	}
 	parameters := configuration.Parameters
+	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {
+		parameters.BlockIntervalMs = dedicatedBlockIntervalMs
+	}
 	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
 	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)
 	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}, operators: map[string]signing.PrivateKey{}}
