@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
