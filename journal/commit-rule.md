@@ -70,7 +70,8 @@ So `CalibrateWithLooserRisks` raises `delta` first and keeps `epsilon` at 0.005 
 | 64 | 49 | defaults | 7 of 8 | 99.98% | 99.98% | 96.15% |
 | 128 | 99 | defaults | 13 of 16 | 99.99% | 99.99% | 93.77% |
 
-The last column follows from the 90th percentile in the outage reserve. An operator who needs 99% there must raise `--outage-reserve`, which lowers `q`.
+The last column follows from the 90th percentile in the outage reserve, and misses the 99% gate. The default reserve now covers the 99.5th percentile
+as far as safety allows, which gives `q` = 46 at N = 64; [panels.md](panels.md#the-outage-reserve) has the measurements.
 
 ## Profile size
 

@@ -62,7 +62,7 @@ func openDeployment(app *application, command *cobra.Command, options devnet.Opt
 	if existing := len(deployment.Log.Validators); command.Flags().Changed("validators") && existing != options.ValidatorCount {
 		return nil, newUsageError("--validators is %d, but %s holds a cluster of %d", options.ValidatorCount, options.Directory, existing)
 	}
-	if command.Flags().Changed("scenario") {
+	if command.Flags().Changed("scenario") || command.Flags().Changed("no-panels") {
 		if err := deployment.CheckShape(options.Scenario); err != nil {
 			return nil, &exitError{code: exitUsage, err: err}
 		}

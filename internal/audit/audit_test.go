@@ -54,6 +54,33 @@ func buildCommit(t *testing.T) (*verify.Decision, *bundle.Bundle) {
 	}, evidence
 }
 
+func TestCommitByPanelIsReportedAndRecountedWithinThePanel(t *testing.T) {
+	log := genesistest.NewWithPanels(64, signingtest.Verifier{}).Log
+	domain := log.FindDomain(domains.Firewall)
+	panel := domain.Rule.Panels[0]
+	decision := &verify.Decision{
+		Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule, Panel: panel, Endorsers: panel.Members.Union(validatorset.New(63)),
+		Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}},
+	}
+	expectedVotes := audit.LineageVotes{Lineage: "lineage-7", Weight: 3, Endorsing: 3, RejectionBudget: 1, AbstentionBudget: 3}
+	if report := audit.BuildReport(decision); report.PanelSize != 24 || report.Votes[7] != expectedVotes {
+		t.Errorf("report has panel size %d and votes %+v, expected 24 and three endorsements per lineage", report.PanelSize, report.Votes)
+	}
+	for excludedCount, expected := range map[int]string{2: audit.ResultPasses, 3: audit.ResultUndetermined, 16: audit.ResultFails} {
+		var names []string
+		for _, validator := range log.Validators[:excludedCount] {
+			names = append(names, validator.GetName())
+		}
+		exclusion, err := audit.ParseExclusion(log, names)
+		requireNoError(t, err)
+		recount, err := exclusion.RecountDecision(decision, nil)
+		requireNoError(t, err)
+		if recount.Result != expected || recount.RemainingWeight != uint64(24-excludedCount) {
+			t.Errorf("without %d members, the recount is %+v, expected %v", excludedCount, recount, expected)
+		}
+	}
+}
+
 func TestRecountDecision(t *testing.T) {
 	decision, evidence := buildCommit(t)
 	for _, test := range []struct {

@@ -122,6 +122,9 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 		return decision.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 	}
 	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)
+	if decision.Panel != nil {
+		recount.RemainingWeight = decision.Rule.SumWeight(endorsers.Intersect(decision.Panel.Members))
+	}
 	switch {
 	case commits(endorsers):
 		recount.Result = ResultPasses

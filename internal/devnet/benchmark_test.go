@@ -57,9 +57,10 @@ func BenchmarkHeldOutCases(b *testing.B) {
 					requireNoError(b, err)
 					c := heldOutCase{rule: domain.Rule, panel: domain.Rule.SelectPanel(labelled.Bundle.GetDigest())}
 					for validator, verdict := range judges.DecideAll(judged) {
-						if verdict == pb.Verdict_VERDICT_ENDORSE {
+						switch verdict {
+						case pb.Verdict_VERDICT_ENDORSE:
 							c.endorsers.Add(validator)
-						} else if verdict == pb.Verdict_VERDICT_REJECT {
+						case pb.Verdict_VERDICT_REJECT:
 							c.rejecters.Add(validator)
 						}
 					}

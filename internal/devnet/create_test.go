@@ -89,6 +89,20 @@ func TestPoisonedSourceReachesAPlainQuorumButNoThreshold(t *testing.T) {
 	}
 }
 
+func TestPanelsAreOnUnlessTheScenarioTurnsThemOff(t *testing.T) {
+	t.Parallel()
+	s, withoutPanels := loadScenario(t, scenario.DefaultName), loadScenario(t, scenario.DefaultName)
+	withoutPanels.Cluster.HasPanels = false
+	for _, source := range []*scenario.Scenario{s, withoutPanels} {
+		d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 32, Scenario: source})
+		requireNoError(t, err)
+		hasPanels, err := len(d.Log.ListDomains()[0].Rule.Panels) > 0, d.CheckShape(withoutPanels)
+		if hasPanels != source.Cluster.HasPanels || hasPanels != (err != nil) {
+			t.Errorf("with panels = %t, the profile has panels: %t, and CheckShape without panels returns %v", source.Cluster.HasPanels, hasPanels, err)
+		}
+	}
+}
+
 func TestInvalidOptionsWriteNothing(t *testing.T) {
 	t.Parallel()
 	unreliable := loadScenario(t, scenario.DefaultName)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -98,6 +99,9 @@ func (d *Deployment) CheckShape(s *scenario.Scenario) error {
 		return proto.Equal(shaped, actual)
 	}) {
 		return fmt.Errorf("the validators in %s differ in lineage, source or weight from those of scenario %s", d.GetGenesisPath(), s.Name)
+	}
+	if !s.Cluster.HasPanels && policy.HasPanels(d.Log.Configuration.GetProfiles()) {
+		return fmt.Errorf("the profiles in %s have panels, which --no-panels or scenario %s turns off", d.GetGenesisPath(), s.Name)
 	}
 	return nil
 }

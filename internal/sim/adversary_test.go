@@ -55,11 +55,15 @@ func TestCensoringLeadersCannotHideADissent(t *testing.T) {
 	for name, attack := range map[string]struct {
 		censorCount uint64
 		// tenure, if not 0, is the time after which each leader resigns, before any ballot is overdue.
-		tenure time.Duration
-	}{"one": {1, 0}, "three": {3, 0}, "three that resign": {3, 1300 * time.Millisecond}} {
+		tenure    time.Duration
+		hasPanels bool
+	}{
+		"one": {1, 0, false}, "three": {3, 0, false}, "three that resign": {3, 1300 * time.Millisecond, false},
+		"three that resign, with panels": {3, 1300 * time.Millisecond, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
-				s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
+				s.startCluster(committee{validatorCount: 40, byzantineCount: 3, hasPanels: attack.hasPanels})
 				term := s.getTerm()
 				if attack.tenure > 0 {
 					s.startSteadyLoad(200 * time.Millisecond) // Frequent ballots let the steady clock keep up with real time.
