@@ -49,11 +49,19 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 // expression is a compiled CEL expression. Counting cost doubles the time of an evaluation, so it is counted
 // only for inputs that are large enough to reach maxExpressionCost.
 type expression struct {
-	counted, uncounted cel.Program
-	// maxUncountedSize is the input size up to which the static worst case is within the limit.
-	maxUncountedSize int
+	uncounted cel.Program
+	// loadCostLimit runs at the first evaluation, because verifying a receipt compiles predicates and evaluates none.
+	loadCostLimit func() (costLimit, error)
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
+}
+
+// costLimit enforces maxExpressionCost.
+type costLimit struct {
+	// maxUncountedSize is the input size up to which the static worst case is within the limit.
+	maxUncountedSize int
+	// counted is nil if no input is larger.
+	counted cel.Program
 }
 
 func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (*expression, error) {
@@ -71,31 +79,28 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	if err := checkDeterminism(checked.NativeRep().Expr()); err != nil {
 		return nil, err
 	}
-	compiled := &expression{}
+	compiled := &expression{loadCostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked) })}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
 	}
-	if compiled.maxUncountedSize, err = findMaxUncountedSize(environment, checked); err != nil {
-		return nil, err
-	}
-	if compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize)); err != nil {
-		return nil, err
-	}
-	if compiled.maxUncountedSize < MaxValueBytes {
-		compiled.counted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost))
-	}
+	compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
 }
 
-// findMaxUncountedSize returns 0 if even small inputs could reach maxExpressionCost.
-func findMaxUncountedSize(environment *cel.Env, checked *cel.Ast) (int, error) {
-	for size := MaxValueBytes; size >= minEstimatedSize; size /= 4 {
+func buildCostLimit(environment *cel.Env, checked *cel.Ast) (limit costLimit, err error) {
+	for size := MaxValueBytes; size >= minEstimatedSize && limit.maxUncountedSize == 0; size /= 4 {
 		estimate, err := environment.EstimateCost(checked, worstCaseEstimator{maxSize: uint64(size)})
-		if err != nil || estimate.Max <= maxExpressionCost {
-			return size, err
+		if err != nil {
+			return costLimit{}, err
+		}
+		if estimate.Max <= maxExpressionCost {
+			limit.maxUncountedSize = size
 		}
 	}
-	return 0, nil
+	if limit.maxUncountedSize < MaxValueBytes {
+		limit.counted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost))
+	}
+	return limit, err
 }
 
 // worstCaseEstimator gives every string, list and map the size maxSize.
@@ -160,9 +165,13 @@ func (e *expression) evaluate(variables *activation) error {
 	if change := variables.change; e.readsChange {
 		inputSize = max(inputSize, len(change.GetContent()), len(change.GetResource()), len(change.GetAction()))
 	}
+	limit, err := e.loadCostLimit()
+	if err != nil {
+		return fmt.Errorf("estimate the predicate's cost: %w", err)
+	}
 	program := e.uncounted
-	if e.counted != nil && inputSize > e.maxUncountedSize {
-		program = e.counted
+	if limit.counted != nil && inputSize > limit.maxUncountedSize {
+		program = limit.counted
 	}
 	result, _, err := program.Eval(variables)
 	if err != nil {
