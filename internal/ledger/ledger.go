@@ -91,7 +91,7 @@ type Result struct {
 	// Widened lists available attempts that the validators outside their panels must now judge.
 	Widened []signing.Digest
 	Panels  PanelActivity
-	// Snapshot is set every snapshot_interval_blocks, and at the end of an epoch.
+	// Snapshot is set if the block made one.
 	Snapshot *Snapshot
 }
 
