@@ -46,7 +46,15 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(log, config.Client, key, config.Endpoints)
+	endpoints := config.Endpoints
+	if len(endpoints) == 0 {
+		for _, validator := range log.Validators {
+			if address := validator.GetApiAddress(); address != "" {
+				endpoints = append(endpoints, address)
+			}
+		}
+	}
+	return New(log, config.Client, key, endpoints)
 }
 
 // New returns a client with the given name and key, which genesis or governance must have registered.

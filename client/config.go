@@ -15,7 +15,7 @@ type Config struct {
 	Client string `toml:"client"`
 	// KeyFile is the path of the client's private key.
 	KeyFile string `toml:"key_file"`
-	// Endpoints holds the host:port of the validators' APIs.
+	// Endpoints holds the host:port of the validators' APIs. If it is empty, Open uses the addresses in genesis.
 	Endpoints []string `toml:"endpoints"`
 }
 

@@ -32,23 +32,27 @@ func newPrepareMemberCommand(app *application) *cobra.Command {
 	var genesisPath, keyPath, outputPath string
 	validator := &pb.Validator{}
 	command := &cobra.Command{
-		Use:   "prepare NAME --genesis G --key K --output FILE",
+		Use:   "prepare NAME [--genesis G] --key K --output FILE",
 		Short: "Describe a validator and prove possession of its key, offline",
 		Long:  "A new validator needs --lineage, --weight and both addresses. An existing one keeps the fields that are not given.",
 		Example: "  declog member prepare validator-64 --genesis genesis.json --key validator.key --output member.json \\\n" +
 			"    --lineage lineage-0 --weight 1 --peer-address host:7400 --api-address host:7401",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			log, err := genesis.ReadFile(genesisPath)
-			if err != nil {
-				return err
+			var logID signing.Digest
+			if genesisPath != "" {
+				log, err := genesis.ReadFile(genesisPath)
+				if err != nil {
+					return err
+				}
+				logID = log.ID
 			}
 			key, err := signing.ReadKeyFile(keyPath)
 			if err != nil {
 				return err
 			}
 			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
-			member := genesis.ProveKey(log.ID, validator, key)
+			member := genesis.ProveKey(logID, validator, key)
 			if err := textfile.WriteMessage(outputPath, member); err != nil || !app.jsonOutput {
 				return err
 			}
@@ -56,7 +60,7 @@ func newPrepareMemberCommand(app *application) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the log")
+	flags.StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the log; omit it for a founding validator, whose file goes to 'declog genesis'")
 	flags.StringVar(&keyPath, "key", "", "the validator's key `FILE`")
 	flags.StringVar(&outputPath, "output", "", "`FILE` to write; it holds no secret")
 	flags.StringVar(&validator.Lineage, "lineage", "", "`NAME` of the judge's model family")
@@ -65,7 +69,7 @@ func newPrepareMemberCommand(app *application) *cobra.Command {
 	flags.StringVar(&validator.JudgeVersion, "judge-version", "", "`VERSION` of the judge")
 	flags.StringVar(&validator.PeerAddress, "peer-address", "", "`HOST:PORT` at which validators reach it")
 	flags.StringVar(&validator.ApiAddress, "api-address", "", "`HOST:PORT` at which clients reach it")
-	for _, name := range []string{"genesis", "key", "output"} {
+	for _, name := range []string{"key", "output"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command

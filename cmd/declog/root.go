@@ -88,6 +88,8 @@ func newRootCommand(app *application) *cobra.Command {
 		newDemoCommand(app),
 		newDevCommand(app),
 		newInitCommand(app),
+		newGenesisCommand(app),
+		newPreflightCommand(app),
 		newNodeCommand(app),
 		newVersionCommand(app),
 	)

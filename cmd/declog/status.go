@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -23,8 +24,14 @@ type statusReport struct {
 	ReadyCount     int    `json:"ready_count"`
 	// Validators is in the order of the configuration's endpoints.
 	Validators []validatorStatus `json:"validators"`
-	// Drift is the account of the ready validator with the median height.
-	Drift []driftStatus `json:"drift"`
+	// The fields below are the account of the ready validator with the median height.
+	Leader string `json:"leader,omitempty"`
+	Term   uint64 `json:"term"`
+	*health.Report
+	// HealthError tells why Report is nil although a validator is ready.
+	HealthError     string        `json:"health_error,omitempty"`
+	LeastRedundancy *int32        `json:"least_redundancy,omitempty"`
+	Drift           []driftStatus `json:"drift"`
 }
 
 type validatorStatus struct {
@@ -35,6 +42,8 @@ type validatorStatus struct {
 	Error                  string        `json:"error,omitempty"`
 	Name                   string        `json:"name"`
 	Ready                  bool          `json:"ready"`
+	UnreadyCause           string        `json:"unready_cause,omitempty"`
+	LagBlocks              uint64        `json:"lag_blocks"`
 	HistoryComplete        bool          `json:"history_complete"`
 	Term                   uint64        `json:"term"`
 	Leader                 string        `json:"leader"`
@@ -47,7 +56,7 @@ type validatorStatus struct {
 	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
 	Archive                archiveStatus `json:"archive"`
 
-	drift []*pb.DriftStatus
+	response *pb.GetStatusResponse
 }
 
 type archiveStatus struct {
@@ -74,12 +83,16 @@ func newStatusCommand(app *application) *cobra.Command {
 	var flags clusterFlags
 	command := &cobra.Command{
 		Use:   "status --config C",
-		Short: "Show what each validator reports about itself",
-		Long:  "Show what each validator reports about itself. The reports cannot be verified. The exit code is 1 if no validator is ready.",
+		Short: "Show the leader, and the health of each validator, lineage and domain",
+		Long:  "Show the leader, and the health of each validator, lineage and domain. The validators' reports cannot be verified. The exit code is 1 if no validator is ready.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
 				report := collectStatus(ctx, cluster)
+				// A silent validator may have used up the timeout of ctx.
+				healthCtx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+				defer cancel()
+				report.addHealth(healthCtx, cluster)
 				if err := app.printStatus(report); err != nil || report.ReadyCount > 0 {
 					return err
 				}
@@ -108,8 +121,8 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 				LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
 				UnresponsiveValidators: status.GetUnresponsiveValidators(),
 				Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
-				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(), drift: status.GetDrift(),
-				Archive: convertArchiveStatus(status.GetArchive()),
+				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+				Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(), response: status,
 			}
 			if err != nil {
 				report.Validators[index].Error = err.Error()
@@ -125,7 +138,6 @@ func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
 			report.ReadyCount++
 		}
 	}
-	report.Drift = selectDriftStatuses(report.Validators)
 	return report
 }
 
@@ -134,19 +146,20 @@ func (app *application) printStatus(report statusReport) error {
 		return app.printJSON(report)
 	}
 	table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n\n",
+	fmt.Fprintf(table, "Log %s, simulation: %t, epoch %d\n%d of %d endpoints ready; ordering needs %d of %d validators\n",
 		report.LogID, report.Simulation, report.Epoch, report.ReadyCount, len(report.Validators), report.QuorumSize, report.ValidatorCount)
-	fmt.Fprintln(table, "ENDPOINT\tVALIDATOR\tTERM\tLEADER\tHEIGHT\tENTRIES\tPENDING\tSTATE")
+	report.writeSummary(table)
+	fmt.Fprintln(table, "\nENDPOINT\tVALIDATOR\tTERM\tLEADER\tHEIGHT\tLAG\tENTRIES\tPENDING\tSTATE")
 	for _, validator := range report.Validators {
 		state := "ready"
 		switch {
 		case validator.Error != "":
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tunreachable: %s\n", escapeText(validator.Endpoint), escapeText(validator.Error))
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\t-\tunreachable: %s\n", escapeText(validator.Endpoint), escapeText(validator.Error))
 			continue
 		case validator.EpochEnding:
 			state = "changing membership"
 		case !validator.Ready:
-			state = "recovering"
+			state = "not ready: " + escapeText(validator.UnreadyCause)
 		case validator.Archive.ObjectStoreError != "":
 			state = "ready, object store failed: " + escapeText(validator.Archive.ObjectStoreError)
 		case validator.Archive.MissingSegments > 1: // The latest one is often still on its way.
@@ -156,9 +169,9 @@ func (app *application) printStatus(report statusReport) error {
 		case !validator.HistoryComplete:
 			state = "ready, restoring history"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\n", escapeText(validator.Endpoint), escapeText(validator.Name),
-			validator.Term, escapeText(validator.Leader), validator.Height, validator.LogSize, validator.PendingProposals, state)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", escapeText(validator.Endpoint), escapeText(validator.Name),
+			validator.Term, escapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)
 	}
-	writeDriftStatuses(table, report.Drift)
+	report.writeHealth(table)
 	return table.Flush()
 }

@@ -3,8 +3,9 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // driftStatus is the state of one domain's drift test.
@@ -17,14 +18,9 @@ type driftStatus struct {
 	Lineage   string `json:"lineage,omitempty"`
 }
 
-func selectDriftStatuses(validators []validatorStatus) []driftStatus {
+func listDriftStatuses(response *pb.GetStatusResponse) []driftStatus {
 	statuses := []driftStatus{}
-	ready := slices.DeleteFunc(slices.Clone(validators), func(validator validatorStatus) bool { return !validator.Ready })
-	if len(ready) == 0 {
-		return statuses
-	}
-	slices.SortStableFunc(ready, func(a, b validatorStatus) int { return cmp.Compare(a.Height, b.Height) })
-	for _, status := range ready[len(ready)/2].drift {
+	for _, status := range response.GetDrift() {
 		evidence := status.GetEvidence()
 		statuses = append(statuses, driftStatus{
 			Domain: status.GetDomain(), Suspended: status.GetSuspended(), CaseCount: evidence.GetCaseCount(),
@@ -34,18 +30,16 @@ func selectDriftStatuses(validators []validatorStatus) []driftStatus {
 	return statuses
 }
 
-func writeDriftStatuses(table io.Writer, statuses []driftStatus) {
-	if len(statuses) > 0 {
-		fmt.Fprintln(table, "\nDOMAIN\tSTATE\tHARMFUL CASES\tEVIDENCE OF DRIFT")
+// describeDrift returns the evidence of drift in a domain, or "-" if it has no drift test.
+func describeDrift(statuses []driftStatus, domain string) string {
+	index := slices.IndexFunc(statuses, func(status driftStatus) bool { return status.Domain == domain })
+	if index < 0 {
+		return "-"
 	}
-	for _, status := range statuses {
-		state, evidence := "active", fmt.Sprintf("%d of %d bits", status.LevelBits, status.LimitBits)
-		if status.Suspended {
-			state = "suspended"
-		}
-		if status.LevelBits >= status.LimitBits/2 {
-			evidence += ", mostly from " + cmp.Or(escapeText(status.Lineage), "all lineages together")
-		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", escapeText(status.Domain), state, status.CaseCount, evidence)
+	status := statuses[index]
+	evidence := fmt.Sprintf("%d of %d bits in %d harmful cases", status.LevelBits, status.LimitBits, status.CaseCount)
+	if status.LevelBits >= status.LimitBits/2 {
+		evidence += ", mostly from " + cmp.Or(escapeText(status.Lineage), "all lineages together")
 	}
+	return evidence
 }

@@ -72,7 +72,9 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
 	}
 	if err := a.serveAdmitted(response, request); err != nil {
-		_ = a.errorWriter.Write(response, request, convertError(err)) // It fails only if the client is gone.
+		err = convertError(err)
+		a.config.reportRequest(request.URL.Path, err, 0)
+		_ = a.errorWriter.Write(response, request, err) // It fails only if the client is gone.
 	}
 }
 

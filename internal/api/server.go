@@ -64,12 +64,15 @@ type Config struct {
 	JudgeShadow func(context.Context, *justification.Case) (judge.Judgment, error)
 	// Interceptors run around each handler, after admission.
 	Interceptors []connect.Interceptor
-	Logger       *slog.Logger
+	// ObserveRequest, if not nil, receives the result of each request. code is 0 for success.
+	ObserveRequest func(procedure string, code connect.Code, duration time.Duration)
+	Logger         *slog.Logger
 }
 
 // Server is the client API of one validator.
 type Server struct {
 	config     Config
+	service    *service
 	httpServer *http.Server
 	cancel     context.CancelFunc
 	sentBytes  atomic.Uint64
@@ -80,12 +83,13 @@ func NewServer(config Config) *Server {
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(wrapHandler), attachEpochs(config.Log)),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
-	_, handler := declogv1connect.NewDecisionServiceHandler(newService(config), options)
+	service := newService(config)
+	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{config: config, cancel: cancel, httpServer: &http.Server{
+	return &Server{config: config, service: service, cancel: cancel, httpServer: &http.Server{
 		Handler:           newAdmission(config, handler, connect.NewErrorWriter(options)),
 		HTTP2:             rpc.NewHTTP2Config(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

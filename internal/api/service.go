@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -27,6 +28,8 @@ type service struct {
 	caseOpener      *judge.CaseOpener
 	// configurations holds earlier configurations by sequence.
 	configurations *lru.Cache[uint64, *genesis.Log]
+	// submissionCount is the number of Submit calls in progress.
+	submissionCount atomic.Int64
 }
 
 func newService(config Config) *service {
@@ -46,6 +49,8 @@ func (s *service) prepareSubmission(ctx context.Context, backend *Backend, reque
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	s.submissionCount.Add(1)
+	defer s.submissionCount.Add(-1)
 	backend, _, err := getView(s.config)
 	if err != nil {
 		return nil, err
@@ -100,6 +105,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 			return nil, err
 		}
 		proto.Merge(status, replicaStatus)
+	}
+	if _, _, err := getView(s.config); err != nil && status.GetUnreadyCause() == "" && !status.GetReady() {
+		status.UnreadyCause = err.Error()
 	}
 	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
 	return status, nil

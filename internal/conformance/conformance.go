@@ -54,6 +54,20 @@ type checker struct {
 	generator *workload.Generator
 }
 
+// CheckValidChange makes one call, and returns an error unless the agent gives a conforming vote of any verdict.
+func CheckValidChange(ctx context.Context, agent judge.Judge, version string, timeout time.Duration) error {
+	generator, err := workload.NewUnsigned(1, time.Now().UnixMilli())
+	if err != nil {
+		return err
+	}
+	valid, err := generator.Generate(0, workload.Options{})
+	if err != nil {
+		return err
+	}
+	c := &checker{agent: agent, version: version, timeout: timeout, generator: generator}
+	return c.checkCase(ctx, valid, pb.Verdict_VERDICT_UNSPECIFIED)
+}
+
 // RunChecks returns the result of each check. A call that takes longer than timeout fails.
 func RunChecks(ctx context.Context, agent judge.Judge, version string, timeout time.Duration) ([]Result, error) {
 	generator, err := workload.NewUnsigned(1, time.Now().UnixMilli())

@@ -26,7 +26,9 @@ type Core struct {
 	nextTick time.Duration
 	// isStarted is set by the first Tick.
 	isStarted bool
-	lastToken uint64
+	// isResigned is set by Resign.
+	isResigned bool
+	lastToken  uint64
 
 	// term is the highest term that the three certificates below prove.
 	term    uint64

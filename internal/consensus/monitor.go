@@ -28,6 +28,10 @@ func (c *Core) SuspectLeader(now time.Duration) {
 	}
 }
 
+// Resign makes the replica complain in each term that it leads from now on, which the others take as its resignation.
+// It proposes until they have abandoned the term.
+func (c *Core) Resign() { c.isResigned = true }
+
 func (c *Core) resetMonitor() {
 	c.monitor = leaderMonitor{progressAt: c.now, deadline: c.now + c.timers.getStartTimeout(c.term)}
 }
@@ -66,7 +70,7 @@ func (c *Core) shouldComplain() bool {
 	if leader.isDisconnected && c.checkDeadline(max(leader.disconnectedAt, c.monitor.progressAt)+c.timers.grace) {
 		return true
 	}
-	return c.now < c.monitor.suspectedUntil || c.isExcludedFromTerm() || c.checkDeadline(c.monitor.deadline)
+	return c.now < c.monitor.suspectedUntil || (c.isResigned && c.isLeader()) || c.isExcludedFromTerm() || c.checkDeadline(c.monitor.deadline)
 }
 
 // isExcludedFromTerm reports whether start-up recovery skipped a view without which the replica cannot contribute:

@@ -34,7 +34,7 @@ func assignAddresses(options Options) ([]nodeAddresses, error) {
 		hosts, listenHost = slices.Repeat([]string{loopbackHost}, options.ValidatorCount), loopbackHost
 		if basePort == 0 {
 			var err error
-			if basePort, err = findFreePorts(len(hosts) * portsPerValidator); err != nil {
+			if basePort, err = FindFreePorts(len(hosts) * portsPerValidator); err != nil {
 				return nil, err
 			}
 		}
@@ -58,8 +58,8 @@ func assignAddresses(options Options) ([]nodeAddresses, error) {
 	return addresses, nil
 }
 
-// findFreePorts returns the first of portCount consecutive loopback ports on which nothing listens.
-func findFreePorts(portCount int) (int, error) {
+// FindFreePorts returns the first of portCount consecutive loopback ports on which nothing listens.
+func FindFreePorts(portCount int) (int, error) {
 	var err error
 	for range maxPortSearches {
 		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount)

@@ -29,6 +29,8 @@ type Config struct {
 	APIListen  string `toml:"api_listen"`
 	// PprofListen is an optional loopback address for Go's profiling handlers, which have no authentication.
 	PprofListen string `toml:"pprof_listen,omitempty"`
+	// MonitoringListen is an optional address for /metrics, /livez and /readyz, which have no authentication.
+	MonitoringListen string `toml:"monitoring_listen,omitempty"`
 	// Agents lists one agent for each judge version: the one in force and, during an upgrade, the next.
 	Agents []remote.Config `toml:"agents,omitempty"`
 	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/api"
+	"github.com/pilgrim-cloud/declog/internal/monitoring"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -43,6 +44,8 @@ type node struct {
 	// agents is nil if the validator uses the simulated judge.
 	agents *remote.Router
 	server *api.Server
+	// observers has nil fields while monitoring is off.
+	observers monitoring.Observers
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
 
@@ -52,12 +55,20 @@ type node struct {
 	peerSentBytes atomic.Uint64
 }
 
-// Run runs a validator until ctx ends, and then returns nil. The data directory is on fileSystem.
+// Run runs a validator until ctx ends, then drains it and returns nil. The data directory is on fileSystem.
 func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Logger) error {
 	log, err := loadEpochs(config, fileSystem, logger)
+	if err != nil {
+		return err
+	}
+	monitor, stopMonitor, err := startMonitor(config.MonitoringListen, logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
 	for err == nil && ctx.Err() == nil {
 		var n *node
-		if n, err = newNode(config, log, fileSystem, logger); err == nil {
+		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
 			log, err = n.runEpoch(ctx)
 		}
 	}
@@ -76,22 +87,29 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	n.logger.Info("starting", "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
 		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen)
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveHTTP(ctx, n.server, apiListener) })
+	// The servers outlive ctx by the time that the drain takes.
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveCtx := errgroup.WithContext(serveCtx)
+	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
 	if n.isPeer() {
-		group.Go(func() error { return n.superviseSessions(ctx) })
+		group.Go(func() error { return n.superviseSessions(serveCtx) })
 	}
 	if n.config.PprofListen != "" {
-		group.Go(func() error { return serveProfiles(ctx, n.config.PprofListen) })
+		group.Go(func() error { return serveProfiles(serveCtx, n.config.PprofListen) })
 	}
-	next := n.waitForNextEpoch(ctx)
-	cancel()
+	waitCtx, stopWaiting := context.WithCancel(serveCtx)
+	defer stopWaiting()
+	defer context.AfterFunc(ctx, stopWaiting)()
+	next := n.waitForNextEpoch(waitCtx)
+	if ctx.Err() != nil {
+		n.drain(serveCtx)
+	}
+	stopServing()
 	return next, group.Wait()
 }
 
-func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, logger *slog.Logger) (*node, error) {
+func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monitoring.Monitor, logger *slog.Logger) (*node, error) {
 	n := &node{config: config, fileSystem: fileSystem, log: log, nextEpochs: make(chan *genesis.Log, 1)}
 	record, err := n.selectKey()
 	if err != nil {
@@ -114,10 +132,17 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, logger *slog.Lo
 	if err != nil {
 		return nil, err
 	}
+	if monitor != nil {
+		n.observers = monitor.NewObservers(log)
+	}
 	n.server = api.NewServer(api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors, JudgeShadow: n.judgeShadow,
+		ObserveRequest: n.observers.ObserveRequest,
 	})
+	if monitor != nil {
+		monitor.SetSource(n.takeSample)
+	}
 	return n, nil
 }
 

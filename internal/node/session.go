@@ -57,7 +57,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	}
 	store, recovered, err := storage.Open(storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
-		HotBytes: n.config.Archive.HotWindowBytes,
+		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
 	})
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
@@ -88,7 +88,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 			loop.Stop()
 			endSession(err)
 		},
-		EndEpoch: n.handleEpochProof,
+		EndEpoch: n.handleEpochProof, ObserveEntries: n.observers.ObserveEntries,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {

@@ -36,6 +36,9 @@ func (in *ingress) updateCapacity() {
 
 // checkReadiness returns an error unless the replica is up to date with a chain that makes progress.
 func (in *ingress) checkReadiness() error {
+	if in.isDraining {
+		return errDraining
+	}
 	if in.GetView() == nil || !in.isParticipating() {
 		return errCatchingUp
 	}

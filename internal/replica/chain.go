@@ -159,6 +159,9 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.governor.handleExecuted(result)
 	c.voter.handleExecuted(result)
 	c.ingress.handleExecuted(result)
+	if c.config.ObserveEntries != nil && c.GetView() != nil {
+		c.config.ObserveEntries(result.Entries)
+	}
 	if result.Snapshot != nil {
 		c.snapshots.add(result.Snapshot)
 	}

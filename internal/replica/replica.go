@@ -51,6 +51,8 @@ type Config struct {
 	Fail func(error)
 	// EndEpoch delivers the proof of the next epoch. The owner must stop the loop, save the proof and start anew.
 	EndEpoch func(*pb.EpochProof)
+	// ObserveEntries, if not nil, receives the entries of each block that is executed after the replica has caught up.
+	ObserveEntries func([]ledger.Entry)
 }
 
 // Replica is one validator. Methods must be called on the loop unless their comment says otherwise.
@@ -77,6 +79,8 @@ type Replica struct {
 	// tickAt is the time of the earliest scheduled call of tickCore, or 0.
 	tickAt time.Duration
 	view   atomic.Pointer[View]
+	// isDraining is set by Drain.
+	isDraining bool
 }
 
 // Start restores a replica from its store and begins recovery.
@@ -166,10 +170,10 @@ func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
 // GetStatus returns the replica's state. Of the usage counters it sets only judge_calls and stored_bytes.
 func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	validators := r.config.Log.Validators
-	coreStatus := r.core.GetStatus()
+	coreStatus, readinessErr := r.core.GetStatus(), r.ingress.checkReadiness()
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
-		Ready:            r.ingress.checkReadiness() == nil,
+		Ready:            readinessErr == nil,
 		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete() && r.archiver.service.IsComplete(),
 		MissingShards:    r.shardRepair.countQueued(),
 		Drift:            r.ledger.ListDriftStatuses(),
@@ -182,6 +186,9 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		PendingProposals: uint64(r.ledger.CountPending()),
 		Archive:          r.archiver.service.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.judgeCallCount, StoredBytes: r.config.Store.GetStoredBytes()},
+	}
+	if readinessErr != nil {
+		status.UnreadyCause = readinessErr.Error()
 	}
 	responsive := r.ledger.GetResponsive()
 	for index, validator := range validators {

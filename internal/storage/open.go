@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OpenIndex defaults to OpenPebbleIndex.
 	OpenIndex OpenIndexFunc
+	// ObserveSync, if not nil, receives the duration of each write and fsync of the log.
+	ObserveSync func(time.Duration)
 }
 
 // Recovered is the state from which the replica resumes. The store is at the snapshot's height and
@@ -105,7 +108,7 @@ func newStore(options *Options) (*Store, error) {
 		lock:      lock,
 		hotBytes:  cmp.Or(options.HotBytes, DefaultHotBytes),
 		files:     files,
-		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes},
+		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes, observeSync: options.ObserveSync},
 		snapshots: &snapshotDirectory{directory: root.getChild(snapshotDirectoryName)},
 		frontiers: map[uint64][][]byte{},
 		blocks:    map[signing.Digest]storedBlock{},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,7 @@ type writeAheadLog struct {
 	files        *fileCache
 	marker       recordMarker
 	segmentBytes int64
+	observeSync  func(time.Duration)
 
 	mutex   sync.Mutex // guards the next three fields; never held during I/O
 	current chunk
@@ -92,6 +94,9 @@ func (w *writeAheadLog) sync() error {
 	w.mutex.Unlock()
 	if len(chunks) == 0 {
 		return nil
+	}
+	if w.observeSync != nil {
+		defer func(startedAt time.Time) { w.observeSync(time.Since(startedAt)) }(time.Now())
 	}
 	for _, pending := range chunks {
 		if err := w.writeChunk(pending); err != nil {

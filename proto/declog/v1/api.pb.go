@@ -1335,6 +1335,8 @@ type GetStatusResponse struct {
 	MissingShards uint64         `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
 	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Why ready is false.
+	UnreadyCause  string `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetUnreadyCause() string {
+	if x != nil {
+		return x.UnreadyCause
+	}
+	return ""
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -1723,7 +1732,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xcf\x04\n" +
+	"\x10GetStatusRequest\"\xf4\x04\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1741,7 +1750,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
 	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12,\n" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
-	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\"\xc6\x01\n" +
+	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +
+	"\runready_cause\x182 \x01(\tR\funreadyCause\"\xc6\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

@@ -1,0 +1,95 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// TestRollingRestartFailsNoRequest sends SIGTERM to each validator in turn. One of them leads at that moment,
+// because the term's leader changes only when it stops.
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	const submitterCount, commitsPerStep = 8, 40
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	executable, err := os.Executable()
+	requireNoError(t, err)
+	errorFree, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
+	requireNoError(t, err)
+	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: errorFree})
+	requireNoError(t, err)
+	generator, err := d.NewGenerator()
+	requireNoError(t, err)
+	cluster, err := Start(ctx, d, executable)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+
+	var startedCount, committedCount atomic.Uint64
+	var isFinished atomic.Bool
+	load, loadCtx := errgroup.WithContext(ctx)
+	for range submitterCount {
+		load.Go(func() error {
+			for !isFinished.Load() {
+				generated, err := generator.Generate(startedCount.Add(1), workload.Options{})
+				if err != nil {
+					return err
+				}
+				decision, err := cluster.Client.Submit(loadCtx, client.Request{Change: generated.Change, Bundle: generated.Bundle})
+				if err != nil {
+					return err
+				} else if decision.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+					return fmt.Errorf("entry %d is %s: %s", decision.Index, decision.Outcome, decision.Describe())
+				}
+				committedCount.Add(1)
+			}
+			return nil
+		})
+	}
+	waitForCommits := func() {
+		for target := committedCount.Load() + commitsPerStep; committedCount.Load() < target; time.Sleep(10 * time.Millisecond) {
+			if loadCtx.Err() != nil {
+				t.Fatalf("the load ended after %d commits: %v", committedCount.Load(), load.Wait())
+			}
+		}
+	}
+
+	waitForCommits()
+	for validator := range d.Log.Validators {
+		stopped := cluster.getProcess(validator)
+		requireNoError(t, stopped.terminate())
+		output, err := os.ReadFile(stopped.logPath)
+		requireNoError(t, err)
+		if !stopped.command.ProcessState.Success() || !strings.Contains(string(output), "drained") {
+			t.Errorf("validator %d did not drain, and stopped with %s", validator, stopped.describeExit())
+		}
+		requireNoError(t, cluster.Restart(validator))
+		requireNoError(t, cluster.WaitReady(ctx))
+		waitForCommits()
+	}
+	isFinished.Store(true)
+	requireNoError(t, load.Wait())
+
+	// Each request has exactly one entry.
+	last := committedCount.Load() - 1
+	_, err = cluster.Client.WaitByIndex(ctx, last)
+	requireNoError(t, err)
+	for validator := range d.Log.Validators {
+		status, err := cluster.Client.GetStatus(ctx, validator)
+		requireNoError(t, err)
+		if status.GetLogSize() > last+1 {
+			t.Errorf("validator %d has %d entries for %d requests", validator, status.GetLogSize(), last+1)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/pilgrim-cloud/declog/internal/health"
+	"github.com/pilgrim-cloud/declog/internal/monitoring"
+)
+
+// startMonitor serves on address until stop is called, also between epochs. Without an address, monitor is nil.
+func startMonitor(address string, logger *slog.Logger) (monitor *monitoring.Monitor, stop func(), err error) {
+	if address == "" {
+		return nil, func() {}, nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, nil, fmt.Errorf("monitoring_listen: %w", err)
+	}
+	monitor = monitoring.New()
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := serveHTTP(ctx, monitor.NewServer(), listener); err != nil {
+			logger.Error("the monitoring server stopped", "error", err)
+		}
+	})
+	return monitor, func() {
+		cancel()
+		serving.Wait()
+	}, nil
+}
+
+// takeSample takes one turn of the replica's loop.
+func (n *node) takeSample(ctx context.Context) (monitoring.Sample, error) {
+	status, err := n.server.GetStatus(ctx)
+	if err != nil {
+		return monitoring.Sample{}, err
+	}
+	sample := monitoring.Sample{Status: status, SubmissionCount: n.server.CountSubmissions()}
+	if backend := n.backend.Load(); backend != nil && backend.Replica.GetView() != nil {
+		sample.Health = health.Assess(backend.Replica.GetGovernance(), status)
+	}
+	return sample, nil
+}
