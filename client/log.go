@@ -23,6 +23,11 @@ const (
 	sourceRotationTime = 5 * time.Second
 	// entriesPerTask is the number of entries that one goroutine decodes and verifies.
 	entriesPerTask = 256
+	// headPageCount bounds a page that is read mainly for its checkpoint, so that a backlog goes to readBacklog.
+	headPageCount = 256
+	// A backlog is read in chunks of entriesPerChunk, of which up to maxPendingChunks are ahead of the consumer.
+	entriesPerChunk  = 1024
+	maxPendingChunks = 8
 )
 
 // ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
@@ -42,11 +47,7 @@ func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*veri
 			}
 			witnesses = append(witnesses, reader.source)
 		}
-		for endIndex := reader.position.checkpoint.GetLogSize(); reader.position.nextIndex < endIndex; {
-			if !reader.readPage(ctx, 0, nil) {
-				return
-			}
-		}
+		reader.readBacklog(ctx)
 	}
 }
 
@@ -56,7 +57,7 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		for {
 			previousIndex, nextPoll := reader.position.nextIndex, time.After(minPollInterval)
-			if !reader.readPage(ctx, pollTime, nil) {
+			if !reader.readPage(ctx, pollTime, nil) || !reader.readBacklog(ctx) {
 				return
 			}
 			if reader.position.nextIndex == previousIndex {
@@ -91,18 +92,104 @@ type logReader struct {
 
 // readPage yields the next page or an error, and reports whether the sequence continues.
 func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []*endpoint) bool {
+	page, err := r.client.fetchPage(ctx, pageRequest{
+		position: r.position, maxCount: headPageCount, wait: wait, source: r.selectSource(), avoided: avoided,
+	})
+	if err == nil {
+		r.position.checkpoint = page.checkpoint
+	}
+	return r.yieldPage(page, err)
+}
+
+// readBacklog yields the entries that the reader's checkpoint covers, and reports whether the sequence continues.
+// It reads several chunks at once, so that transfer, verification and the consumer overlap.
+func (r *logReader) readBacklog(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		page logPage
+		err  error
+	}
+	var pending []chan result
+	next, endIndex := r.position, r.position.checkpoint.GetLogSize()
+	for ; r.position.nextIndex < endIndex; pending = pending[1:] {
+		for next.nextIndex < endIndex && len(pending) < maxPendingChunks {
+			request := pageRequest{position: next, maxCount: min(entriesPerChunk, endIndex-next.nextIndex), source: r.selectSource()}
+			done := make(chan result, 1)
+			go func() {
+				page, err := r.client.fetchChunk(ctx, request)
+				done <- result{page, err}
+			}()
+			pending, next.nextIndex = append(pending, done), next.nextIndex+request.maxCount
+		}
+		if chunk := <-pending[0]; !r.yieldPage(chunk.page, chunk.err) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *logReader) selectSource() *endpoint {
 	if time.Since(r.sourceSince) > sourceRotationTime {
 		r.source = nil
 	}
-	position := r.position // A request that loses a hedge may outlive this call.
+	return r.source
+}
+
+// yieldPage yields the page's entries and then err, if that is not nil. It reports whether the sequence continues.
+func (r *logReader) yieldPage(page logPage, err error) bool {
+	if page.source != r.source {
+		r.source, r.sourceSince = page.source, time.Now()
+	}
+	r.position.nextIndex += uint64(len(page.decisions))
+	for _, decision := range page.decisions {
+		if !r.yield(decision, nil) {
+			return false
+		}
+	}
+	if err != nil {
+		r.yield(nil, err)
+	}
+	return err == nil
+}
+
+// pageRequest selects entries and the validators to ask.
+type pageRequest struct {
+	position logPosition
+	maxCount uint64
+	wait     time.Duration
+	// source, if not nil, is asked first.
+	source  *endpoint
+	avoided []*endpoint
+}
+
+// fetchChunk returns request.maxCount entries, all of which the position's checkpoint must cover,
+// or those before the first error.
+func (c *Client) fetchChunk(ctx context.Context, request pageRequest) (chunk logPage, err error) {
+	for request.maxCount > 0 {
+		page, err := c.fetchPage(ctx, request)
+		if err != nil {
+			return chunk, err
+		}
+		count := min(uint64(len(page.decisions)), request.maxCount)
+		chunk.source, chunk.decisions = page.source, append(chunk.decisions, page.decisions[:count]...)
+		request.source, request.maxCount = page.source, request.maxCount-count
+		request.position.nextIndex += count
+	}
+	return chunk, nil
+}
+
+func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, error) {
+	position := request.position
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
 		response, err := target.service.ReadLog(ctx, &pb.ReadLogRequest{
-			FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(), WaitMs: uint32(wait.Milliseconds()),
+			FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(),
+			MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()),
 		})
 		if err != nil {
 			return logPage{}, err
 		}
-		decisions, err := r.client.verifyPage(ctx, target, position, response)
+		decisions, err := c.verifyPage(ctx, target, position, response)
 		if failure, isFetch := errors.AsType[*fetchError](err); isFetch {
 			return logPage{}, failure.error
 		}
@@ -111,21 +198,7 @@ func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []
 		}
 		return logPage{source: target, checkpoint: response.GetCheckpoint().GetHeader().GetCheckpoint(), decisions: decisions}, nil
 	}
-	page, err := execute(ctx, r.client.pool, operation[logPage]{send: send, hedgeDelay: pollTime + baseHedgeDelay, first: r.source, avoided: avoided})
-	if err != nil {
-		r.yield(nil, err)
-		return false
-	}
-	if page.source != r.source {
-		r.source, r.sourceSince = page.source, time.Now()
-	}
-	r.position = logPosition{nextIndex: position.nextIndex + uint64(len(page.decisions)), checkpoint: page.checkpoint}
-	for _, decision := range page.decisions {
-		if !r.yield(decision, nil) {
-			return false
-		}
-	}
-	return true
+	return execute(ctx, c.pool, operation[logPage]{send: send, hedgeDelay: pollTime + baseHedgeDelay, first: request.source, avoided: request.avoided})
 }
 
 func (c *Client) verifyPage(ctx context.Context, source *endpoint, position logPosition, response *pb.ReadLogResponse) ([]*verify.Decision, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -95,6 +96,18 @@ func TestReadLogReachesTheEndDespiteStaleValidators(t *testing.T) {
 		if resources, err := collectResources(startValidators(t, validators...).ReadLog(newContext(t, testTimeout), 1)); resources != "bcdefg" || err != nil {
 			t.Errorf("%s: read %q with error %v, expected bcdefg", name, resources, err)
 		}
+	}
+}
+
+func TestReadLogYieldsConcurrentChunksInOrder(t *testing.T) {
+	t.Parallel()
+	resources := make([]string, entriesPerChunk+21)
+	for index := range resources {
+		resources[index] = strconv.Itoa(index) + ";"
+	}
+	c, _ := startCluster(t, newMockLog(resources...), answerHonestly)
+	if read, err := collectResources(c.ReadLog(t.Context(), 1)); read != strings.Join(resources[1:], "") || err != nil {
+		t.Errorf("read %q with error %v, expected the entries 1 to %d", read, err, len(resources)-1)
 	}
 }
 
