@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime/debug"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -19,9 +18,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 )
-
-// benchGCPercent leaves more CPU time to validators that share the machine with the load generator.
-const benchGCPercent = 400
 
 type benchFlags struct {
 	validatorCount, clientCount      int
@@ -94,7 +90,7 @@ func (f *benchFlags) resolve() (err error) {
 }
 
 func (app *application) runBench(ctx context.Context, flags *benchFlags) (*bench.Report, error) {
-	debug.SetGCPercent(benchGCPercent)
+	reduceGarbageCollection()
 	options := flags.options
 	options.Scenario, options.Duration = flags.load.Scenario, flags.load.Duration
 	options.Logger = slog.New(slog.NewTextHandler(app.stderr, nil))

@@ -37,6 +37,7 @@ func (f *clusterFlags) openClient() (*client.Client, error) {
 	if f.timeout <= 0 {
 		return nil, newUsageError("--timeout is %s, expected a positive duration", f.timeout)
 	}
+	reduceGarbageCollection()
 	config, err := client.ReadConfig(f.configPath)
 	if err != nil {
 		return nil, err

@@ -28,6 +28,7 @@ For entries that operators signed: 6 escalation approved, 7 escalation denied, 8
 			if command.Flags().Changed("proposal") && proposalPath == "" {
 				return newUsageError("--proposal is empty")
 			}
+			reduceGarbageCollection()
 			log, err := genesis.ReadFile(genesisPath)
 			if err != nil {
 				return err
