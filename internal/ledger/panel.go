@@ -21,6 +21,7 @@ type stage struct {
 
 // PanelActivity describes the commits of one block in domains with panels.
 type PanelActivity struct {
+	CommitCount int
 	// Endorsers validly endorsed at least one of them.
 	Endorsers validatorset.Set
 	// Missing has, for each that was widened, the members of its panel that did not.
@@ -88,6 +89,7 @@ func (a *PanelActivity) recordCommit(p *proposal, validEndorsers validatorset.Se
 	if p.panel == nil {
 		return
 	}
+	a.CommitCount++
 	a.Endorsers = a.Endorsers.Union(validEndorsers)
 	if p.isWidened {
 		a.Missing = append(a.Missing, p.panel.Members.Subtract(validEndorsers))

@@ -7,18 +7,26 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// suspectMissCount is the number of widened commits in a row that a panel member misses before it is not counted on.
-const suspectMissCount = 3
+const (
+	// suspectMissCount is the number of widened commits in a row that a panel member misses before it is not counted on.
+	suspectMissCount = 3
+	// Each widening adds wideningCost to a debt, and each commit repays 1. So the debt grows while more than
+	// one commit in wideningCost is widened, and panels are bypassed while it exceeds half of maxWideningDebt.
+	wideningCost, maxWideningDebt = 4, 64
+)
 
-// panelMonitor finds the validators that are responsive but do not endorse. It only saves the second stage's delay,
+// panelMonitor predicts which panels will fail. It only saves the delay and the bytes of the second stage,
 // so it need not agree between replicas.
 type panelMonitor struct {
 	missCounts [validatorset.MaxValidators]uint8
-	suspects   validatorset.Set
+	// suspects are the validators that do not endorse, though they may be responsive.
+	suspects     validatorset.Set
+	wideningDebt int
 }
 
 // observeActivity clears a validator at its first valid endorsement, also one in a push to all validators.
 func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
+	m.wideningDebt = min(max(m.wideningDebt+wideningCost*len(activity.Missing)-activity.CommitCount, 0), maxWideningDebt)
 	for _, missing := range activity.Missing {
 		for validator := range missing.Subtract(m.suspects).All() {
 			if m.missCounts[validator]++; m.missCounts[validator] >= suspectMissCount {
@@ -32,10 +40,10 @@ func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
 	m.suspects = m.suspects.Subtract(activity.Endorsers)
 }
 
-// isReliable reports whether absent members leave at least half of the panel's slack to the judges' errors.
+// isReliable reports whether widenings are rare, and absent members leave at least half of the panel's slack to the judges' errors.
 func (m *panelMonitor) isReliable(rule *policy.Rule, panel *policy.Panel, responsive validatorset.Set) bool {
 	absent := panel.Members.Subtract(responsive.Subtract(m.suspects))
-	return 2*rule.SumWeight(absent) <= panel.Weight-panel.Threshold
+	return m.wideningDebt <= maxWideningDebt/2 && 2*rule.SumWeight(absent) <= panel.Weight-panel.Threshold
 }
 
 // pushEvidence sends the bundle to the proposal's panel, or to all validators if the panel is likely to fail.
