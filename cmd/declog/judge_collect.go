@@ -32,7 +32,7 @@ type collectFlags struct {
 	domains, policyPaths       []string
 	judgeVersions              map[string]string
 	delta, epsilon             float64
-	isDryRun                   bool
+	isDryRun, asksQuarantined  bool
 }
 
 func newJudgeCollectCommand(app *application) *cobra.Command {
@@ -68,6 +68,7 @@ CASES is a directory with proposal files in valid/ and invalid/, or a JSON Lines
 	set.IntVar(&flags.concurrency, "concurrency", 16, "number of cases in progress")
 	set.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` for which to state the required harmful cases")
 	set.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` for which to state the required valid cases")
+	set.BoolVar(&flags.asksQuarantined, "include-quarantined", false, "also ask the quarantined validators, whose release needs their votes")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "state the cases and judge calls, and stop")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
@@ -127,8 +128,9 @@ func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config
 	if config.Validators, err = replaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
 		return config, err
 	}
-	// A quarantined validator may be down, and its votes do not count.
-	config.Validators = slices.DeleteFunc(config.Validators, (*pb.Validator).GetQuarantined)
+	if !f.asksQuarantined { // A quarantined validator may be down, and its votes do not count.
+		config.Validators = slices.DeleteFunc(config.Validators, (*pb.Validator).GetQuarantined)
+	}
 	policies, err := f.readPolicies(log)
 	if err != nil {
 		return config, err
