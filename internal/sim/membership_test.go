@@ -233,6 +233,10 @@ func runRandomMembershipFaults(s *simulation) {
 		s.runFor(duration)
 		s.heal()
 		s.runUntilHandedOver()
+		for _, n := range injector.expendable { // The next change may give its budget to another node.
+			n.clockOffset = 0
+		}
+		s.runFor(2 * time.Second)
 		applyFault(slices.DeleteFunc(departing, func(*node) bool { return s.drawChance(0.5) }), (*node).retire, nil)
 	}
 }
