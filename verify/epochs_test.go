@@ -97,3 +97,13 @@ func TestMembershipChangeIsTheLastEntryOfTheOldEpoch(t *testing.T) {
 	_, err = New(first.Log).VerifyEntry(entry)
 	requireError(t, err, "operators did not approve")
 }
+
+func BenchmarkVerifyColdReceiptAfterEightEpochs(b *testing.B) {
+	receipt := newBuilder(b, replaceValidators(standard, 8), workload.Valid).buildReceipt()
+	for b.Loop() {
+		_, err := New(standard.Log).VerifyCertificate(receipt)
+		requireNoError(b, err)
+	}
+	b.ReportMetric(float64(proto.Size(receipt)), "bytes")
+	b.ReportMetric(float64(proto.Size(receipt.GetEpochs()[0])), "bytes/proof")
+}
