@@ -31,6 +31,9 @@ func (n *node) connectAgents() (err error) {
 
 // judgeShadow assesses a calibration case.
 func (n *node) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	if !n.isPeer() || n.peers[n.self].HasDeparted { // It follows no revocation of the caller.
+		return judge.Judgment{}, fmt.Errorf("this node is not a validator of epoch %d", n.log.GetEpoch())
+	}
 	if n.agents != nil {
 		return n.agents.JudgeShadow(ctx, c)
 	}

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// orderReplacement orders a change that replaces validator 0, while a proposal is pending.
+func (h *harness) orderReplacement() {
+	h.t.Helper()
+	member := h.NewMember(len(h.Validators), genesistest.DeriveKey("joining"))
+	change, err := governance.EditMembership(h.Log, []*pb.Member{member}, []string{"validator-0"})
+	requireError(h.t, err, nil)
+	requireError(h.t, h.rejectAction(h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)), ErrEpochEnding)
+}
+
+func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 2 }))
+	pending := h.startVoting("pending", "a")
+	h.orderReplacement()
+	h.requireIgnored(1, h.newAttempt(newProposal("late", "b"), 60_000), ErrEpochEnding)
+	requireError(t, h.rejectAction(h.draftChange(newScope("a"))), ErrEpochEnding)
+	h.applyAction(h.draftSuspension("access"))
+	h.queueVote(everyone, pending, newEndorsement(""))
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 2)
+	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
+
+	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: result.Checkpoint}
+	second, err := h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)})
+	requireError(t, err, nil)
+	next, _, err := Restore(second, result.Snapshot.Parts)
+	requireError(t, err, nil)
+	state := next.GetGovernance()
+	if state.Log.GetEpoch() != 2 || state.FindSuspension("access") == nil || next.IsEpochEnding() || next.GetCheckpoint().GetEpochEnd() != nil || next.GetSequence(0) != 0 {
+		t.Errorf("the next epoch starts with %+v and checkpoint %v, expected the suspension and no trace of the old committee", state, next.GetCheckpoint())
+	}
+	requireError(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
+}
+
+func TestSnapshotOfAnEarlierEpochIsNotRestored(t *testing.T) {
+	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 1 }))
+	second, _ := h.ReplaceValidator(0, len(h.Validators), 0)
+	_, _, err := Restore(second.Log.GetLatestEpoch(), h.executeBlock(0).Snapshot.Parts)
+	if other, isOtherEpoch := errors.AsType[*EpochError](err); !isOtherEpoch || other.Epoch != 1 {
+		t.Errorf("error is %v, expected an EpochError for epoch 1", err)
+	}
+}
