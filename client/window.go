@@ -15,6 +15,8 @@ const (
 	windowDecrease     = 0.7
 	// windowIncrease per decision doubles the window in about three round trips.
 	windowIncrease = 0.25
+	// recoveryIncrease per decision doubles the window in each round trip.
+	recoveryIncrease = 1
 )
 
 // window limits the submissions that are in progress while the cluster is congested. Without it, the retries and
@@ -28,6 +30,10 @@ type window struct {
 	mutex       sync.Mutex
 	size        float64
 	activeCount int
+	// recoverySize is the size after the last decrease that followed a decision. Later decreases
+	// reflect an outage and not the cluster's capacity, so the window returns to this size quickly.
+	recoverySize float64
+	hasDecision  bool
 	// waiters holds a channel per waiting submission, oldest first.
 	waiters       list.List
 	intervalStart time.Time
@@ -66,9 +72,13 @@ func (w *window) release(isDecided bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.activeCount--
-	if isDecided {
+	switch {
+	case isDecided && w.size < w.recoverySize:
+		w.size += recoveryIncrease
+	case isDecided:
 		w.size += windowIncrease
 	}
+	w.hasDecision = w.hasDecision || isDecided
 	w.grantSlots()
 }
 
@@ -92,6 +102,9 @@ func (w *window) signalCongestion(source *endpoint, now time.Time) {
 	}
 	if w.signalers[source] = true; len(w.signalers) == w.signalQuorum {
 		w.size = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize)
+		if w.hasDecision {
+			w.recoverySize, w.hasDecision = w.size, false
+		}
 	}
 }
 

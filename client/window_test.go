@@ -50,3 +50,23 @@ func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T
 		}
 	})
 }
+
+func TestWindowRecoversQuicklyOnlyFromDecreasesWithoutDecisions(t *testing.T) {
+	w, source, now := newWindow(1), &endpoint{}, time.Now()
+	w.activeCount = 1001
+	w.release(true)
+	for range 20 {
+		now = now.Add(congestionInterval)
+		w.signalCongestion(source, now)
+	}
+	if w.size != minWindowSize {
+		t.Fatalf("size is %v after an outage, expected %d", w.size, minWindowSize)
+	}
+	const recoverySize, laterDecisionCount = windowDecrease * 1000, 100
+	for range int(recoverySize) - minWindowSize + laterDecisionCount {
+		w.release(true)
+	}
+	if expected := recoverySize + laterDecisionCount*windowIncrease; w.size != expected {
+		t.Errorf("size is %v after the recovery, expected %v", w.size, expected)
+	}
+}
