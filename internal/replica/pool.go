@@ -14,6 +14,10 @@ const (
 	maxPooledBallotsPerAuthor = 16
 	// ballotFramingBytes bounds what a SignedBallot adds to its body inside a payload.
 	ballotFramingBytes = signing.SignatureSize + 16
+	// minShareBytes is the space that each author has in every block, however little the others have queued.
+	minShareBytes = 16 << 10
+	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.
+	maxExcessBytes = 128 << 10
 )
 
 // ballotPool holds the ballots that wait for a block. Every replica keeps one, because a ballot for a new
@@ -87,7 +91,7 @@ func (p *ballotPool) hasContent() bool { return p.contentCount > 0 }
 func (p *ballotPool) dropOlderThan(oldest time.Duration) {
 	for author, queue := range p.queues {
 		for ; len(queue) > 0 && queue[0].receivedAt < oldest; queue = p.queues[author] {
-			p.takeQueued(author)
+			p.removeQueued(author)
 		}
 	}
 }
@@ -97,54 +101,77 @@ func (p *ballotPool) dropOlderThan(oldest time.Duration) {
 func (p *ballotPool) dropUseless(allowed *quotas, state *ledger.Ledger) {
 	for author := range p.queues {
 		for !allowed.allowsUnverified(author) && len(p.queues[author]) > 0 {
-			p.takeQueued(author)
+			p.removeQueued(author)
 		}
 		if p.overdueBallots[author].signed != nil && p.overdueBallots[author].sequence <= state.GetSequence(author) {
-			p.takeOverdue(author)
+			p.removeOverdue(author)
 		}
 	}
 }
 
 // takeBallots removes one block's ballots: one per author in turn, so that no author can crowd out another.
+// Authors also take turns, across blocks, at exceeding their share. Otherwise a few could make a block so large
+// that its round outlasts the leader timeout, before any quota applies.
 func (p *ballotPool) takeBallots(allowed *quotas) []*pb.SignedBallot {
 	var ballots []*pb.SignedBallot
-	freeBytes := ballot.MaxPayloadBytes
+	freeBytes, excessBytes, shareBytes := ballot.MaxPayloadBytes, 0, p.getShareBytes()
+	takenBytes, firstDeferred := make([]int, len(p.queues)), -1
 	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes >= ballot.MaxBytes+ballotFramingBytes; {
-		signed := p.takeNext(p.nextAuthor, allowed)
-		p.nextAuthor = (p.nextAuthor + 1) % len(p.queues)
-		if signed == nil {
-			emptyCount++
+		author := p.nextAuthor
+		p.nextAuthor = (author + 1) % len(p.queues)
+		signed, remove := p.findNext(author, allowed)
+		size := len(signed.GetBody()) + ballotFramingBytes
+		isExcess := takenBytes[author]+size > shareBytes
+		if signed == nil || isExcess && excessBytes >= maxExcessBytes {
+			if emptyCount++; signed != nil && firstDeferred < 0 {
+				firstDeferred = author
+			}
 			continue
 		}
-		emptyCount = 0
-		ballots = append(ballots, signed)
-		freeBytes -= len(signed.GetBody()) + ballotFramingBytes
+		if isExcess {
+			excessBytes += size
+		}
+		remove(author)
+		ballots, emptyCount = append(ballots, signed), 0
+		freeBytes, takenBytes[author] = freeBytes-size, takenBytes[author]+size
+	}
+	if firstDeferred >= 0 {
+		p.nextAuthor = firstDeferred
 	}
 	return ballots
 }
 
-func (p *ballotPool) takeNext(author int, allowed *quotas) *pb.SignedBallot {
-	if p.overdueBallots[author].signed != nil && allowed.allowsOverdue(author) {
-		return p.takeOverdue(author)
+// getShareBytes returns an author's share of the next block. It follows the load, by the median of the queued bytes.
+func (p *ballotPool) getShareBytes() int {
+	queuedBytes := make([]int, len(p.queues))
+	for author, queue := range p.queues {
+		for _, pooled := range queue {
+			queuedBytes[author] += len(pooled.signed.GetBody())
+		}
 	}
-	if len(p.queues[author]) > 0 {
-		return p.takeQueued(author)
-	}
-	return nil
+	slices.Sort(queuedBytes)
+	return max(2*queuedBytes[len(queuedBytes)/2], minShareBytes)
 }
 
-func (p *ballotPool) takeOverdue(author int) *pb.SignedBallot {
-	signed := p.overdueBallots[author].signed
+// findNext returns the author's next ballot, or nil, and the method that removes it.
+func (p *ballotPool) findNext(author int, allowed *quotas) (signed *pb.SignedBallot, remove func(author int)) {
+	if overdue := p.overdueBallots[author].signed; overdue != nil && allowed.allowsOverdue(author) {
+		return overdue, p.removeOverdue
+	}
+	if queue := p.queues[author]; len(queue) > 0 {
+		return queue[0].signed, p.removeQueued
+	}
+	return nil, nil
+}
+
+func (p *ballotPool) removeOverdue(author int) {
 	p.overdueBallots[author] = overdueBallot{}
 	p.contentCount--
-	return signed
 }
 
-func (p *ballotPool) takeQueued(author int) *pb.SignedBallot {
-	first := p.queues[author][0]
-	p.queues[author] = slices.Delete(p.queues[author], 0, 1)
-	if first.hasContent {
+func (p *ballotPool) removeQueued(author int) {
+	if p.queues[author][0].hasContent {
 		p.contentCount--
 	}
-	return first.signed
+	p.queues[author] = slices.Delete(p.queues[author], 0, 1)
 }
