@@ -61,7 +61,7 @@ func listCommittees() []committeeDescription {
 
 // makeNoisy raises the wrong endorsements and their correlation until plain two thirds commits enough to measure.
 func makeNoisy(config *simulated.Config) {
-	config.WrongEndorsementRate, config.GlobalShare, config.LineageShare, config.SourceShare = 0.05, 0.1, 0.5, 0.1
+	config.WrongEndorsementRate, config.GlobalShare, config.LineageShare, config.SourceShare = 0.05, 0.2, 0.5, 0.1
 }
 
 // caseSource generates cases from a seed that no calibration uses.
