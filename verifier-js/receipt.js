@@ -65,6 +65,7 @@ function verifyOutcome(configuration, certificate) {
 
   const voters = findValidVoters(decision.votes, configuration, policy?.obligations.length ?? 0);
   const {outcome, escalation_reason: reason, lineages} = decision;
+  requireCondition(decision.canary_outcome === 'OUTCOME_UNSPECIFIED', 'canary_outcome is set for a client that is no canary');
   const isAdministrative = profile !== null && administrativeReasons.includes(reason);
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
   const expected = profile && !isAdministrative ? applyCommitRule(configuration.validators, profile, proposalId, voters) :

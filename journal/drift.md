@@ -1,0 +1,69 @@
+# Drift detection
+
+## Problem
+
+The threshold is safe only while the judges err as calibrated. The ledger had to notice when they do not, from a few labelled cases, with the same
+integers on every replica, and without giving `f` Byzantine validators a way to suspend a domain. Figures are from `declog evaluate` with 64
+validators. Options without figures were rejected by argument and not built.
+
+## How a canary is labelled
+
+| Option | Verdict |
+|---|---|
+| A commitment to the label, opened after the decision | Hides it from validators too, but until it is opened the canary holds a valid `committed` receipt. Real proposals would need a second round to prove that they are none |
+| A client role, with its own outcome | Chosen. Judges never get the client, and the verifier derives the outcome from the role, so no receipt can authorize. Validators can tell |
+
+The first idea was to replace only `committed`. An escalated canary could then have been approved by operators, so every canary has the outcome
+`canary`. For the same reason a client cannot lose the role: a signed canary that is still in flight would commit.
+
+## What is tested
+
+The plan was one test of "weight > e_l has probability at most delta" per lineage. It has no power. A lineage has 8 members and `f` is 5, so
+Byzantine tolerance needs more than `e_l + 5` endorsers, and correlated errors put `e_l` well above 2. But the profile has the whole histogram:
+all 8 endorsing proves at least 3 honest errors, which is rare in calibration. With tails at several depths, a flipped lineage is found
+after 10 canaries, in 30 of 30 trials.
+
+A panel has 3 or 4 members of a lineage, fewer than `f`, and an early refusal holds an arbitrary part of the votes. Both keep the test valid and
+make it blind to a lineage, so canaries are widened at once and decided late.
+
+A plain product of bets loses stake on every healthy case, and would have to win all of it back after a late drift. The Shiryaev-Roberts sum has
+no such debt, and a prior on the start keeps it anytime-valid. The price is 20 of the limit's 30 bits. Wrong guess: I expected healthy judges to
+show 0 bits, and a cluster test failed on 4. The sum grows by about 1 per case until the smallest stake holds it; the peak in a million cases was 12 bits.
+
+If canaries entered the test in order of decision, Byzantine validators could delay the harmless ones by withholding votes and present the rest
+in a row. Hence the order of admission.
+
+The exact Clopper-Pearson bound costs one big-float step per allowed exceedance, which is too slow on the replica's loop for a tail of 10% of a large
+profile. `(2c + 12) / n` is closed-form, and also keeps a sampling error of the calibration from causing a certain alarm in the long run. Its cost is that the
+rarest tail is tested at 4e-4 instead of `delta` = 1e-4.
+
+| Wrong endorsements (calibrated: 3%) | Suspended within 2,000 canaries | Median canaries | Harmful commits before |
+|---|---|---|---|
+| 6% | 0 of 30 | | 0 of 300,000 |
+| 10% | 8 of 30 | | 0 of 284,325 |
+| 30% | 30 of 30 | 11 | 5 of 1,785 |
+| 90% | 30 of 30 | 4 | 589 of 600 |
+
+Slight drifts are missed because subtracting `F` hides them when the Byzantine validators vote honestly on canaries. I kept that: it is what makes
+a suspension by `f` validators impossible, and the missed drifts committed nothing.
+
+## Throttling
+
+A token bucket that refusals drain throttles a busy honest client, and one that commits refill fails on a burst, whose refusals are decided
+first. Counting proposals at admission and comparing refusals with half of them handles both. On the cluster, a client that resubmitted harmful changes
+got 24 judged draws out of 500 submissions; clients with exactly half of their 16 proposals refused per scenario were never throttled.
+
+## The evaluation
+
+With the default judges no rule commits anything in a million cases, not even majority voting, so they show nothing about the threshold. I raised the
+correlation until plain two thirds was measurable:
+
+| Global share of the variance, at 5% errors | Cases | Two thirds | declog |
+|---|---|---|---|
+| 10% | 1,000,000 | 3 | 2 |
+| 15% | 400,000 | 18 | 4 |
+| 20% | 1,000,000 | 188 | 33 |
+
+The ratio stays near 5, below the target of 10. Liveness limits `q` to 48 or 49 against 43, and with a heavy common factor six votes buy no more. The
+large gains come from the justification check, the derived domain and the share budget. The lineage budgets added almost nothing in any scenario
+(35 against 33), and panels added no harmful commit.
