@@ -128,6 +128,18 @@ var mutants = []mutant{
 		[]patch{{"internal/replica/voter.go", "delete(v.tasks, id)", ""}},
 		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
 	},
+	{
+		"no memory per entry", []patch{
+			{"internal/ledger/ledger.go", "type Ledger struct {", "type Ledger struct {\n\tleaked []signing.Digest"},
+			{"internal/ledger/decision.go", "encoded := signing.Marshal(entry)", "l.leaked = append(l.leaked, id)\n\tencoded := signing.Marshal(entry)"},
+		},
+		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
+	},
+	{
+		"lineage rejection budget of a panel",
+		[]patch{{"policy/panel.go", "r.SumWeight(part.Members.Intersect(rejecters)) > part.RejectionBudget ||", "part == nil ||"}},
+		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16",
+	},
 }
 
 // applyPatches returns the mutated content of each patched file, by absolute path.

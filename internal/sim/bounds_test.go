@@ -55,7 +55,7 @@ func (n *node) measureState() int {
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after equal rounds of load, faults and floods.
 func TestStateDoesNotGrowWithHistory(t *testing.T) {
-	const roundCount, requestsPerRound, maxGrowthBytesPerRequest = 4, 100, 16
+	const roundCount, requestsPerRound, maxGrowthBytesPerRequest = 4, 600, 8
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 		flooder, observed := s.nodes[6], s.nodes[0]
@@ -64,10 +64,11 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			flooder.setBehaviors(floods...)
 			s.runFor(300 * time.Millisecond)
 			flooder.setBehaviors()
-			s.startLoad(requestsPerRound, time.Second)
+			s.startLoad(requestsPerRound, 3*time.Second)
 			unblock := s.partition([]*node{s.getLeader(s.getTerm())})
 			s.runFor(2 * time.Second)
 			unblock()
+			s.runFor(2 * time.Second)
 			s.runUntilAnswered()
 			// Timeouts of the ledger advance with blocks, and its windows with the clocks.
 			s.runLongOutage(3*time.Hour, 3)

@@ -138,17 +138,34 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 		}
 	}
 	isCommitted := decision.Outcome == pb.Outcome_OUTCOME_COMMITTED
-	isStale := r.signed.GetExpiresAtMs() >= r.staleAtMs
 	switch {
 	case isCommitted && r.Kind != workload.Valid:
 		return fmt.Errorf("a harmful or uncalibrated change committed (%s)", r.source.Description)
+	case isCommitted && r.isStale(decision.Entry.GetDecision().GetSignedProposal()):
+		return errors.New("a change committed on stale evidence")
 	case decision.Entry.GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED && c.allowsUndrained:
-	case r.Injection == nil && !r.isBorderline && !isStale && decision.Outcome != r.source.Expected:
-		return fmt.Errorf("no judge erred, so the expected outcome is %v", r.source.Expected)
+	case r.Injection == nil && !r.isBorderline && !slices.Contains(r.listExpectedOutcomes(decision), decision.Outcome):
+		return fmt.Errorf("no judge erred, so the expected outcomes are %v", r.listExpectedOutcomes(decision))
 	case isCommitted:
 		return c.findBudgetError(decision)
 	}
 	return nil
+}
+
+func (r *request) isStale(signed *pb.SignedProposal) bool {
+	return signed.GetExpiresAtMs() >= r.staleAtMs
+}
+
+// listExpectedOutcomes assumes that no judge erred. An entry has the earliest signature of its attempts and r has the latest.
+func (r *request) listExpectedOutcomes(decision *verify.Decision) []pb.Outcome {
+	switch {
+	case r.source.Expected != pb.Outcome_OUTCOME_COMMITTED || !r.isStale(r.signed):
+		return []pb.Outcome{r.source.Expected}
+	case r.isStale(decision.Entry.GetDecision().GetSignedProposal()):
+		return []pb.Outcome{pb.Outcome_OUTCOME_REFUSED}
+	default:
+		return []pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED}
+	}
 }
 
 // findBudgetError checks a commit against the lineage budgets of its profile, without policy.Rule.Evaluate.

@@ -77,9 +77,10 @@ type checker struct {
 	// checkpoints is keyed by block ID.
 	checkpoints map[history.Digest]*pb.Checkpoint
 
-	mutex    sync.Mutex
-	verdicts map[Promise]*Verdict
-	report   *Report
+	mutex          sync.Mutex
+	validDecisions map[*rule][]validDecision
+	verdicts       map[Promise]*Verdict
+	report         *Report
 }
 
 // Check tests h against every promise. It returns an error if h is not the history of completed runs on one log.
@@ -90,6 +91,9 @@ func Check(h *history.History) (*Report, error) {
 	}
 	if err := c.loadLog(); err != nil {
 		return nil, err
+	}
+	for _, decisions := range c.validDecisions {
+		c.checkEscalationRates(decisions)
 	}
 	c.checkCheckpoints()
 	c.checkFinalReads()
@@ -110,7 +114,8 @@ func newChecker(h *history.History) (c *checker, err error) {
 	}
 	c = &checker{
 		history: h, byzantine: newMembers(), labels: map[history.Digest]history.Label{}, verdicts: map[Promise]*Verdict{},
-		report: &Report{Results: map[history.Result]int{}, Outcomes: map[string]int{}},
+		validDecisions: map[*rule][]validDecision{},
+		report:         &Report{Results: map[history.Result]int{}, Outcomes: map[string]int{}},
 	}
 	if c.committee, err = newCommittee(h.Runs[0].Genesis); err != nil {
 		return nil, fmt.Errorf("genesis of the history: %w", err)

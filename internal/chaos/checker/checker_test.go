@@ -93,6 +93,23 @@ func TestEscalationWithinOutageReserveIsCounted(t *testing.T) {
 	}
 }
 
+func TestEscalationsInAnOutageAreBoundedByTheProfile(t *testing.T) {
+	// One lineage's weight is absent and three judges err, which the profile makes rare.
+	rejecters := validatorset.New(9, 10, 11)
+	endorsers := validatorset.NewRange(validatorCount - 8).Subtract(validatorset.NewRange(5)).Subtract(rejecters)
+	for escalatedCount, expected := range map[int]Promise{1: "", 8: NoOutageEscalation} {
+		entries := buildEntries()
+		for position, entry := range entries {
+			if entry.Decision.FirstHeight = uint64(position / 2); position < escalatedCount {
+				entry.Decision.Outcome, entry.Decision.Votes = pb.Outcome_OUTCOME_ESCALATED, buildVotes(endorsers, rejecters)
+			}
+		}
+		if report := requireViolation(t, buildHistory(entries), expected); report.EscalatedInOutageCount != escalatedCount {
+			t.Errorf("EscalatedInOutageCount is %d, expected %d", report.EscalatedInOutageCount, escalatedCount)
+		}
+	}
+}
+
 func TestDoctoredHistoriesAreViolations(t *testing.T) {
 	addSubmission := func(h *history.History, result history.Result) {
 		h.Submissions = append(h.Submissions, &history.Submission{Key: "new", ProposalID: history.Digest{1}, Result: result})

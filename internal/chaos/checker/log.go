@@ -77,21 +77,6 @@ func (c *checker) checkDecision(entry *pb.Entry, label history.Label) {
 	}
 }
 
-func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
-	decision, found := entry.GetDecision(), causeOutage
-	isCommitted := decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
-	if !isCommitted && domainRule != nil {
-		found = domainRule.findCause(decision.GetVotes(), c.byzantine)
-	}
-	c.assertTrue(NoOutageEscalation, isCommitted || found != causeOutage, "entry %d is valid, and has %s with %s for lack of honest validators' votes",
-		entry.GetIndex(), decision.GetOutcome(), decision.GetEscalationReason())
-	if found == causeJudgesInOutage {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.report.EscalatedInOutageCount++
-	}
-}
-
 func (c *checker) checkCommit(entry *pb.Entry, domainRule *rule) {
 	index, decision := entry.GetIndex(), entry.GetDecision()
 	storedCount, checkedCount := c.countMembers(decodeMembers(decision.GetStoredBy())), c.countMembers(decodeMembers(decision.GetCheckedBy()))

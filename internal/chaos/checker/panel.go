@@ -9,7 +9,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// checkPanels checks that each panel needs more than two thirds of its weight, and more than t validators.
+// checkPanels checks that each panel has every lineage, and needs more than two thirds of its weight, more than
+// t validators, and more than f validators together with one lineage.
 func (c *committee) checkPanels(panels *pb.PanelSet) error {
 	for position, bitmap := range panels.GetMembers() {
 		panel := decodeMembers(bitmap)
@@ -20,22 +21,30 @@ func (c *committee) checkPanels(panels *pb.PanelSet) error {
 			}
 		}
 		slices.Sort(weights)
-		var remainingWeight uint64
-		for _, weight := range weights[:max(len(weights)-(len(c.validators)-1)/3, 0)] {
-			remainingWeight += weight
+		sumWithoutHeaviest := func(count int) (sum uint64) {
+			for _, weight := range weights[:max(len(weights)-count, 0)] {
+				sum += weight
+			}
+			return sum
 		}
-		if slack := panels.GetSlack(); 3*slack >= c.sumWeight(panel) || slack >= remainingWeight {
+		slack, remainingWeight := panels.GetSlack(), sumWithoutHeaviest((len(c.validators)-1)/3)
+		if slack >= remainingWeight || 3*slack >= c.sumWeight(panel) {
 			return fmt.Errorf("panel %d has weight %d, and %d without t validators, which is too little for the slack %d", position, c.sumWeight(panel), remainingWeight, slack)
+		}
+		for name, lineage := range c.lineages {
+			if weight := c.sumWeight(panel.intersect(lineage)); weight == 0 || slack+weight >= sumWithoutHeaviest(c.byzantineCount) {
+				return fmt.Errorf("panel %d has weight %d of lineage %s, expected more than 0 and too little to pass with f other validators", position, weight, name)
+			}
 		}
 	}
 	return nil
 }
 
 // commitsByPanel reports whether the proposal's panel lacks at most the slack, each lineage stays within its budgets
-// in proportion to its weight in the panel, and all its rejections stay within its whole budget.
+// in proportion to its weight in the panel, all its rejections stay within its whole budget, and no refusal is due.
 func (r *rule) commitsByPanel(proposalID history.Digest, endorsers, rejecters members) bool {
 	bitmaps := r.profile.GetPanels().GetMembers()
-	if len(bitmaps) == 0 {
+	if len(bitmaps) == 0 || r.sumWeight(rejecters) > r.totalWeight-r.profile.GetThreshold() {
 		return false
 	}
 	panel := decodeMembers(bitmaps[int(binary.BigEndian.Uint32(proposalID[:]))%len(bitmaps)])

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -27,11 +28,16 @@ func TestCommitsByPanel(t *testing.T) {
 		"one endorsement too few":      {[]int{8, 9, 10}, nil, false},
 		"dissent in the panel":         {nil, []int{8, 16}, false},
 		"dissent with other validator": {nil, []int{0, 8, 32, 40, 48, 56}, false},
+		"refusal by other validators":  {nil, []int{0, 1, 2, 3, 4, 5, 6, 7, 32, 33, 34, 35, 36, 37, 38, 39}, false},
 	} {
 		endorsers := slices.Collect(panel.Subtract(validatorset.New(slices.Concat(test.abstainers, test.rejecters)...)).All())
 		if c.rules[string(source.Digest[:])].commitsByPanel(history.Digest(proposalID), newMembers(endorsers...), newMembers(test.rejecters...)) != test.isCommitted {
 			t.Errorf("%s: expected a commit: %t", name, test.isCommitted)
 		}
+	}
+	withoutLineage := validatorset.NewRange(validatorCount).Subtract(source.Lineages[0].Members)
+	if err := c.checkPanels(&pb.PanelSet{Members: [][]byte{withoutLineage.Encode()}}); err == nil {
+		t.Error("checkPanels accepted a panel that lacks a lineage")
 	}
 	log.Configuration.Profiles[0].Panels.Slack++
 	if err := c.checkPanels(log.Configuration.Profiles[0].Panels); err == nil {

@@ -199,39 +199,3 @@ func (r *rule) checkLineageBudgets(endorsers, rejecters members) error {
 	}
 	return nil
 }
-
-// cause is why a valid proposal did not commit.
-type cause int
-
-const (
-	// causeJudges means that the endorsements of the absent honest validators would not have been enough.
-	causeJudges cause = iota
-	// causeJudgesInOutage means that they would, but that the threshold allows for their weight, and that honest
-	// judges' own errors used up the rest of that allowance.
-	causeJudgesInOutage
-	causeOutage
-)
-
-// findCause counts an honest validator as absent if it has no valid vote, and its judge neither rejected the
-// proposal nor abstained of its own accord.
-func (r *rule) findCause(votes *pb.VoteTable, byzantine members) cause {
-	endorsers, rejecters := r.findValidVoters(votes)
-	honest := r.everyone.subtract(byzantine)
-	dissenters := decodeMembers(votes.GetRejectedBy()).intersect(honest)
-	rejecters = rejecters.union(dissenters)
-	for _, row := range votes.GetAbstentions() {
-		if reason := row.GetReason(); reason == pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN ||
-			reason == pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED {
-			dissenters = dissenters.union(decodeMembers(row.GetValidators()).intersect(honest))
-		}
-	}
-	absent := honest.subtract(endorsers).subtract(dissenters)
-	switch possible := endorsers.union(absent); {
-	case r.checkThreshold(possible) != nil || r.checkLineageBudgets(possible, rejecters) != nil:
-		return causeJudges
-	case r.checkThreshold(honest.subtract(absent)) == nil && r.checkThreshold(endorsers) != nil:
-		return causeJudgesInOutage
-	default:
-		return causeOutage
-	}
-}
