@@ -92,7 +92,7 @@ func (l layout) getRowsSize(segment *pb.Segment) uint64 {
 // encodeTrailer returns what follows the rows, without the checksum.
 func (l layout) encodeTrailer(logID signing.Digest, segment *pb.Segment) []byte {
 	segment = proto.CloneOf(segment)
-	segment.SealedAtMs = 0
+	segment.SealedAtMs, segment.SealedAtSteadyClockMs = 0, 0
 	trailer := signing.Marshal(&pb.SegmentTrailer{LogId: logID[:], ShardIndex: uint32(l.shardIndex), Segment: segment})
 	return binary.BigEndian.AppendUint32(trailer, uint32(len(trailer)))
 }

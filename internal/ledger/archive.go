@@ -52,7 +52,7 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 		}
 		digest := hashSegment(encoded)
 		if a.addAcknowledgement(int(record.Ballot.GetValidator()), digest); l.isDurable(segment, digest) {
-			segment.SealedAtMs = l.timeMs
+			segment.SealedAtMs, segment.SealedAtSteadyClockMs = l.timeMs, l.steadyMs
 			a.catalog = slices.DeleteFunc(slices.Clone(a.catalog), func(other *pb.Segment) bool { return other.GetNumber() >= segment.GetSubtreeFirstNumber() })
 			a.catalog, a.acknowledgements = append(a.catalog, segment), nil
 			l.pruneCatalog()
@@ -92,6 +92,7 @@ func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 //
 // A decision depends on blocks and on a configuration from before it. The margin covers the time for which it
 // was pending, and the entry of the configuration in force at the start of the margin stays too.
+// The period must also have passed by the steady clock, so that a wrong time source for all validators deletes nothing.
 func (l *Ledger) pruneCatalog() {
 	a, parameters := &l.archive, l.log.GetArchiveParameters()
 	heldIndex := uint64(math.MaxUint64)
@@ -110,7 +111,8 @@ func (l *Ledger) pruneCatalog() {
 	}
 	// The last segment was sealed just now, so it matches.
 	count := slices.IndexFunc(a.catalog, func(segment *pb.Segment) bool {
-		return segment.GetSealedAtMs() >= retainedFromMs-l.log.GetRetentionMarginMs()
+		return segment.GetSealedAtMs() >= retainedFromMs-l.log.GetRetentionMarginMs() ||
+			l.steadyMs-segment.GetSealedAtSteadyClockMs() < parameters.GetRetentionMs()+l.log.GetRetentionMarginMs()
 	})
 	if installedCount, _ := slices.BinarySearch(a.configurationIndexes, a.catalog[count].GetSubtreeFirstIndex()); installedCount > 0 {
 		a.configurationIndexes = a.configurationIndexes[installedCount-1:]

@@ -47,13 +47,25 @@ func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
 	}
 }
 
+const dayMs = 24 * 3600 * 1000
+
 func TestDefaultRetentionIsThreeYears(t *testing.T) {
-	const dayMs = 24 * 3600 * 1000
 	h := newHarness(t)
 	for number, test := range []struct{ stepMs, expectedFirst int64 }{{0, 0}, {(3*365 + 30) * dayMs, 0}, {10 * dayMs, 1}} {
+		h.ledger.steadyMs += test.stepMs // It stands for the blocks of that period.
 		h.acknowledgeSegment(everyone, newSegment(uint64(number), validatorCount), test.stepMs)
 		if first := h.ledger.GetCatalog()[0].GetNumber(); first != uint64(test.expectedFirst) {
 			t.Fatalf("the first retained segment is %d after step %d, expected %d", first, number, test.expectedFirst)
 		}
+	}
+}
+
+func TestStepOfAllClocksDeletesNothing(t *testing.T) {
+	h := newHarness(t)
+	for number, stepMs := range []int64{0, 20 * 365 * dayMs, 20} {
+		h.acknowledgeSegment(everyone, newSegment(uint64(number), validatorCount), stepMs)
+	}
+	if count := len(h.ledger.GetCatalog()); count != 3 {
+		t.Fatalf("%d segments are retained, expected 3", count)
 	}
 }

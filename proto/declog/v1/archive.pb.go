@@ -45,10 +45,11 @@ type Segment struct {
 	SubtreeFirstIndex  uint64 `protobuf:"varint,13,opt,name=subtree_first_index,json=subtreeFirstIndex,proto3" json:"subtree_first_index,omitempty"`
 	// The log's tree nodes that the subtree's entries complete and that cover more than half as many entries.
 	Nodes []*TreeNode `protobuf:"bytes,14,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Ledger time of the quorum's acknowledgement. It is set only in the catalog.
-	SealedAtMs    int64 `protobuf:"varint,15,opt,name=sealed_at_ms,json=sealedAtMs,proto3" json:"sealed_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Ledger time and the steady clock at the quorum's acknowledgement. They are set only in the catalog.
+	SealedAtMs            int64 `protobuf:"varint,15,opt,name=sealed_at_ms,json=sealedAtMs,proto3" json:"sealed_at_ms,omitempty"`
+	SealedAtSteadyClockMs int64 `protobuf:"varint,16,opt,name=sealed_at_steady_clock_ms,json=sealedAtSteadyClockMs,proto3" json:"sealed_at_steady_clock_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -182,6 +183,13 @@ func (x *Segment) GetNodes() []*TreeNode {
 func (x *Segment) GetSealedAtMs() int64 {
 	if x != nil {
 		return x.SealedAtMs
+	}
+	return 0
+}
+
+func (x *Segment) GetSealedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.SealedAtSteadyClockMs
 	}
 	return 0
 }
@@ -1328,7 +1336,7 @@ var File_declog_v1_archive_proto protoreflect.FileDescriptor
 
 const file_declog_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\x96\x04\n" +
+	"\x17declog/v1/archive.proto\x12\tdeclog.v1\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\x1a\x16declog/v1/repair.proto\"\xd0\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1349,7 +1357,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x13subtree_first_index\x18\r \x01(\x04R\x11subtreeFirstIndex\x12)\n" +
 	"\x05nodes\x18\x0e \x03(\v2\x13.declog.v1.TreeNodeR\x05nodes\x12 \n" +
 	"\fsealed_at_ms\x18\x0f \x01(\x03R\n" +
-	"sealedAtMs\"Q\n" +
+	"sealedAtMs\x128\n" +
+	"\x19sealed_at_steady_clock_ms\x18\x10 \x01(\x03R\x15sealedAtSteadyClockMs\"Q\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\"J\n" +
