@@ -50,12 +50,12 @@ func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
 const dayMs = 24 * 3600 * 1000
 
 func TestDefaultRetentionIsThreeYears(t *testing.T) {
-	h := newHarness(t)
-	for number, test := range []struct{ stepMs, expectedFirst int64 }{{0, 0}, {(3*365 + 30) * dayMs, 0}, {10 * dayMs, 1}} {
-		h.ledger.steadyMs += test.stepMs // It stands for the blocks of that period.
-		h.acknowledgeSegment(everyone, newSegment(uint64(number), validatorCount), test.stepMs)
-		if first := h.ledger.GetCatalog()[0].GetNumber(); first != uint64(test.expectedFirst) {
-			t.Fatalf("the first retained segment is %d after step %d, expected %d", first, number, test.expectedFirst)
+	l := newHarness(t).ledger
+	for ageDays, expectedFirst := range map[int64]uint64{3*365 + 30: 0, 3*365 + 40: 1} {
+		l.timeMs, l.steadyMs = ageDays*dayMs, ageDays*dayMs
+		l.archive.catalog = []*pb.Segment{{}, {Number: 1, SealedAtMs: l.timeMs, SealedAtSteadyClockMs: l.steadyMs}}
+		if l.pruneCatalog(); l.GetCatalog()[0].GetNumber() != expectedFirst {
+			t.Errorf("the first retained segment is %d after %d days, expected %d", l.GetCatalog()[0].GetNumber(), ageDays, expectedFirst)
 		}
 	}
 }
