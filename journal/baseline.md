@@ -5,7 +5,13 @@ batching, governance or archive. Later versions are measured against it.
 
 All figures are for 64 validator processes on one 32-core VM.
 
-BASEFIG
+`declog bench --validators 64 --workload typical --rate 510 --duration 60s`, three runs. In the first, the host withheld 95 s of CPU time from the VM.
+
+| Decisions/s | Commit p50 | Commit p99 | Valid committed | Harmful | CPU-ms per decision | KB sent per decision | Largest process |
+|---|---|---|---|---|---|---|---|
+| 514 | 383 ms | 6,801 ms | 99.97% | 0 | 50.5 | 785 | 400 MiB |
+| 511 | 218 ms | 324 ms | 99.98% | 0 | 50.5 | 780 | 294 MiB |
+| 511 | 207 ms | 438 ms | 99.98% | 0 | 50.4 | 784 | 314 MiB |
 
 Scenarios, with `declog bench --validators 64 --rate 200 --duration 15s --scenario NAME`, one run each. Other work kept the load average
 above 100, so the latencies say little.
