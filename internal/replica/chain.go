@@ -61,10 +61,6 @@ func (c *chain) Send(peer int, message *pb.ConsensusMessage) {
 }
 
 func (c *chain) Broadcast(message *pb.ConsensusMessage) {
-	if proposal := message.GetProposal(); len(proposal.GetBlock().GetPayload()) >= minRelayedPayloadBytes {
-		c.sendToRelays(proposal)
-		return
-	}
 	c.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(message))
 }
 

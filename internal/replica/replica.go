@@ -134,8 +134,6 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_Consensus:
 		r.core.HandleMessage(r.getElapsed(), peer, body.Consensus)
 		r.tickCore()
-	case *pb.PeerMessage_RelayedProposal:
-		r.chain.handleRelayedProposal(peer, body.RelayedProposal)
 	case *pb.PeerMessage_Evidence:
 		r.evidence.HandleMessage(peer, body.Evidence)
 	case *pb.PeerMessage_Archive:

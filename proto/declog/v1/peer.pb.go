@@ -32,7 +32,6 @@ type PeerMessage struct {
 	//	*PeerMessage_OverdueBallot
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
-	//	*PeerMessage_RelayedProposal
 	//	*PeerMessage_Archive
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -130,15 +129,6 @@ func (x *PeerMessage) GetSyncResponse() *SyncResponse {
 	return nil
 }
 
-func (x *PeerMessage) GetRelayedProposal() *RelayedProposal {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_RelayedProposal); ok {
-			return x.RelayedProposal
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetArchive() *ArchiveMessage {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Archive); ok {
@@ -178,10 +168,6 @@ type PeerMessage_SyncResponse struct {
 	SyncResponse *SyncResponse `protobuf:"bytes,6,opt,name=sync_response,json=syncResponse,proto3,oneof"`
 }
 
-type PeerMessage_RelayedProposal struct {
-	RelayedProposal *RelayedProposal `protobuf:"bytes,7,opt,name=relayed_proposal,json=relayedProposal,proto3,oneof"`
-}
-
 type PeerMessage_Archive struct {
 	Archive *ArchiveMessage `protobuf:"bytes,10,opt,name=archive,proto3,oneof"`
 }
@@ -198,71 +184,7 @@ func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
 
-func (*PeerMessage_RelayedProposal) isPeerMessage_Body() {}
-
 func (*PeerMessage_Archive) isPeerMessage_Body() {}
-
-// RelayedProposal carries a block proposal from its leader to a relay, and from there to the relay's group.
-type RelayedProposal struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Leader uint32                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	// An encoded BlockProposal.
-	Proposal      []byte `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayedProposal) Reset() {
-	*x = RelayedProposal{}
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayedProposal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayedProposal) ProtoMessage() {}
-
-func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayedProposal.ProtoReflect.Descriptor instead.
-func (*RelayedProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *RelayedProposal) GetLeader() uint32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-func (x *RelayedProposal) GetProposal() []byte {
-	if x != nil {
-		return x.Proposal
-	}
-	return nil
-}
-
-func (x *RelayedProposal) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
@@ -280,7 +202,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +214,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[2]
+	mi := &file_declog_v1_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +227,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SyncRequest) GetRequestId() uint64 {
@@ -381,7 +303,7 @@ type SnapshotPartsRequest struct {
 
 func (x *SnapshotPartsRequest) Reset() {
 	*x = SnapshotPartsRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +315,7 @@ func (x *SnapshotPartsRequest) String() string {
 func (*SnapshotPartsRequest) ProtoMessage() {}
 
 func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[3]
+	mi := &file_declog_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +328,7 @@ func (x *SnapshotPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPartsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotPartsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotPartsRequest) GetSnapshotHeight() uint64 {
@@ -435,7 +357,7 @@ type EntryRangeRequest struct {
 
 func (x *EntryRangeRequest) Reset() {
 	*x = EntryRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +369,7 @@ func (x *EntryRangeRequest) String() string {
 func (*EntryRangeRequest) ProtoMessage() {}
 
 func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[4]
+	mi := &file_declog_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +382,7 @@ func (x *EntryRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRangeRequest.ProtoReflect.Descriptor instead.
 func (*EntryRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EntryRangeRequest) GetFirstIndex() uint64 {
@@ -495,7 +417,7 @@ type BlockRangeRequest struct {
 
 func (x *BlockRangeRequest) Reset() {
 	*x = BlockRangeRequest{}
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +429,7 @@ func (x *BlockRangeRequest) String() string {
 func (*BlockRangeRequest) ProtoMessage() {}
 
 func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[5]
+	mi := &file_declog_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +442,7 @@ func (x *BlockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRangeRequest.ProtoReflect.Descriptor instead.
 func (*BlockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockRangeRequest) GetLastHeight() uint64 {
@@ -550,7 +472,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +484,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +497,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncResponse) GetRequestId() uint64 {
@@ -621,7 +543,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +555,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[7]
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +568,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -681,22 +603,17 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xfe\x03\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xb5\x03\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\x06ballot\x12@\n" +
 	"\x0eoverdue_ballot\x18\x04 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\roverdueBallot\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
-	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x12G\n" +
-	"\x10relayed_proposal\x18\a \x01(\v2\x1a.declog.v1.RelayedProposalH\x00R\x0frelayedProposal\x125\n" +
+	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
 	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchiveB\x06\n" +
-	"\x04body\"c\n" +
-	"\x0fRelayedProposal\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf0\x01\n" +
+	"\x04body\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12H\n" +
@@ -746,41 +663,39 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 0: declog.v1.PeerMessage
-	(*RelayedProposal)(nil),      // 1: declog.v1.RelayedProposal
-	(*SyncRequest)(nil),          // 2: declog.v1.SyncRequest
-	(*SnapshotPartsRequest)(nil), // 3: declog.v1.SnapshotPartsRequest
-	(*EntryRangeRequest)(nil),    // 4: declog.v1.EntryRangeRequest
-	(*BlockRangeRequest)(nil),    // 5: declog.v1.BlockRangeRequest
-	(*SyncResponse)(nil),         // 6: declog.v1.SyncResponse
-	(*EntryRange)(nil),           // 7: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),     // 8: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),      // 9: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),         // 10: declog.v1.SignedBallot
-	(*ArchiveMessage)(nil),       // 11: declog.v1.ArchiveMessage
-	(*Block)(nil),                // 12: declog.v1.Block
+	(*SyncRequest)(nil),          // 1: declog.v1.SyncRequest
+	(*SnapshotPartsRequest)(nil), // 2: declog.v1.SnapshotPartsRequest
+	(*EntryRangeRequest)(nil),    // 3: declog.v1.EntryRangeRequest
+	(*BlockRangeRequest)(nil),    // 4: declog.v1.BlockRangeRequest
+	(*SyncResponse)(nil),         // 5: declog.v1.SyncResponse
+	(*EntryRange)(nil),           // 6: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),     // 7: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
+	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
+	(*Block)(nil),                // 11: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	8,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	9,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	10, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	10, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	2,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	6,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	1,  // 6: declog.v1.PeerMessage.relayed_proposal:type_name -> declog.v1.RelayedProposal
-	11, // 7: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	3,  // 8: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	4,  // 9: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	5,  // 10: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	7,  // 11: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	12, // 12: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	8,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	9,  // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	9,  // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	1,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	5,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	2,  // 7: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 8: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 9: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 10: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	11, // 11: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -799,10 +714,9 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_OverdueBallot)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
-		(*PeerMessage_RelayedProposal)(nil),
 		(*PeerMessage_Archive)(nil),
 	}
-	file_declog_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
+	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
 		(*SyncRequest_Entries)(nil),
 		(*SyncRequest_Blocks)(nil),
@@ -813,7 +727,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
