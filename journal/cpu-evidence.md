@@ -1,0 +1,65 @@
+# CPU time on the evidence path
+
+## Problem
+
+64 validator processes on 32 cores spent 35 CPU-ms per decision, and 2,000 decisions a second allow 14. With panels, a profile of 16 of
+the processes had evidence verification at 18%, the archive's builder at 14%, the judge and the API at 5% each, and page faults, mostly within those, at 15%.
+
+## Method
+
+The 32-core AMD EPYC VM had a load average of 20 to 200 from other work, and the same microbenchmark varied by a factor of two. Variants were
+therefore compared inside one cluster: its 64 validators ran different binaries, and each figure is the median CPU time of the 16 that
+shared one, over 17 s of `declog bench --rate 400` on `typical` bundles with `block_interval_ms = 80`. At that rate the fixed cost of rounds dilutes every gain.
+
+## Gains
+
+| Change, each on top of the last | CPU-s per validator, three runs | Own gain |
+|---|---|---|
+| Before | 3.51, 4.27, 4.36 | |
+| Cheaper CEL and signatures | 3.47, 4.26, 4.27 | 0.1% to 2.0% |
+| Archive builder | 3.46, 4.21, 4.28 | -0.2% to 1.3% |
+| `f+3` checkers | 3.33, 4.11, 4.16 | 2.4% to 3.6% |
+
+Together that is 4% to 5%, far from the factor that the target needs. Only the last row exceeds the noise of this method. Microbenchmarks, run alternately:
+
+| Change | Before | After |
+|---|---|---|
+| Count CEL cost only for inputs that could reach the limit; parse and match, best / median of 9 | 7.2 / 12.1 us, 28 allocations | 4.2 / 9.6 us, 16 |
+| Reuse a shared item's citation if the predicate does not read the change; judge a `small` case, best / median of 40 | 17.1 / 26.5 us | 15.0 / 23.9 us |
+| Sign with curve25519-voi instead of crypto/ed25519 | 25 us | 14 us |
+| Verify two signatures singly instead of as a batch | 66 us, 6.7 KB | 2 x 32 us, no batch buffers |
+| Archive: join rows once, code one shard, decode only own ballots; per decision | 45, 62, 54 us | 36, 46, 37 us |
+
+### Checkers
+
+An attempt needs `f+1` checks. With `2f+1` checkers, `f` faults never delay it; with `f+3`, a third silent checker costs the 300 ms after
+which every reader checks. Under `byzantine-lineage-down` at 100/s, commit p99 was 15.7 and 7.9 s with `f+3`, and 12.1 and 9.5 s with `2f+1`.
+The machine was saturated, so this shows only that both commit every valid proposal.
+
+## Clients
+
+| Change | Before | After |
+|---|---|---|
+| GC target of 400% in client commands; `declog verify`, median of 25 | 65 ms | 34 ms |
+| The same; `declog log` on 28,020 entries | 603, 600, 631 ms | 590, 572, 559 ms |
+| Read a backlog in 8 concurrent chunks | 590, 572, 559 ms | 401, 412, 409 ms |
+
+## Failures
+
+- **Huge pages.** Page faults looked like the largest item. `MADV_HUGEPAGE` on the heap cut their number 28 times and changed nothing:
+  6.24 CPU-s against 6.18, in one run with 32 validators each. Faults took 1.5% of a later profile; the first had caught heaps that were still growing.
+- **Keeping parsed JSON members** instead of their text, so that CEL parses a value once: best of 15 was 14.5 us against 14.9 to judge, and 5.3 against 5.0 to match. Removed.
+- **Estimating cost at several input sizes** made the estimates a fifth of loading genesis. They now run at the first evaluation.
+
+## Not built
+
+The shares come from a profile with panels and the changes above, in an overloaded run at 800/s.
+
+- zstd without Huffman-coded literals would save 2.3% of the CPU time. It adds 5.7 KB to each of 28 pushes, or 0.3 GB/s at the peak, which the
+  traffic target does not have, and more bytes to encrypt, code and hash.
+- Fewer hops between the loop and the workers: all goroutine scheduling is 3%, and futex calls are 1%.
+- Pooled content buffers: clearing memory is 1.8% in the whole process. A judge may keep its case, so a buffer's lifetime is not provable.
+- Dropping a bundle's contents after the vote saves no CPU time, and a later confirmation would decompress again. It would save memory under slow judges.
+
+What remains in evidence verification is mostly the work itself: decompression 4.9%, item digests 2.7%, attestations 2.4%, re-encoding 2.2%.
+The archive's builder has 7%, the judge 5% and the API 5%. The load generator takes about 1.2 CPU-ms per decision, a quarter of it to generate the case.
