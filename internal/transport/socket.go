@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -78,14 +79,10 @@ func (s *socket) readDescriptor(descriptor uintptr) bool {
 		return true
 	}
 	bufferPool.Put(pooled)
-	switch err {
-	case syscall.EAGAIN:
+	if errors.Is(err, syscall.EAGAIN) {
 		return false
-	case nil:
-		s.readErr = io.EOF
-	default:
-		s.readErr = err
 	}
+	s.readErr = cmp.Or(err, io.EOF)
 	return true
 }
 
@@ -136,7 +133,7 @@ func (w *descriptorWriter) Write(data []byte) (int, error) {
 			size, writeErr = callWithoutBlocking(syscall.SYS_WRITE, descriptor, unwritten)
 			unwritten = unwritten[size:]
 		}
-		return writeErr != syscall.EAGAIN
+		return !errors.Is(writeErr, syscall.EAGAIN)
 	})
 	return len(data) - len(unwritten), cmp.Or(err, writeErr)
 }
