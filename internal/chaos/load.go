@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/bench"
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
@@ -102,18 +104,18 @@ func (l *load) varyArrival(random *rand.Rand, arrival bench.Arrival) bench.Arriv
 	return arrival
 }
 
-// selectMisledValidators returns as many validators as can endorse, with f others, without reaching any threshold.
+// selectMisledValidators returns a maximal set of validators that can endorse, with f others, without reaching any threshold.
 func (l *load) selectMisledValidators(random *rand.Rand) *simulated.ErrorInjection {
 	injection := &simulated.ErrorInjection{}
 	var misled validatorset.Set
 	for _, validator := range random.Perm(len(l.log.Validators)) {
-		misled.Add(validator)
-		for _, domain := range l.log.ListDomains() {
-			if rule := domain.Rule; rule != nil && rule.MeasureReach(rule.Panels, misled)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight {
-				return injection
-			}
+		candidate := misled.Union(validatorset.New(validator))
+		if !slices.ContainsFunc(l.log.ListDomains(), func(domain *genesis.Domain) bool {
+			rule := domain.Rule
+			return rule != nil && rule.MeasureReach(rule.Panels, candidate)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight
+		}) {
+			misled, injection.Validators = candidate, append(injection.Validators, l.log.Validators[validator].GetName())
 		}
-		injection.Validators = append(injection.Validators, l.log.Validators[validator].GetName())
 	}
 	return injection
 }
