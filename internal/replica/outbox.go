@@ -155,6 +155,10 @@ func (o *outbox) checkTimeouts() {
 	}
 	now := o.getElapsed()
 	if len(o.inFlight) == 0 || now-o.inFlight[0].sentAt < o.getOrderingTimeout() {
+		if o.overdue != nil && o.chain.leader != o.config.Self {
+			// A partition may have dropped it, and no other ballot leaves until it is finalized.
+			o.config.Network.Send(o.chain.leader, runloop.LaneOrdering, wrapOverdueBallot(o.overdue))
+		}
 		if o.hasQueuedContent() || now-o.sentAt >= o.getHeartbeatInterval()+maintenanceInterval {
 			o.requestBallot()
 		}
