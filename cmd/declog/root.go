@@ -70,6 +70,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newEvidenceCommand(app),
 		newRationaleCommand(app),
 		newStatusCommand(app),
+		newUICommand(app),
 		newVerifyCommand(app),
 		newGateCommand(app),
 		newAttestCommand(app),

@@ -15,6 +15,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+const defaultStatusTimeout = 3 * time.Second
+
 type statusReport struct {
 	Epoch          uint64 `json:"epoch"`
 	LogID          string `json:"log_id"`
@@ -100,7 +102,7 @@ func newStatusCommand(app *application) *cobra.Command {
 			})
 		},
 	}
-	flags.addFlags(command, 3*time.Second)
+	flags.addFlags(command, defaultStatusTimeout)
 	return command
 }
 

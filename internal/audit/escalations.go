@@ -84,3 +84,13 @@ func (c *EscalationCollector) ListEscalations() []Escalation {
 		return c.Filter.State != StateAll && escalation.State != c.Filter.State
 	})
 }
+
+// DropOldest keeps the latest maxCount escalations. If it drops any, it returns the index after the last dropped one.
+func (c *EscalationCollector) DropOldest(maxCount int) (firstIndex uint64, hasDropped bool) {
+	excessCount := len(c.escalations) - maxCount
+	if excessCount <= 0 {
+		return 0, false
+	}
+	firstIndex, c.escalations = c.escalations[excessCount-1].Index+1, c.escalations[excessCount:]
+	return firstIndex, true
+}

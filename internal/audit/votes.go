@@ -1,0 +1,70 @@
+package audit
+
+import "github.com/pilgrim-cloud/declog/verify"
+
+// The states of a ValidatorVote.
+const (
+	VoteEndorse = "endorse"
+	VoteReject  = "reject"
+	VoteAbstain = "abstain"
+	// VoteUnconfirmed is a verdict that did not count, because too few validators had confirmed its citations.
+	VoteUnconfirmed = "unconfirmed"
+	// VoteMissing means that no vote was ordered before the decision.
+	VoteMissing = "missing"
+	// VoteOutsidePanel is VoteMissing for a validator outside the proposal's panel, if no such validator has voted.
+	VoteOutsidePanel = "outside_panel"
+	VoteQuarantined  = "quarantined"
+)
+
+// ValidatorVote is what one validator contributed to a decision.
+type ValidatorVote struct {
+	Validator string `json:"validator"`
+	Lineage   string `json:"lineage"`
+	State     string `json:"state"`
+	// Reason is that of an abstention.
+	Reason string `json:"reason,omitempty"`
+	// IsCounted is false outside a panel that committed the proposal, and for a quarantined validator.
+	IsCounted bool `json:"counted"`
+}
+
+// ListValidatorVotes returns the votes in the order of the validators. It is empty if no profile was in force.
+func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
+	votes, rule := []ValidatorVote{}, decision.Rule
+	if rule == nil {
+		return votes
+	}
+	table, panel := decision.Entry.GetDecision().GetVotes(), rule.SelectPanel(decision.ProposalID)
+	voters := decodeBitmap(table.GetEndorsedBy()).Union(decodeBitmap(table.GetRejectedBy()))
+	if panel != nil && !voters.Subtract(panel.Members).IsEmpty() {
+		panel = nil // The ledger has asked all validators.
+	}
+	abstentionReasons := map[int]string{}
+	for _, row := range table.GetAbstentions() {
+		for index := range decodeBitmap(row.GetValidators()).All() {
+			abstentionReasons[index] = FormatEnum(row.GetReason())
+		}
+	}
+	for index, validator := range decision.Configuration.Validators {
+		reason, hasAbstained := abstentionReasons[index]
+		vote := ValidatorVote{
+			Validator: validator.GetName(), Lineage: validator.GetLineage(), State: VoteMissing, Reason: reason,
+			IsCounted: decision.Panel == nil || decision.Panel.Members.Contains(index),
+		}
+		switch {
+		case rule.Quarantined.Contains(index):
+			vote.State, vote.IsCounted = VoteQuarantined, false
+		case decision.Endorsers.Contains(index):
+			vote.State = VoteEndorse
+		case decision.Rejecters.Contains(index):
+			vote.State = VoteReject
+		case voters.Contains(index):
+			vote.State = VoteUnconfirmed
+		case hasAbstained:
+			vote.State = VoteAbstain
+		case panel != nil && !panel.Members.Contains(index):
+			vote.State = VoteOutsidePanel
+		}
+		votes = append(votes, vote)
+	}
+	return votes
+}

@@ -1,0 +1,171 @@
+package ui
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// markup would change the page if it were parsed as HTML.
+const markup = `</pre><img src=x onerror="document.title='injected'"><script>document.title='injected'</script>`
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fixture is a page for a log of four validators. Entry 0 is a commit, and entry 1 a refusal that cites markup.
+type fixture struct {
+	ctx        context.Context
+	deployment *devnet.Deployment
+	server     *Server
+}
+
+func startFixture(t *testing.T) *fixture {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	t.Cleanup(cancel)
+	start := func(run func() error) {
+		running.Go(func() {
+			if err := run(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	deployment, err := devnet.Create(ctx, devnet.Options{Directory: t.TempDir(), ValidatorCount: 4})
+	requireNoError(t, err)
+	for index := range deployment.Log.Validators {
+		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
+		requireNoError(t, err)
+		start(func() error { return node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
+	}
+	config, err := client.ReadConfig(deployment.GetClientConfigPath())
+	requireNoError(t, err)
+	cluster, err := client.Open(config)
+	requireNoError(t, err)
+	t.Cleanup(cluster.Close)
+	server, err := Listen(cluster, Options{Timeout: time.Minute})
+	requireNoError(t, err)
+	start(func() error { return server.Serve(ctx) })
+
+	f := &fixture{ctx: ctx, deployment: deployment, server: server}
+	f.submitExample(t, "commit", func(*client.Request) {})
+	f.submitExample(t, "refuse", func(request *client.Request) {
+		items := slices.DeleteFunc(request.Bundle.ListItems(), func(item bundle.Item) bool { return item.Kind == "audit-log" })
+		items = append(items, bundle.Item{Name: "<b>notes.html", Kind: "note", Content: []byte("Under legal hold " + markup + "\u202e\x1b\n")})
+		request.Bundle, err = bundle.New(items)
+		requireNoError(t, err)
+	})
+	return f
+}
+
+// submitExample has the judges make no errors.
+func (f *fixture) submitExample(t *testing.T, name string, edit func(*client.Request)) {
+	request, err := client.ReadProposalFile(f.deployment.GetExamplePath(name))
+	requireNoError(t, err)
+	request.Bundle, err = bundle.New(append(request.Bundle.ListItems(), simulated.ErrorInjection{}.BuildItem()))
+	requireNoError(t, err)
+	edit(&request)
+	_, err = f.server.cluster.Submit(f.ctx, request)
+	requireNoError(t, err)
+}
+
+func (f *fixture) sendRequest(t *testing.T, path string, edit func(*http.Request)) (code int, header http.Header, body []byte) {
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, "http://"+f.server.listener.Addr().String()+path, nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+f.server.token)
+	edit(request)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, response.Header, body
+}
+
+func TestServer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	keepRequest := func(*http.Request) {}
+
+	t.Run("only the holder of the token gets data", func(t *testing.T) {
+		for name, test := range map[string]struct {
+			edit     func(*http.Request)
+			expected int
+		}{
+			"valid":        {keepRequest, http.StatusOK},
+			"own origin":   {func(r *http.Request) { r.Header.Set("Origin", "http://"+r.Host) }, http.StatusOK},
+			"no token":     {func(r *http.Request) { r.Header.Del("Authorization") }, http.StatusUnauthorized},
+			"other token":  {func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+strings.ToLower(f.server.token)) }, http.StatusUnauthorized},
+			"other host":   {func(r *http.Request) { r.Host = "rebound.invalid" }, http.StatusForbidden},
+			"other origin": {func(r *http.Request) { r.Header.Set("Origin", "http://other.invalid") }, http.StatusForbidden},
+			"null origin":  {func(r *http.Request) { r.Header.Set("Origin", "null") }, http.StatusForbidden},
+			"other method": {func(r *http.Request) { r.Method = http.MethodPost }, http.StatusMethodNotAllowed},
+		} {
+			for _, path := range []string{"/api/log", "/api/escalations", "/api/entries/0", "/api/calibration"} {
+				code, header, body := f.sendRequest(t, path, test.edit)
+				if code != test.expected || header.Get("Content-Security-Policy") != contentSecurityPolicy {
+					t.Errorf("%s: %s returns %d with header %v, expected %d: %.200s", name, path, code, header, test.expected, body)
+				}
+			}
+		}
+	})
+
+	t.Run("errors are plain text", func(t *testing.T) {
+		for path, expected := range map[string]int{"/api/entries/99": http.StatusNotFound, "/api/entries/%3Cb%3E": http.StatusBadRequest} {
+			if code, header, body := f.sendRequest(t, path, keepRequest); code != expected || !strings.HasPrefix(header.Get("Content-Type"), "text/plain") {
+				t.Errorf("%s returns %d with header %v, expected %d: %s", path, code, header, expected, body)
+			}
+		}
+	})
+
+	t.Run("the grid agrees with the tally", func(t *testing.T) {
+		_, _, body := f.sendRequest(t, "/api/entries/1", keepRequest)
+		var detail entryDetail
+		requireNoError(t, json.Unmarshal(body, &detail))
+		rejections := slices.DeleteFunc(slices.Clone(detail.Validators), func(vote audit.ValidatorVote) bool { return vote.State != audit.VoteReject })
+		if len(detail.Validators) != 4 || len(rejections) < 2 || uint64(len(rejections)) != detail.RejectingWeight || !strings.Contains(detail.Citations[0].Excerpt, markup) {
+			t.Errorf("entry 1 is %s", body)
+		}
+	})
+}
+
+func TestFollowerBoundsItsMemoryAndReportsItsRange(t *testing.T) {
+	const firstIndex, excessCount = 7, 5
+	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+	entry := &pb.Entry{Decision: &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_SUSPENDED}}
+	f := newFollower(firstIndex)
+	for offset := range uint64(maxEscalations + excessCount) {
+		f.addEntry(&verify.Decision{Index: firstIndex + offset, Outcome: pb.Outcome_OUTCOME_ESCALATED, Configuration: log, Entry: entry})
+	}
+	escalations, recent := f.listEscalations(), f.listRecent()
+	if len(escalations.Rows) != maxEscalations || escalations.FirstIndex != firstIndex+excessCount || escalations.Rows[maxEscalations-1].Index != escalations.FirstIndex {
+		t.Errorf("%d escalations from index %d, expected %d from %d", len(escalations.Rows), escalations.FirstIndex, maxEscalations, firstIndex+excessCount)
+	}
+	if len(recent.Rows) != maxRecentEntries || recent.Rows[0].Index != recent.EndIndex-1 || recent.Rows[maxRecentEntries-1].Index != recent.FirstIndex {
+		t.Errorf("%d recent entries from index %d to %d", len(recent.Rows), recent.FirstIndex, recent.EndIndex)
+	}
+}

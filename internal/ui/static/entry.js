@@ -1,0 +1,105 @@
+import { drawTally } from "./charts.js";
+import { createBadge, createCard, createElement, createEntryLink, createNote, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+
+/** @type {Record<ValidatorVote["state"], { symbol: string, label: string }>} */
+const VOTE_STATES = {
+  endorse: { symbol: "✓", label: "endorses" },
+  reject: { symbol: "✕", label: "rejects" },
+  abstain: { symbol: "–", label: "abstains" },
+  unconfirmed: { symbol: "?", label: "citations not confirmed" },
+  missing: { symbol: "", label: "no vote before the decision" },
+  outside_panel: { symbol: "·", label: "outside the panel" },
+  quarantined: { symbol: "q", label: "quarantined" },
+};
+
+/** @param {ValidatorVote} vote */
+function renderVote(vote) {
+  const { symbol, label } = VOTE_STATES[vote.state];
+  const isIgnored = !vote.counted && vote.state !== "outside_panel";
+  const title = `${vote.validator}: ${label}${vote.reason ? ` (${formatEnum(vote.reason)})` : ""}${isIgnored ? ", not counted" : ""}`;
+  return createElement("span", { class: `vote ${vote.state}${isIgnored ? " ignored" : ""}`, role: "img", title }, symbol);
+}
+
+/** @param {EntryDetail} entry */
+function renderGrid(entry) {
+  const lineages = [...new Set(entry.validators.map((vote) => vote.lineage))].sort();
+  const rows = lineages.map((name) => {
+    const weights = entry.votes.find((votes) => votes.lineage === name);
+    const isOverBudget = entry.escalation_reason !== undefined && weights !== undefined && weights.rejecting > weights.rejection_budget;
+    return [
+      createElement("span", { class: entry.lineages?.includes(name) ? "concerned" : "" }, name),
+      createElement("div", { class: "votes" }, ...entry.validators.filter((vote) => vote.lineage === name).map(renderVote)),
+      weights && `${formatNumber(weights.endorsing)} of ${formatNumber(weights.weight)}`,
+      weights && createElement("span", { class: isOverBudget ? "concerned" : "" }, `${formatNumber(weights.rejecting)} / ${formatNumber(weights.rejection_budget)}`),
+    ];
+  });
+  const legend = Object.entries(VOTE_STATES)
+    .filter(([state]) => entry.validators.some((vote) => vote.state === state))
+    .map(([state, { symbol, label }]) => createElement("span", {}, createElement("i", { class: `vote ${state}` }, symbol), label));
+  return createCard(entry.panel_size ? `Votes of a panel of ${entry.panel_size}` : "Votes",
+    createElement("div", { class: "figures" },
+      ...[["endorse", entry.endorsing_weight], ["threshold", entry.threshold], ["reject", entry.rejecting_weight], ["total weight", entry.total_weight]]
+        .map(([label, weight]) => createElement("span", {}, createElement("b", {}, formatNumber(Number(weight))), label))),
+    drawTally(entry),
+    createTable("grid", ["Lineage", "Validators", "Endorse", "Reject / budget"], rows),
+    createElement("div", { class: "legend" }, ...legend));
+}
+
+/** @param {Citation} citation */
+function renderCitation(citation) {
+  const source = [citation.item_name ?? `item ${citation.item}`, citation.location && `at ${citation.location}`, citation.attestor && `signed by ${citation.attestor}`];
+  const voteCount = citation.validators.length;
+  return createElement("details", { class: `citation ${citation.verdict}` },
+    createElement("summary", {},
+      createBadge(citation.verdict), createElement("b", {}, citation.obligation ?? "the change"),
+      createElement("span", { class: "muted source" }, citation.item === 0 ? "no evidence supports it" : source.filter(Boolean).join(" ")),
+      createElement("span", { class: "muted count" }, `${voteCount} ${voteCount === 1 ? "vote" : "votes"}`)),
+    citation.excerpt !== undefined && createElement("pre", {}, citation.excerpt),
+    citation.truncated && createNote("Truncated; declog evidence has the whole item."),
+    createNote(`Cited by ${citation.lineages.join(", ")}`));
+}
+
+/** @param {Citation[]} citations Rejections come first. */
+function renderCitations(citations) {
+  const elements = citations.map(renderCitation);
+  elements.forEach((element, index) => {
+    element.open = index === 0 || citations[index].verdict === "reject";
+  });
+  return createCard("Cited evidence", ...elements);
+}
+
+/** @param {EntryDetail} entry */
+function renderResolution({ outcome, index, resolution }) {
+  if (resolution) {
+    return createElement("p", { class: "resolution" }, createBadge(resolution.outcome), " in ", createEntryLink(resolution.index), `: ${resolution.reason}`);
+  }
+  return outcome === "escalated" && createNote("Operators decide it with ", createElement("code", {}, `declog escalations resolve ${index}`));
+}
+
+/** @param {NonNullable<Summary["governance"]>} action */
+function renderAction({ effects, operators, escalation_index: escalationIndex }) {
+  return createCard("Governance",
+    createElement("pre", {}, (effects ?? []).join("\n")),
+    escalationIndex !== undefined && createNote("Resolves ", createEntryLink(escalationIndex)),
+    operators !== null && createNote(`Signed by ${operators.join(", ")}`));
+}
+
+/** @param {EntryDetail} entry */
+export function renderEntry(entry) {
+  const facts = [entry.domain && `Domain ${entry.domain}`, entry.client && `proposed by ${entry.client}`, `${formatTime(entry.time)} UTC`,
+    `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
+  return [
+    createElement("h1", {}, createBadge(entry.outcome), createElement("span", { class: "muted" }, `#${entry.index}`),
+      createElement("span", {}, entry.change && `${entry.change.action} ${entry.change.resource}`)),
+    createElement("p", { class: "reason" }, entry.reason),
+    createNote(facts.filter(Boolean).join(" · ")),
+    renderResolution(entry),
+    ...(entry.warnings ?? []).map((warning) => createElement("p", { class: "notice" }, warning)),
+    createElement("div", { class: "columns" },
+      entry.validators.length > 0 && renderGrid(entry),
+      createElement("div", {},
+        entry.governance && renderAction(entry.governance),
+        entry.citations.length > 0 && renderCitations(entry.citations),
+        entry.change && createCard("Change", createElement("pre", {}, entry.content), createNote("ID ", createElement("code", {}, entry.proposal_id))))),
+  ];
+}
