@@ -86,7 +86,7 @@ function renderAction({ effects, operators, escalation_index: escalationIndex })
 
 /** @param {EntryDetail} entry */
 export function renderEntry(entry) {
-  const facts = [entry.domain && `Domain ${entry.domain}`, entry.client && `proposed by ${entry.client}`, `${formatTime(entry.time)} UTC`,
+  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `proposed by ${entry.client}`, `${formatTime(entry.time)} UTC`,
     `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
   return [
     createElement("h1", {}, createBadge(entry.outcome), createElement("span", { class: "muted" }, `#${entry.index}`),
