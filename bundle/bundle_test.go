@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -28,9 +29,7 @@ func newTestBundle(t testing.TB) *bundle.Bundle {
 		{Name: "notes.txt", Kind: "note", Content: []byte("migrated")},
 		{Name: "empty", Kind: "note"},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return b
 }
 
@@ -101,15 +100,11 @@ func TestLargestManifestFitsMaxManifestBytes(t *testing.T) {
 
 func TestAttestationCoversEveryField(t *testing.T) {
 	key, err := signing.ParsePublicKey(attestorKey.GetPublicKey())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	findKey := func(attestor string) *signing.PublicKey {
 		return map[string]*signing.PublicKey{"backups": key, "alias": key}[attestor]
 	}
-	if err := newTestBundle(t).VerifyAttestations(logID, signing.Ed25519Verifier{}, findKey); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, newTestBundle(t).VerifyAttestations(logID, signing.Ed25519Verifier{}, findKey))
 	if newTestBundle(t).VerifyAttestations(signing.Hash("other-log"), signing.Ed25519Verifier{}, findKey) == nil {
 		t.Error("attestation is valid in another log")
 	}

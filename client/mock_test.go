@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -29,13 +30,6 @@ import (
 
 // getFixture returns a log of 24 validators, so f is 2 and a claim needs 3 endpoints.
 var getFixture = sync.OnceValue(func() *genesistest.Fixture { return genesistest.New(24, signing.Ed25519Verifier{}) })
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func newContext(t *testing.T, timeout time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -47,7 +41,7 @@ func newContext(t *testing.T, timeout time.Duration) context.Context {
 func newRequest(resource string) Request {
 	return Request{
 		Change: &pb.Change{Action: "dns.update", Resource: resource, Content: `{}`},
-		Bundle: must(bundle.New([]bundle.Item{
+		Bundle: require.Value(bundle.New([]bundle.Item{
 			{Name: "first.txt", Kind: "note", Content: []byte("first of " + resource)},
 			{Name: "second.txt", Kind: "note", Content: []byte("second of " + resource)},
 		})),
@@ -73,7 +67,7 @@ func newMockLog(resources ...string) *mockLog {
 
 func (l *mockLog) appendResource(resource string) uint64 {
 	request := newRequest(resource)
-	signed := getFixture().SignProposal(must(request.BuildProposal(genesistest.ClientName)), 1)
+	signed := getFixture().SignProposal(require.Value(request.BuildProposal(genesistest.ClientName)), 1)
 	return l.decide(&pb.SubmitRequest{SignedProposal: signed, Evidence: request.Bundle.GetEvidence()})
 }
 
@@ -116,7 +110,7 @@ func (l *mockLog) buildReceipt(index uint64) *pb.Certificate {
 	defer l.mutex.Unlock()
 	return &pb.Certificate{
 		Version: signing.FormatVersion, LogId: getFixture().Log.ID[:], Entry: l.entries[index],
-		InclusionProof: must(l.tree.InclusionProof(index, l.tree.Size())), Checkpoint: l.signCheckpoint(),
+		InclusionProof: require.Value(l.tree.InclusionProof(index, l.tree.Size())), Checkpoint: l.signCheckpoint(),
 	}
 }
 
@@ -161,7 +155,7 @@ func (l *mockLog) ReadLog(_ context.Context, request *pb.ReadLogRequest) (*pb.Re
 	if size < request.GetKnownLogSize() {
 		return nil, newMockError(connect.CodeUnavailable)
 	}
-	response := &pb.ReadLogResponse{Checkpoint: l.signCheckpoint(), ConsistencyProof: must(l.tree.ConsistencyProof(request.GetKnownLogSize(), size))}
+	response := &pb.ReadLogResponse{Checkpoint: l.signCheckpoint(), ConsistencyProof: require.Value(l.tree.ConsistencyProof(request.GetKnownLogSize(), size))}
 	if end := min(first+2, size); first < end {
 		response.Range = &pb.EntryRange{FirstIndex: first, LeftHashes: l.hashRange(0, first), RightHashes: l.hashRange(end, size)}
 		for _, entry := range l.entries[first:end] {
@@ -278,11 +272,11 @@ func (v *mockValidator) GetRationale(ctx context.Context, request *pb.GetRationa
 }
 
 func (v *mockValidator) startServer(t *testing.T, address string) {
-	listener := must(net.Listen("tcp", address))
+	listener := require.Value(net.Listen("tcp", address))
 	_, handler := declogv1connect.NewDecisionServiceHandler(v)
 	server := &http.Server{
 		Handler:   handler,
-		TLSConfig: must(identity.NewServerConfig(v.key, func([]byte) error { return nil })),
+		TLSConfig: require.Value(identity.NewServerConfig(v.key, func([]byte) error { return nil })),
 		ErrorLog:  log.New(io.Discard, "", 0),
 	}
 	v.address, v.server = listener.Addr().String(), server
@@ -300,7 +294,7 @@ func startValidators(t *testing.T, validators ...*mockValidator) *Client {
 		validator.startServer(t, "127.0.0.1:0")
 		endpoints = append(endpoints, validator.address)
 	}
-	created := must(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
+	created := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
 	created.pool.roster.Load().rotation = created.pool.listEndpoints()
 	t.Cleanup(created.Close)
 	return created

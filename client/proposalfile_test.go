@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -34,29 +35,20 @@ func writeProposal(t *testing.T, text string) string {
 
 func writeFile(t *testing.T, path, content string) {
 	t.Helper()
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected it to contain %q", err, expected)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 }
 
 func TestProposalFileEncodingsAreEquivalent(t *testing.T) {
-	expected := must(must(ReadProposalFile(writeProposal(t, validProposal))).BuildProposal("client"))
+	expected := require.Value(require.Value(ReadProposalFile(writeProposal(t, validProposal))).BuildProposal("client"))
 	if content := expected.GetChange().GetContent(); content != `{"a":"<","b":1}` {
 		t.Fatalf("content is %s, expected the canonical form", content)
 	}
 	for name, text := range map[string]string{
 		"BOM and CRLF": "\ufeff" + strings.ReplaceAll(validProposal, "\n", "\r\n"),
-		"UTF-16":       must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validProposal)),
+		"UTF-16":       require.Value(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validProposal)),
 		"field order":  strings.Replace(validProposal, `"b": 1.0, "a": "<"`, `"a": "\u003c", "b": 1`, 1),
 	} {
-		if actual := must(must(ReadProposalFile(writeProposal(t, text))).BuildProposal("client")); !proto.Equal(actual, expected) {
+		if actual := require.Value(require.Value(ReadProposalFile(writeProposal(t, text))).BuildProposal("client")); !proto.Equal(actual, expected) {
 			t.Errorf("%s: proposal is %v, expected %v", name, actual, expected)
 		}
 	}
@@ -83,7 +75,7 @@ func TestProposalFileErrorsNameTheCause(t *testing.T) {
 		{`"note"}`, `"note"}, {"file": "note.txt", "kind": "copy"}`, `several evidence items have the name "note.txt"`},
 	} {
 		_, err := ReadProposalFile(writeProposal(t, strings.Replace(validProposal, testCase.old, testCase.replacement, 1)))
-		requireError(t, err, testCase.expected)
+		require.ErrorContains(t, err, testCase.expected)
 	}
 }
 
@@ -96,7 +88,7 @@ func TestOversizedEvidenceIsRefusedBySize(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err := ReadProposalFile(path)
-	requireError(t, err, "note.txt brings it to 68719476736 bytes, the limit is 16777216")
+	require.ErrorContains(t, err, "note.txt brings it to 68719476736 bytes, the limit is 16777216")
 }
 
 func newAttestedItem(name, kind, content string) bundle.Item {
@@ -110,11 +102,9 @@ func TestAttestationMismatchIsExplained(t *testing.T) {
 		`attested as kind "backup"`:          newAttestedItem("note.txt", "backup", "note"),
 	} {
 		path := writeProposal(t, validProposal)
-		if err := NewAttestationFile(item).Write(resolvePath(path, "note.txt")); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, NewAttestationFile(item).Write(resolvePath(path, "note.txt")))
 		_, err := ReadProposalFile(path)
-		requireError(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -123,17 +113,15 @@ func TestWrittenProposalStaysInItsDirectoryAndReadsBack(t *testing.T) {
 	for _, name := range []string{"../outside", "nested/name", "..", ".profile", "A.JSON", "a.json.attestation.json", "_item-2"} {
 		items = append(items, bundle.Item{Name: name, Kind: "note", Content: []byte(name)})
 	}
-	request := Request{IdempotencyKey: "key", Change: newRequest("a").Change, Bundle: must(bundle.New(items))}
+	request := Request{IdempotencyKey: "key", Change: newRequest("a").Change, Bundle: require.Value(bundle.New(items))}
 	directory := t.TempDir()
 	path := filepath.Join(directory, "p.json")
-	if err := WriteProposalFile(path, request); err != nil {
-		t.Fatal(err)
-	}
-	if actual := must(must(ReadProposalFile(path)).BuildProposal("client")); !proto.Equal(actual, must(request.BuildProposal("client"))) {
+	require.NoError(t, WriteProposalFile(path, request))
+	if actual := require.Value(require.Value(ReadProposalFile(path)).BuildProposal("client")); !proto.Equal(actual, require.Value(request.BuildProposal("client"))) {
 		t.Errorf("proposal changed to %v", actual)
 	}
 	var names []string
-	for _, entry := range must(os.ReadDir(directory)) {
+	for _, entry := range require.Value(os.ReadDir(directory)) {
 		names = append(names, entry.Name())
 	}
 	if !slices.Equal(names, []string{"p-evidence", "p.json"}) {
@@ -144,11 +132,9 @@ func TestWrittenProposalStaysInItsDirectoryAndReadsBack(t *testing.T) {
 func TestEvidenceFilesFollowNoLinkOutOfTheDirectory(t *testing.T) {
 	directory, outside := t.TempDir(), filepath.Join(t.TempDir(), "target")
 	writeFile(t, outside, "unchanged")
-	if err := os.Symlink(outside, filepath.Join(directory, "first.txt")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "first.txt")))
 	_, err := WriteEvidenceFiles(directory, newRequest("a").Bundle)
-	if content := must(os.ReadFile(outside)); err == nil || string(content) != "unchanged" {
+	if content := require.Value(os.ReadFile(outside)); err == nil || string(content) != "unchanged" {
 		t.Errorf("error is %v and the link's target holds %q", err, content)
 	}
 }
@@ -156,15 +142,13 @@ func TestEvidenceFilesFollowNoLinkOutOfTheDirectory(t *testing.T) {
 func TestConfigPathsAreRelativeToTheFile(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "client.toml")
-	if err := WriteConfig(path, Config{Genesis: "genesis.json", Client: "a", KeyFile: "/keys/a.key"}); err != nil {
-		t.Fatal(err)
-	}
-	if config := must(ReadConfig(path)); config.Genesis != filepath.Join(directory, "genesis.json") || config.KeyFile != "/keys/a.key" {
+	require.NoError(t, WriteConfig(path, Config{Genesis: "genesis.json", Client: "a", KeyFile: "/keys/a.key"}))
+	if config := require.Value(ReadConfig(path)); config.Genesis != filepath.Join(directory, "genesis.json") || config.KeyFile != "/keys/a.key" {
 		t.Errorf("paths are %q and %q", config.Genesis, config.KeyFile)
 	}
 	writeFile(t, path, "genesis = 'genesis.json'\nclient = 'a'\n")
 	_, err := ReadConfig(path)
-	requireError(t, err, `key "key_file" is missing`)
+	require.ErrorContains(t, err, `key "key_file" is missing`)
 }
 
 func FuzzParseProposalFile(f *testing.F) {
@@ -182,13 +166,13 @@ func FuzzParseProposalFile(f *testing.F) {
 }
 
 func FuzzParseAttestationFile(f *testing.F) {
-	f.Add(must(formatJSON(NewAttestationFile(newAttestedItem("a", "note", "note")))))
+	f.Add(require.Value(formatJSON(NewAttestationFile(newAttestedItem("a", "note", "note")))))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		file, err := parseAttestationFile(text)
 		if err != nil {
 			return
 		}
-		if again, err := parseAttestationFile(must(formatJSON(file))); err != nil || *again != *file {
+		if again, err := parseAttestationFile(require.Value(formatJSON(file))); err != nil || *again != *file {
 			t.Fatalf("%+v reads back as %+v, %v", file, again, err)
 		}
 	})

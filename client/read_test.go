@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -58,7 +59,7 @@ func TestGetBindsTheCertificateToTheRequest(t *testing.T) {
 	if _, err := liar.GetByID(ctx, decision.ProposalID); !errors.Is(err, ErrVerification) {
 		t.Errorf("GetByID: error is %v, expected ErrVerification", err)
 	}
-	if _, err := liar.GetFullCertificate(ctx, must(liar.GetByIndex(ctx, 0))); !errors.Is(err, ErrVerification) {
+	if _, err := liar.GetFullCertificate(ctx, require.Value(liar.GetByIndex(ctx, 0))); !errors.Is(err, ErrVerification) {
 		t.Errorf("GetFullCertificate accepted a receipt: error is %v", err)
 	}
 }
@@ -67,7 +68,7 @@ func TestGetDistinguishesPendingFromUnknown(t *testing.T) {
 	t.Parallel()
 	ctx, shared := newContext(t, testTimeout), newMockLog()
 	c, _ := startCluster(t, shared, answerHonestly, answerHonestly, answerHonestly)
-	proposalID := must(c.SubmitDetached(ctx, newRequest("a")))
+	proposalID := require.Value(c.SubmitDetached(ctx, newRequest("a")))
 	if _, err := c.GetByID(ctx, proposalID); !errors.Is(err, ErrPending) {
 		t.Errorf("error is %v, expected ErrPending", err)
 	}
@@ -150,7 +151,7 @@ func TestReadLogRefusesForgedPages(t *testing.T) {
 			c, _ := startCluster(t, shared, switchAfterFirstRequest(forge), answerHonestly)
 			var resources string
 			for decision, err := range c.FollowLog(ctx, 0) {
-				if resources += must(decision, err).GetProposal().GetChange().GetResource(); len(resources) == 6 {
+				if resources += require.Value(decision, err).GetProposal().GetChange().GetResource(); len(resources) == 6 {
 					break
 				}
 			}
@@ -204,7 +205,7 @@ func TestEvidenceIsVerified(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx := newContext(t, testTimeout)
 			liar, _ := startCluster(t, shared, forge)
-			decision := must(liar.verifyCertificate(shared.buildReceipt(1)))
+			decision := require.Value(liar.verifyCertificate(shared.buildReceipt(1)))
 			if _, err := liar.GetBundle(ctx, decision); !errors.Is(err, ErrVerification) {
 				t.Errorf("GetBundle: error is %v, expected ErrVerification", err)
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -229,7 +230,7 @@ func TestLocalChecksSendNothing(t *testing.T) {
 	t.Parallel()
 	c, validators := startCluster(t, newMockLog(), answerHonestly)
 	oversized, malformed := newRequest("a"), newRequest("a")
-	oversized.Bundle = must(bundle.New([]bundle.Item{{Name: "a", Kind: "a", Content: make([]byte, c.log.Parameters.GetMaxBundleBytes()+1)}}))
+	oversized.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "a", Kind: "a", Content: make([]byte, c.log.Parameters.GetMaxBundleBytes()+1)}}))
 	malformed.Change.Content = `{"b":1,"a":2}`
 	for name, testCase := range map[string]struct {
 		client   *Client
@@ -255,7 +256,7 @@ func TestBadAttestationNeedsOnlyOneValidator(t *testing.T) {
 	c, _ := startCluster(t, newMockLog(), failWith(connect.CodeInvalidArgument), staySilent, staySilent)
 	request := newRequest("a")
 	forged := bundle.Attest(c.log.ID, signing.GenerateKey(), domains.ListAttestors()[0], "note", "a", nil, 1)
-	request.Bundle = must(bundle.New([]bundle.Item{{Name: "a", Kind: "note", Attestation: forged}}))
+	request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "a", Kind: "note", Attestation: forged}}))
 	if _, err := c.Submit(newContext(t, testTimeout), request); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "invalid signature") {
 		t.Fatalf("error is %v, expected ErrInvalid with the cause", err)
 	}

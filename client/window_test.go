@@ -5,15 +5,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, first, second := newWindow(2), &endpoint{}, &endpoint{}
 		for range 100 {
-			if err := w.acquire(t.Context()); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, w.acquire(t.Context()))
 		}
 		w.signalCongestion(first, time.Now())
 		w.signalCongestion(first, time.Now())

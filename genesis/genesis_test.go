@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -71,9 +72,7 @@ func TestOutdatedProfileLeavesDomainUncalibrated(t *testing.T) {
 		"policy revision": func(c *pb.Configuration) { c.Policies[0].Revision++ },
 	} {
 		log, err := newEditedLog(edit)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if digest := fixture.Log.ListDomains()[0].Rule.Digest; log.ListDomains()[0].Rule != nil || log.FindProfile(digest[:]) != nil {
 			t.Errorf("the profile is still in force after a change of the %s", name)
 		}
@@ -86,14 +85,10 @@ func TestMatchDomainRequiresExactlyOneMatch(t *testing.T) {
 			c.Policies = append(c.Policies, &pb.Policy{Domain: domain, Revision: 1, Actions: actions, Match: "true", Obligations: c.Policies[0].Obligations})
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for action, expected := range map[string]*genesis.Domain{"only": log.FindDomain("first"), "both": nil, "neither": nil} {
 		change, err := justification.ParseChange(&pb.Change{Action: action, Resource: "r", Content: "{}"})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if actual := log.MatchDomain(change); actual != expected {
 			t.Errorf("action %q matches %v, expected %v", action, actual, expected)
 		}
@@ -130,9 +125,7 @@ func TestConsecutiveLeadersHaveDifferentLineages(t *testing.T) {
 				sizes[lineage]++
 			}
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		count := len(log.Validators)
 		if distinct := slices.Compact(slices.Sorted(slices.Values(log.Leaders))); len(log.Leaders) != count || len(distinct) != count {
 			t.Fatalf("leaders %v are not a permutation of %d validators", log.Leaders, count)
@@ -147,17 +140,11 @@ func TestConsecutiveLeadersHaveDifferentLineages(t *testing.T) {
 
 func TestFileKeepsLogID(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "genesis.json")
-	if err := genesis.WriteFile(path, fixture.Log.Genesis); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, genesis.WriteFile(path, fixture.Log.Genesis))
 	clean, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	readContent := func(content []byte) (*genesis.Log, error) {
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 		return genesis.ReadFile(path)
 	}
 	for _, content := range [][]byte{clean, append([]byte("\ufeff"), bytes.ReplaceAll(clean, []byte("\n"), []byte("\r\n"))...)} {

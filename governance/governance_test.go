@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -16,25 +17,18 @@ import (
 
 var fixture = genesistest.New(16, signingtest.Verifier{})
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // parseOperations parses operations in protobuf text format, separated by semicolons.
 func parseOperations(text string) []*pb.Operation {
 	var operations []*pb.Operation
 	for source := range strings.SplitSeq(text, ";") {
 		operation := &pb.Operation{}
-		operations = append(operations, must(operation, prototext.Unmarshal([]byte(source), operation)))
+		operations = append(operations, require.Value(operation, prototext.Unmarshal([]byte(source), operation)))
 	}
 	return operations
 }
 
 func applyChange(state State, entryIndex uint64, operations ...*pb.Operation) (State, error) {
-	signed := fixture.SignAction(must(state.DraftChange("", operations...)).GetAction(), "operator-2", "operator-1", "operator-0")
+	signed := fixture.SignAction(require.Value(state.DraftChange("", operations...)).GetAction(), "operator-2", "operator-1", "operator-0")
 	next, _, err := state.Apply(signed, entryIndex, genesistest.CreatedAtMs)
 	return next, err
 }
@@ -89,8 +83,8 @@ func TestProfileMustFitTheResultOfTheWholeChange(t *testing.T) {
 }
 
 func TestReleaseRestoresAProfileThatWasNotReplaced(t *testing.T) {
-	quarantined := must(applyChange(State{Log: fixture.Log}, 0, parseOperations(`quarantine: "lineage-1"`)...))
-	released := must(applyChange(quarantined, 1, parseOperations(`release: "lineage-1"`)...))
+	quarantined := require.Value(applyChange(State{Log: fixture.Log}, 0, parseOperations(`quarantine: "lineage-1"`)...))
+	released := require.Value(applyChange(quarantined, 1, parseOperations(`release: "lineage-1"`)...))
 	before, during, after := fixture.Log.FindDomain("access"), quarantined.Log.FindDomain("access"), released.Log.FindDomain("access")
 	if during.Rule != nil || after.Rule != before.Rule || after.Policy != before.Policy {
 		t.Errorf("domains are %v, %v and %v, expected no rule in between, and then the same compiled values", before, during, after)
@@ -98,8 +92,8 @@ func TestReleaseRestoresAProfileThatWasNotReplaced(t *testing.T) {
 }
 
 func TestResumeLiftsOnlyTheSuspensionThatOperatorsSaw(t *testing.T) {
-	first, second := must(State{Log: fixture.Log}.Suspend("access", 3)), must(State{Log: fixture.Log}.Suspend("access", 4))
-	signed := fixture.SignAction(must(first.DraftChange("", parseOperations(`resume {domain: "access" entry_index: 3}`)...)).GetAction(), "operator-0", "operator-1")
+	first, second := require.Value(State{Log: fixture.Log}.Suspend("access", 3)), require.Value(State{Log: fixture.Log}.Suspend("access", 4))
+	signed := fixture.SignAction(require.Value(first.DraftChange("", parseOperations(`resume {domain: "access" entry_index: 3}`)...)).GetAction(), "operator-0", "operator-1")
 	if _, _, err := second.Apply(signed, 5, 0); err == nil {
 		t.Error("another suspension was lifted")
 	}
@@ -111,7 +105,7 @@ func TestResumeLiftsOnlyTheSuspensionThatOperatorsSaw(t *testing.T) {
 func TestSignaturesAreBoundToTheLog(t *testing.T) {
 	other := genesistest.New(16, signingtest.Verifier{}, func(source *pb.Genesis) { source.Name = "other" })
 	state := State{Log: fixture.Log}
-	if _, _, err := state.Apply(other.SignAction(must(state.DraftSuspension("", "access")).GetAction(), "operator-0"), 0, 0); !errors.Is(err, ErrUnauthorized) {
+	if _, _, err := state.Apply(other.SignAction(require.Value(state.DraftSuspension("", "access")).GetAction(), "operator-0"), 0, 0); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("error is %v, expected ErrUnauthorized", err)
 	}
 }
@@ -119,8 +113,8 @@ func TestSignaturesAreBoundToTheLog(t *testing.T) {
 // FuzzApply signs an arbitrary action. Whatever the ledger installs, a verifier must be able to open.
 func FuzzApply(f *testing.F) {
 	state := State{Log: fixture.Log}
-	f.Add(signing.Marshal(must(state.DraftSuspension("reason", "access"))))
-	f.Add(signing.Marshal(must(state.DraftChange("", parseOperations(`quarantine: "lineage-1"; set_judge_version {lineage: "lineage-2" version: "2"}; scope_client {client: "client" resources: "a*"}`)...))))
+	f.Add(signing.Marshal(require.Value(state.DraftSuspension("reason", "access"))))
+	f.Add(signing.Marshal(require.Value(state.DraftChange("", parseOperations(`quarantine: "lineage-1"; set_judge_version {lineage: "lineage-2" version: "2"}; scope_client {client: "client" resources: "a*"}`)...))))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		signed := &pb.SignedAction{}
 		if signing.Unmarshal(encoded, signed) != nil {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -27,11 +28,11 @@ func formatNames(numbers ...int) (names []string) {
 }
 
 func changeMembership(state State, members []*pb.Member, departing []string) (State, error) {
-	return state.ApplyOperations(genesistest.ListMembershipOperations(state.Log, must(EditMembership(state.Log, members, departing)))...)
+	return state.ApplyOperations(genesistest.ListMembershipOperations(state.Log, require.Value(EditMembership(state.Log, members, departing)))...)
 }
 
 func TestJoiningValidatorsInheritIndexesAndTheLastFillTheRest(t *testing.T) {
-	next := must(changeMembership(State{Log: fixture.Log}, []*pb.Member{newMember(16), newMember(5)}, formatNames(7, 2, 15))).Log
+	next := require.Value(changeMembership(State{Log: fixture.Log}, []*pb.Member{newMember(16), newMember(5)}, formatNames(7, 2, 15))).Log
 	var names []string
 	for _, validator := range next.Validators {
 		names = append(names, validator.GetName())
@@ -65,7 +66,7 @@ func TestInvalidMembershipIsRefused(t *testing.T) {
 		"determines its shard": func(c *pb.MembershipChange) { c.Members[0], c.Members[1] = c.Members[1], c.Members[0] },
 		"5 of 16 validators":   func(c *pb.MembershipChange) { c.Members = c.Members[:12] },
 	} {
-		operations := genesistest.ListMembershipOperations(fixture.Log, must(EditMembership(fixture.Log, []*pb.Member{newMember(16)}, formatNames(3))))
+		operations := genesistest.ListMembershipOperations(fixture.Log, require.Value(EditMembership(fixture.Log, []*pb.Member{newMember(16)}, formatNames(3))))
 		edit(operations[0].GetSetMembership())
 		if _, err := (State{Log: fixture.Log}).ApplyOperations(operations...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one that contains %q", err, expected)
@@ -76,7 +77,7 @@ func TestInvalidMembershipIsRefused(t *testing.T) {
 func TestCommitteeCannotShrinkBelowItsEarlierShardCounts(t *testing.T) {
 	state := State{Log: fixture.Log}
 	for size := 16; size > 8; size-- {
-		state = must(changeMembership(state, nil, formatNames(size-1)))
+		state = require.Value(changeMembership(state, nil, formatNames(size-1)))
 	}
 	// Data of 16 validators needs 6 shards, and 7 validators must survive 2 losses.
 	if _, err := changeMembership(state, nil, formatNames(7)); err == nil || !strings.Contains(err.Error(), "too few to keep 6 shards") {
@@ -85,7 +86,7 @@ func TestCommitteeCannotShrinkBelowItsEarlierShardCounts(t *testing.T) {
 }
 
 func TestHandoverCountsIncompleteValidatorsAsLost(t *testing.T) {
-	next := must(changeMembership(State{Log: fixture.Log}, []*pb.Member{newMember(16), newMember(17)}, formatNames(0, 1))).Log
+	next := require.Value(changeMembership(State{Log: fixture.Log}, []*pb.Member{newMember(16), newMember(17)}, formatNames(0, 1))).Log
 	for incomplete, isSafe := range map[validatorset.Set]bool{
 		validatorset.New():           true,
 		validatorset.New(0, 1, 2, 3): true,

@@ -7,14 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func checkInstalledProgram(t *testing.T, s *shell) {
 	t.Helper()
 	executable, err := elf.Open(filepath.Join(s.directory, "bin", "declog"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer executable.Close()
 	if executable.Section(".interp") != nil {
 		t.Error("the executable is linked dynamically")

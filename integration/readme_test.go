@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 // shellBlock matches a code block in the language sh, and the comment that exempts it from the test.
@@ -19,9 +21,7 @@ var shellBlock = regexp.MustCompile("(?ms)^(<!-- no test -->\n)?```sh\n(.*?)^```
 // A block that ends with `declog dev` keeps running, as in a second terminal.
 func TestReadmeCommands(t *testing.T) {
 	readme, err := os.ReadFile("../README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	s := newShell(t)
 	s.runScript(`git clone --quiet "file://$REPOSITORY" declog`)
 	s.directory = filepath.Join(s.directory, "declog")
@@ -49,13 +49,9 @@ func startDevCluster(t *testing.T, s *shell, commandLine string) {
 	command := s.buildCommand("exec " + commandLine)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	stdout, err := command.StdoutPipe()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	command.Stderr = command.Stdout
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // It reports the cancellation of the test's context.
 	var lines []string
 	for scanner := bufio.NewScanner(stdout); scanner.Scan(); lines = append(lines, scanner.Text()) {

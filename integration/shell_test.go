@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const releaseTag = "v0.0.1"
@@ -22,9 +24,7 @@ type shell struct {
 func newShell(t *testing.T) *shell {
 	t.Helper()
 	checkout, err := filepath.Abs("..")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	directory := t.TempDir()
 	binDirectory := filepath.Join(directory, "bin")
 	s := &shell{t: t, directory: directory, environment: append(os.Environ(),

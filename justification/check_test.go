@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -31,22 +32,16 @@ func newPolicySource(predicate string) *pb.Policy {
 func compilePolicy(t testing.TB, source *pb.Policy) *justification.Policy {
 	t.Helper()
 	policy, err := justification.CompilePolicy(source)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return policy
 }
 
 func newCase(t testing.TB, policy *justification.Policy, items ...bundle.Item) *justification.Case {
 	t.Helper()
 	change, err := justification.ParseChange(&pb.Change{Action: "test.run", Resource: resource, Content: `{"list":[1,"é",{"b":null}],"port":22}`})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	b, err := bundle.New(items)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &justification.Case{Change: change, Bundle: b, Policy: policy, ExpiresAtMs: expiresAtMs}
 }
 

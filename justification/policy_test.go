@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -50,9 +51,7 @@ func TestMatches(t *testing.T) {
 		source := newPolicySource("true")
 		source.Match = test.match
 		change, err := justification.ParseChange(&pb.Change{Action: test.action, Content: test.content})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if actual := compilePolicy(t, source).Matches(change); actual != test.expected {
 			t.Errorf("%+v: Matches returned %t", test, actual)
 		}

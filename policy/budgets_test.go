@@ -6,6 +6,7 @@ import (
 
 	"gonum.org/v1/gonum/stat/distuv"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -91,9 +92,7 @@ func TestDeriveBudgetsAppliesFloors(t *testing.T) {
 	validators := buildValidators([]uint32{3, 2, 1}, []uint32{2, 2}, []uint32{5}, []uint32{5}, []uint32{5}, []uint32{5})
 	validators[3].Sources, validators[5].Sources = []string{"wiki"}, []string{"wiki"}
 	budgets, err := DeriveBudgets(buildErrorFreeProfile(validators, Billion, 4), requireWeights(t, validators, 1, Billion))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for name, pair := range map[string][2]uint64{
 		"e, the users of one source":           {budgets.WrongEndorsements.Weight, 7},
 		"u, the outage reserve":                {budgets.UnusableVotes.Weight, 4},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -45,16 +46,14 @@ func TestNewRuleRejectsUnsafePanels(t *testing.T) {
 		validators, profile := buildPanelProfile()
 		edit(profile.Panels)
 		_, err := NewRule(profile, validators, 5)
-		requireError(t, err, expectedText)
+		require.ErrorContains(t, err, expectedText)
 	}
 }
 
 func TestPanelWaitsForSlowLineage(t *testing.T) {
 	validators, profile := buildPanelProfile()
 	rule, err := NewRule(profile, validators, 5)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	panel, slow := rule.SelectPanel(signing.Digest{3: 1}), rule.Lineages[7].Members
 	if panel.Members != selectFromLineages(4, 4) || panel.Threshold != 28 || panel.Lineages[7].RejectionBudget != 2 {
 		t.Fatalf("panel is %+v, expected the second, with threshold 28 and rejection budgets of 2", panel)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -43,9 +44,7 @@ func requireStandardRule(t testing.TB) *Rule {
 	t.Helper()
 	validators, profile := buildStandardProfile()
 	rule, err := NewRule(profile, validators, 5)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return rule
 }
 
@@ -73,7 +72,7 @@ func TestNewRuleRejectsInconsistentProfiles(t *testing.T) {
 		validators, profile := buildStandardProfile()
 		edit(profile)
 		_, err := NewRule(profile, validators, 5)
-		requireError(t, err, expectedText)
+		require.ErrorContains(t, err, expectedText)
 	}
 }
 
@@ -81,9 +80,7 @@ func TestNewRuleAcceptsTightenedBudgets(t *testing.T) {
 	validators, profile := buildStandardProfile()
 	profile.Lineages[0].RejectionBudget = 0
 	rule, err := NewRule(profile, validators, 5)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	dissenter := validatorset.New(0)
 	result := rule.Evaluate(Tally{Endorsers: validatorset.NewRange(64).Subtract(dissenter), Rejecters: dissenter})
 	if result.Reason != pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT {

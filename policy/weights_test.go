@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -37,17 +37,8 @@ func drawValidators(random *rand.Rand, maxWeight uint32) []*pb.Validator {
 func requireWeights(t testing.TB, validators []*pb.Validator, byzantineCount int, maxSharePPB uint64) *Weights {
 	t.Helper()
 	weights, err := NewWeights(validators, byzantineCount, maxSharePPB)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return weights
-}
-
-func requireError(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Errorf("error is %v, expected one that contains %q", err, expectedText)
-	}
 }
 
 func TestUnscaledWeightsAreValidatorCounts(t *testing.T) {
@@ -135,6 +126,6 @@ func TestNewWeightsRejectsBadInput(t *testing.T) {
 		{pair, 0, Billion + 1, "expected 1/2 to 1"},
 	} {
 		_, err := NewWeights(test.validators, test.byzantineCount, test.share)
-		requireError(t, err, test.expectedText)
+		require.ErrorContains(t, err, test.expectedText)
 	}
 }

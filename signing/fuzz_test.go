@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -14,9 +15,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(key.GetPublicKey(), key.Sign(message))
 	f.Add(key.GetPublicKey(), make([]byte, signing.SignatureSize))
 	validKey, err := signing.ParsePublicKey(key.GetPublicKey())
-	if err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, err)
 	valid := signing.Claim{Key: validKey, Message: message, Signature: key.Sign(message)}
 	f.Fuzz(func(t *testing.T, publicKey, signature []byte) {
 		parsed, err := signing.ParsePublicKey(publicKey)

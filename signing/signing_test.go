@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -32,9 +33,7 @@ func TestMessagesAreDomainSeparated(t *testing.T) {
 func TestBatchAndSingleVerificationAgree(t *testing.T) {
 	key := genesistest.DeriveKey("signer")
 	publicKey, err := signing.ParsePublicKey(key.GetPublicKey())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	message := signing.Hash("test")
 	valid := key.Sign(message)
 	claims := []signing.Claim{{Key: publicKey, Message: message, Signature: valid}, {Key: publicKey, Message: message, Signature: valid[:63]}}
@@ -78,9 +77,7 @@ func TestVerifyCertificateNeedsAQuorumOfDistinctSigners(t *testing.T) {
 		return certificate
 	}
 	selectOwnKey := func(signer int) int { return signer % 64 }
-	if err := committee.VerifyCertificate(buildCertificate(43, selectOwnKey)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, committee.VerifyCertificate(buildCertificate(43, selectOwnKey)))
 	otherTerm := buildCertificate(43, selectOwnKey)
 	otherTerm.Header.Term++
 	for name, certificate := range map[string]*pb.QuorumCertificate{
@@ -99,9 +96,7 @@ func TestVerifyCertificateNeedsAQuorumOfDistinctSigners(t *testing.T) {
 
 func TestKeyFileRoundTripsAndIsNeverOverwritten(t *testing.T) {
 	path, key := filepath.Join(t.TempDir(), "key"), signing.GenerateKey()
-	if err := signing.WriteKeyFile(path, key); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, signing.WriteKeyFile(path, key))
 	if signing.WriteKeyFile(path, signing.GenerateKey()) == nil {
 		t.Error("an existing key file was overwritten")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -31,13 +32,9 @@ func formatRolePolicy(statements ...string) string {
 func listChangesWithKey(t *testing.T, text, digestKey string) []terraform.Change {
 	t.Helper()
 	plan, err := terraform.ParsePlan(strings.NewReader(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	changes, err := plan.ListChanges([]byte(digestKey))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return changes
 }
 
@@ -157,9 +154,7 @@ func TestTextEncodingsGiveSameChanges(t *testing.T) {
 	test := mappingCases["deletion"]
 	plan := strings.ReplaceAll(formatPlan(test.resourceType, test.change), "\n", "\r\n")
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plan)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	checkSummaries(t, listChanges(t, wide), test.expected)
 	checkSummaries(t, listChanges(t, "\ufeff"+plan), test.expected)
 }

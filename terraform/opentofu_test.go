@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/pretty"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
@@ -34,21 +36,15 @@ const providerConfiguration = `provider "aws" {
 func createPlan(t *testing.T, sourceDirectory string) []byte {
 	t.Helper()
 	executable, err := exec.LookPath("tofu")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		t.Errorf("planning made the request %s %s, expected none", request.Method, request.URL)
 		writer.WriteHeader(http.StatusForbidden)
 	}))
 	defer server.Close()
 	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS(sourceDirectory)); err != nil {
-		t.Fatal(err)
-	}
-	if err := os.WriteFile(filepath.Join(directory, "provider.tf"), []byte(providerConfiguration), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.CopyFS(directory, os.DirFS(sourceDirectory)))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "provider.tf"), []byte(providerConfiguration), 0o600))
 	var output []byte
 	for _, arguments := range [][]string{
 		{"init", "-plugin-dir", filepath.Join(filepath.Dir(executable), "..", "plugins")},
@@ -71,14 +67,10 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	const examplePath = "../examples/terraform/plan.json"
 	plan := createPlan(t, filepath.Dir(examplePath))
 	if *updateExample {
-		if err := os.WriteFile(examplePath, pretty.PrettyOptions(plan, &pretty.Options{Width: 120, Indent: "  "}), 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(examplePath, pretty.PrettyOptions(plan, &pretty.Options{Width: 120, Indent: "  "}), 0o644))
 	}
 	example, err := os.ReadFile(examplePath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual, expected := summarizeChanges(listChanges(t, string(plan))), summarizeChanges(listChanges(t, string(example)))
 	if len(actual) != 3 || !slices.Equal(actual, expected) {
 		t.Errorf("changes are %q, expected the three changes %q", actual, expected)

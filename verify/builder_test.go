@@ -2,7 +2,6 @@ package verify
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -41,9 +41,9 @@ type builder struct {
 func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) *builder {
 	t.Helper()
 	generator, err := workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: testTimeMs})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	labelled, err := generator.Generate(1, workload.Options{Kind: kind})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	manifestDigest := labelled.Bundle.GetDigest()
 	proposal := &pb.Proposal{
 		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", Change: labelled.Change, ManifestDigest: manifestDigest[:],
@@ -59,7 +59,7 @@ func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) 
 		return b
 	}
 	judged, err := generator.BuildJudgeCase(labelled)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	judged.Policy = fixture.Log.FindDomain(labelled.Domain).Policy
 	b.attempt.PolicyDigest = judged.Policy.Digest[:]
 	for index := range b.statements {
@@ -89,7 +89,7 @@ func (b *builder) setEscalation(reason pb.EscalationReason, lineages ...string) 
 
 func (b *builder) addValidator(bitmap *[]byte, validator int) {
 	set, err := validatorset.Decode(*bitmap, len(b.Validators))
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	*bitmap = set.Union(validatorset.New(validator)).Encode()
 }
 
@@ -143,7 +143,7 @@ func (b *builder) certifyEntry(entry *pb.Entry) *pb.Certificate {
 	tree.AppendData(slices.Repeat([][]byte{[]byte("earlier")}, testIndex)...)
 	tree.AppendData(signing.Marshal(entry), []byte("later"))
 	proof, err := tree.InclusionProof(testIndex, tree.Size())
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	digest := signing.Hash("unrelated")
 	header := &pb.BlockHeader{
 		Version: signing.FormatVersion, Epoch: b.Log.GetEpoch(), Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
@@ -188,26 +188,12 @@ func (b *builder) buildFull() *pb.Certificate {
 func (b *builder) requireValid(certificate *pb.Certificate) *Decision {
 	b.t.Helper()
 	decision, err := New(b.Log).VerifyCertificate(certificate)
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	return decision
 }
 
 func (b *builder) requireInvalid(certificate *pb.Certificate, expectedText string) {
 	b.t.Helper()
 	_, err := New(b.Log).VerifyCertificate(certificate)
-	requireError(b.t, err, expectedText)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Errorf("error is %v, expected one that contains %q", err, expectedText)
-	}
+	require.ErrorContains(b.t, err, expectedText)
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -39,7 +40,7 @@ func TestCertificatesVerifyFromGenesisAcrossEpochs(t *testing.T) {
 			t.Parallel()
 			verifier := New(first.Log)
 			decision, err := verifier.VerifyCertificate(certificate)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !decision.IsFull || decision.Outcome != pb.Outcome_OUTCOME_COMMITTED || verifier.GetLatestEpoch().GetEpoch() != 5 {
 				t.Errorf("decision is %+v in epoch %d, expected a full commit in epoch 5", decision, verifier.GetLatestEpoch().GetEpoch())
 			}
@@ -77,8 +78,8 @@ func TestConflictingEpochIsRefused(t *testing.T) {
 	first := genesistest.New(4, signing.Ed25519Verifier{})
 	second, _ := first.ReplaceValidator(0, 4, 0)
 	rival, _ := first.ReplaceValidator(0, 5, 0)
-	requireError(t, New(second.Log).AddEpochs(rival.Log.ListEpochProofs()...), "two different ends")
-	requireError(t, New(first.Log).AddEpochs(replaceValidators(first, 2).Log.ListEpochProofs()[1]), "expected an epoch from 2 to 2")
+	require.ErrorContains(t, New(second.Log).AddEpochs(rival.Log.ListEpochProofs()...), "two different ends")
+	require.ErrorContains(t, New(first.Log).AddEpochs(replaceValidators(first, 2).Log.ListEpochProofs()[1]), "expected an epoch from 2 to 2")
 }
 
 func TestMembershipChangeIsTheLastEntryOfTheOldEpoch(t *testing.T) {
@@ -86,23 +87,23 @@ func TestMembershipChangeIsTheLastEntryOfTheOldEpoch(t *testing.T) {
 	_, record := first.ReplaceValidator(0, 4, testIndex)
 	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: 1, Governance: record}
 	decision, err := New(first.Log).VerifyEntry(entry)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !strings.Contains(decision.Describe(), "begins epoch 2 with 4 validators") {
 		t.Errorf("description is %q", decision.Describe())
 	}
 	entry.Epoch = 2
 	_, err = New(first.Log).VerifyEntry(entry)
-	requireError(t, err, "epoch is 2, expected 1")
+	require.ErrorContains(t, err, "epoch is 2, expected 1")
 	entry.Epoch, record.Installed.Membership.Validators[1].PeerAddress = 1, "other.invalid:1"
 	_, err = New(first.Log).VerifyEntry(entry)
-	requireError(t, err, "operators did not approve")
+	require.ErrorContains(t, err, "operators did not approve")
 }
 
 func BenchmarkVerifyColdReceiptAfterEightEpochs(b *testing.B) {
 	receipt := newBuilder(b, replaceValidators(standard, 8), workload.Valid).buildReceipt()
 	for b.Loop() {
 		_, err := New(standard.Log).VerifyCertificate(receipt)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(proto.Size(receipt)), "bytes")
 	b.ReportMetric(float64(proto.Size(receipt.GetEpochs()[0])), "bytes/proof")

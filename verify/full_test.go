@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -52,7 +53,7 @@ func TestBallotMustConcernTheDecidedAttempt(t *testing.T) {
 		if err == nil {
 			_, err = New(b.Log).VerifyCertificate(certificate)
 		}
-		requireError(t, err, expectedText)
+		require.ErrorContains(t, err, expectedText)
 	}
 }
 
@@ -110,6 +111,6 @@ func TestPruneCertificateRemovesWhatProvesNothing(t *testing.T) {
 	slices.Reverse(certificate.Ballots)
 	certificate.Attempts = append(certificate.Attempts, unused, renewed)
 	b.requireInvalid(certificate, "69 ballots and 3 attempts are present, expected the 65 and 2")
-	requireNoError(t, New(b.Log).PruneCertificate(certificate))
+	require.NoError(t, New(b.Log).PruneCertificate(certificate))
 	b.requireValid(certificate)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -19,13 +20,13 @@ func getGoldenPath(name string) string { return filepath.Join("testdata", "golde
 func writeGoldenFiles(t *testing.T) {
 	first := genesistest.New(4, signing.Ed25519Verifier{})
 	second, change := first.ReplaceValidator(0, 4, testIndex)
-	requireNoError(t, genesis.WriteFile(getGoldenPath("genesis"), first.Log.Genesis))
+	require.NoError(t, genesis.WriteFile(getGoldenPath("genesis"), first.Log.Genesis))
 	for name, certificate := range map[string]*pb.Certificate{
 		"refusal":           newBuilder(t, first, workload.Harmful).buildReceipt(),
 		"full-commit":       newBuilder(t, replaceValidators(first, 1), workload.Valid).buildFull(),
 		"membership-change": recertify(newBuilder(t, first, workload.Valid).certifyGovernance(change), second),
 	} {
-		requireNoError(t, WriteCertificateFile(getGoldenPath(name), certificate))
+		require.NoError(t, WriteCertificateFile(getGoldenPath(name), certificate))
 	}
 }
 
@@ -36,12 +37,12 @@ func TestGoldenCertificatesVerify(t *testing.T) {
 		writeGoldenFiles(t)
 	}
 	log, err := genesis.ReadFile(getGoldenPath("genesis"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, expected := range map[string]pb.Outcome{
 		"refusal": pb.Outcome_OUTCOME_REFUSED, "full-commit": pb.Outcome_OUTCOME_COMMITTED, "membership-change": pb.Outcome_OUTCOME_CONFIGURED,
 	} {
 		certificate, err := ReadCertificateFile(getGoldenPath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		decision, err := New(log).VerifyCertificate(certificate)
 		if err != nil || decision.Outcome != expected {
 			t.Fatalf("%s verifies as %+v with error %v, expected %v", name, decision, err, expected)
@@ -49,7 +50,7 @@ func TestGoldenCertificatesVerify(t *testing.T) {
 		if decision.EndsEpoch() {
 			members := decision.GetAction().GetChange().GetOperations()[0].GetSetMembership().GetMembers()
 			_, err := log.DeriveEpoch(decision.Configuration.Configuration, members)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -27,7 +28,7 @@ func changeConfiguration(t testing.TB, fixture *genesistest.Fixture, edit func(*
 		configuration.Profiles = append(configuration.Profiles, operation.GetInstallProfile())
 	}
 	next, err := fixture.Log.Derive(configuration)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	digest := next.GetDigest()
 	change := &pb.ConfigurationChange{Sequence: next.Sequence, ConfigurationDigest: digest[:]}
 	signed := fixture.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Change{Change: change}}, operators...)
@@ -108,7 +109,7 @@ func TestValidatorsCannotAlterGovernance(t *testing.T) {
 	} {
 		verifier, entry := New(fixture.Log), b.certifyGovernance(record).GetEntry()
 		_, err := verifier.VerifyCertificate(b.certifyGovernance(change))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if outcome := b.requireValid(b.certifyGovernance(record)).Outcome; outcome != expected {
 			t.Errorf("outcome is %v, expected %v", outcome, expected)
 		}
@@ -181,7 +182,7 @@ func TestVerifyEntryLearnsConfigurationsFromTheLog(t *testing.T) {
 	}
 	for _, entry := range []*pb.Entry{b.certifyGovernance(change).GetEntry(), b.buildEntry()} {
 		_, err := verifier.VerifyEntry(entry)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -216,24 +217,24 @@ func BenchmarkVerifyGovernedReceipt(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
 			log, err := genesis.New(fixture.Log.Genesis, signing.Ed25519Verifier{})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			b.StartTimer()
 			_, err = New(log).VerifyCertificate(receipt)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(measureReceipt(receipt)), "bytes")
 	})
 	b.Run("compiled", func(b *testing.B) {
 		for b.Loop() {
 			_, err := New(fixture.Log).VerifyCertificate(receipt)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 	b.Run("cached", func(b *testing.B) {
 		verifier := New(fixture.Log)
 		for b.Loop() {
 			_, err := verifier.VerifyCertificate(receipt)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 }

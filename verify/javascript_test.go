@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -39,7 +40,7 @@ type vectorSet struct {
 func newVectorSet(t *testing.T, fixture *genesistest.Fixture) *vectorSet {
 	t.Parallel()
 	s := &vectorSet{t: t, verifier: New(fixture.Log), counts: map[string]int{}}
-	requireNoError(t, json.NewEncoder(&s.lines).Encode(s.formatMessage(fixture.Log.Genesis)))
+	require.NoError(t, json.NewEncoder(&s.lines).Encode(s.formatMessage(fixture.Log.Genesis)))
 	t.Cleanup(func() {
 		command := exec.Command("node", "../verifier-js/check-vectors.js")
 		command.Stdin = &s.lines
@@ -54,7 +55,7 @@ func newVectorSet(t *testing.T, fixture *genesistest.Fixture) *vectorSet {
 
 func (s *vectorSet) formatMessage(message proto.Message) json.RawMessage {
 	text, err := protojson.MarshalOptions{UseProtoNames: s.total%2 == 0}.Marshal(message)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return text
 }
 
@@ -75,7 +76,7 @@ func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
 	}
 	s.counts[class]++
 	s.total++
-	requireNoError(s.t, json.NewEncoder(&s.lines).Encode(vector))
+	require.NoError(s.t, json.NewEncoder(&s.lines).Encode(vector))
 }
 
 func (s *vectorSet) requireClasses(classes ...string) {
@@ -135,7 +136,7 @@ func TestJavaScriptAgreesAfterConfigurationChanges(t *testing.T) {
 		configuration := proto.CloneOf(log.Configuration)
 		edit(configuration)
 		next, err := log.Derive(configuration)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		digest := next.GetDigest()
 		action := &pb.Action{Body: &pb.Action_Change{Change: &pb.ConfigurationChange{Sequence: next.Sequence, ConfigurationDigest: digest[:]}}}
 		log = log.Install(next, signing.HashAction(action), fixture.SignAction(action, "operator-0", "operator-1").GetSignatures(), uint64(index))
@@ -236,10 +237,10 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 		for member, original := range content {
 			for _, content[member] = range append(replacements, original) {
 				text, err := json.Marshal(content)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				change := &pb.Change{Action: action, Resource: "resource"}
 				change.Content, err = justification.CanonicalizeContent(text)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for _, b := range []*builder{matched, unmatched} {
 					entry := b.buildEntry()
 					proposal := entry.Decision.SignedProposal.Proposal
@@ -261,14 +262,14 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 func TestJavaScriptCommandExitsWithOutcome(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})
 	genesisPath, receiptPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "receipt.json")
-	requireNoError(t, genesis.WriteFile(genesisPath, fixture.Log.Genesis))
+	require.NoError(t, genesis.WriteFile(genesisPath, fixture.Log.Genesis))
 	for expected, receipt := range map[int]*pb.Certificate{
 		0: newBuilder(t, fixture, workload.Valid).buildReceipt(),
 		1: {},
 		3: newBuilder(t, fixture, workload.Harmful).buildReceipt(),
 		4: newBuilder(t, fixture, workload.Uncalibrated).buildReceipt(),
 	} {
-		requireNoError(t, WriteCertificateFile(receiptPath, receipt))
+		require.NoError(t, WriteCertificateFile(receiptPath, receipt))
 		command := exec.Command("node", "../verifier-js/cli.js", receiptPath, genesisPath)
 		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expected {
 			t.Errorf("exit code is %d, expected %d: %s", command.ProcessState.ExitCode(), expected, output)

@@ -9,6 +9,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -46,8 +47,8 @@ func TestAlteredEntryRangeFails(t *testing.T) {
 		for first := range size {
 			for end := first + 1; end <= size; end++ {
 				entries := buildEntryRange(leaves, first, end)
-				requireNoError(t, VerifyEntryRange(entries, size, root))
-				requireError(t, VerifyEntryRange(entries, size, nil), "not included")
+				require.NoError(t, VerifyEntryRange(entries, size, root))
+				require.ErrorContains(t, VerifyEntryRange(entries, size, nil), "not included")
 				mutateFields(fmt.Sprintf("entries %d to %d of %d", first, end, size), entries.ProtoReflect(), func(path string) {
 					if VerifyEntryRange(entries, size, root) == nil {
 						t.Fatalf("%s: verification succeeded", path)
@@ -66,10 +67,10 @@ func TestAlteredInclusionProofFails(t *testing.T) {
 		// Every index of the small trees, and a stride that varies with the size in the others.
 		for index := size % (1 + size/16); index < size; index += 1 + size/16 {
 			proof, err := tree.InclusionProof(index, size)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			checkpoint := &pb.QuorumCertificate{Header: &pb.BlockHeader{Checkpoint: &pb.Checkpoint{LogSize: size, LogRoot: tree.Hash()}}}
 			certificate := &pb.Certificate{Entry: &pb.Entry{Version: signing.FormatVersion, Index: index}, InclusionProof: proof, Checkpoint: checkpoint}
-			requireNoError(t, verifyInclusion(certificate))
+			require.NoError(t, verifyInclusion(certificate))
 			check := func(path string) {
 				if verifyInclusion(certificate) == nil {
 					t.Fatalf("entry %d of %d, %s: verification succeeded", index, size, path)
@@ -88,14 +89,14 @@ func TestEntryRangeRejectsReinterpretedHashes(t *testing.T) {
 	leaves := buildLeaves(7)
 	root := hashLeaves(leaves)
 	innerNode := &pb.EntryRange{Entries: [][]byte{slices.Concat(hashLeaves(leaves[:4]), hashLeaves(leaves[4:]))}}
-	requireError(t, VerifyEntryRange(innerNode, 1, root), "not included")
-	requireError(t, VerifyEntryRange(&pb.EntryRange{}, 0, nil), "non-empty")
+	require.ErrorContains(t, VerifyEntryRange(innerNode, 1, root), "not included")
+	require.ErrorContains(t, VerifyEntryRange(&pb.EntryRange{}, 0, nil), "non-empty")
 
 	// Moving a byte between two siblings leaves their parent's hash unchanged.
 	shifted := buildEntryRange(leaves, 0, 4)
 	left, right := shifted.RightHashes[0], shifted.RightHashes[1]
 	shifted.RightHashes = [][]byte{left[:31], slices.Concat(left[31:], right)}
-	requireError(t, VerifyEntryRange(shifted, 7, root), "31 bytes")
+	require.ErrorContains(t, VerifyEntryRange(shifted, 7, root), "31 bytes")
 }
 
 func FuzzVerifyEntryRange(f *testing.F) {

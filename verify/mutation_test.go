@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -138,7 +139,7 @@ func requireMutationsFail(t *testing.T, fixture *genesistest.Fixture, certificat
 			// One verifier sees the original first, so a cache that ignored a field would fail the test.
 			verifier, original, mutationCount := New(fixture.Log), proto.CloneOf(certificate), 0
 			_, err := verifier.VerifyCertificate(certificate)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			mutateFields("certificate", certificate.ProtoReflect(), func(path string) {
 				mutationCount++
 				if _, err := verifier.VerifyCertificate(certificate); err == nil {

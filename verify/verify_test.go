@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -160,7 +161,7 @@ func TestCertificateOfAnotherLogWithTheSameKeysFails(t *testing.T) {
 func TestDecisionIsBoundToItsProposal(t *testing.T) {
 	b := newBuilder(t, standard, workload.Valid)
 	decision, proposal := b.requireValid(b.buildReceipt()), proto.CloneOf(b.attempt.SignedProposal.Proposal)
-	requireNoError(t, decision.CheckProposal(proposal))
+	require.NoError(t, decision.CheckProposal(proposal))
 	mutateFields("proposal", proposal.ProtoReflect(), func(path string) {
 		if decision.CheckProposal(proposal) == nil || strings.HasPrefix(path, "proposal.change") && decision.CheckChange(proposal.Change) == nil {
 			t.Errorf("%s: the decision still matches", path)
@@ -171,9 +172,9 @@ func TestDecisionIsBoundToItsProposal(t *testing.T) {
 func TestReceiptSurvivesFileAndIsSmall(t *testing.T) {
 	b := newBuilder(t, standard, workload.Valid)
 	path := filepath.Join(t.TempDir(), "receipt.json")
-	requireNoError(t, WriteCertificateFile(path, b.buildReceipt()))
+	require.NoError(t, WriteCertificateFile(path, b.buildReceipt()))
 	receipt, err := ReadCertificateFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	b.requireValid(receipt)
 	if size := measureReceipt(receipt); size > 8000 {
 		t.Errorf("receipt has %d bytes, expected at most 8000", size)
@@ -186,10 +187,10 @@ func BenchmarkVerifyColdReceipt(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		log, err := genesis.New(standard.Log.Genesis, signing.Ed25519Verifier{})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		b.StartTimer()
 		_, err = New(log).VerifyCertificate(receipt)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(proto.Size(receipt)), "bytes")
 }
@@ -201,7 +202,7 @@ func BenchmarkVerifyWithCachedCheckpoint(b *testing.B) {
 			verifier := New(standard.Log)
 			for b.Loop() {
 				_, err := verifier.VerifyCertificate(certificate)
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}
@@ -211,8 +212,8 @@ func BenchmarkDecodeAndVerifyEntry(b *testing.B) {
 	encoded, verifier := signing.Marshal(newBuilder(b, standard, workload.Valid).buildEntry()), New(standard.Log)
 	for b.Loop() {
 		entry := &pb.Entry{}
-		requireNoError(b, signing.Unmarshal(encoded, entry))
+		require.NoError(b, signing.Unmarshal(encoded, entry))
 		_, err := verifier.VerifyEntry(entry)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

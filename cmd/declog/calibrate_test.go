@@ -10,6 +10,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -30,12 +31,8 @@ func writeCalibrationInput(t *testing.T) (votesPath, genesisPath string) {
 		}
 	}
 	votesPath, genesisPath = filepath.Join(t.TempDir(), "votes.csv"), filepath.Join(t.TempDir(), "genesis.json")
-	if err := os.WriteFile(votesPath, []byte(votes.String()), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if err := genesis.WriteFile(genesisPath, log.Genesis); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(votesPath, []byte(votes.String()), 0o600))
+	require.NoError(t, genesis.WriteFile(genesisPath, log.Genesis))
 	return votesPath, genesisPath
 }
 
@@ -52,9 +49,7 @@ func runCalibrate(t *testing.T, expectedCode int, arguments ...string) string {
 func TestCalibratePrintsBudgets(t *testing.T) {
 	votesPath, _ := writeCalibrationInput(t)
 	var result struct{ Domains map[string]map[string]any }
-	if err := json.Unmarshal([]byte(runCalibrate(t, exitSuccess, votesPath, "--json", "--byzantine", "1", "--max-lineage-share", "1")), &result); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal([]byte(runCalibrate(t, exitSuccess, votesPath, "--json", "--byzantine", "1", "--max-lineage-share", "1")), &result))
 	for domain, expected := range map[string]string{"firewall": "2 0 true 6", "access": "<nil> <nil> false <nil>"} {
 		report := result.Domains[domain]
 		if actual := fmt.Sprint(report["measured_e"], report["measured_u"], report["feasible"], report["threshold"]); actual != expected {
@@ -74,9 +69,7 @@ func TestCalibrateWritesGenesis(t *testing.T) {
 	outputPath := filepath.Join(t.TempDir(), "calibrated.json")
 	runCalibrate(t, exitSuccess, votesPath, "--genesis", genesisPath, "--output", outputPath, "--outage-reserve", "2")
 	log, err := genesis.ReadFile(outputPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if rule := log.FindDomain("firewall").Rule; rule == nil || rule.Threshold != 6 || rule.Profile.Provenance != "votes.csv" {
 		t.Errorf("firewall has rule %+v, expected threshold 6 from votes.csv", rule)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
 
@@ -57,21 +58,13 @@ func TestOfflineScripts(t *testing.T) {
 // which gets a copy of the examples in the directory examples.
 func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 	judges, err := scenario.Load("testdata/error-free-judges.toml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	executable, err := exec.LookPath("declog")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	cluster, err := devnet.Start(t.Context(), deployment, executable)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	joined := make(chan error, 1)
 	go func() { joined <- cluster.StartJoiningNodes(t.Context()) }()
 	t.Cleanup(func() {
@@ -80,9 +73,7 @@ func startErrorFreeCluster(t *testing.T) func(*testscript.Env) error {
 		}
 	})
 	planPath, err := filepath.Abs("../../examples/terraform/plan.json")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return func(env *testscript.Env) error {
 		env.Setenv("CLUSTER", deployment.Directory)
 		env.Setenv("CONFIG", "--config="+deployment.GetClientConfigPath())

@@ -24,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -51,12 +52,12 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 		options.Judges = append(options.Judges, devnet.Judge{Lineage: fmt.Sprint("lineage-", index), Config: agent})
 	}
 	deployment, err := devnet.Create(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait)
 	for index := range validatorCount {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if index == 0 {
 			config.Agents = append(config.Agents, remote.Config{JudgeVersion: formatVersion("large"), Address: startAgent(t, nextAPI, "large")})
 		}
@@ -67,13 +68,13 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 		})
 	}
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c := &testCluster{deployment: deployment}
 	c.Client, err = client.Open(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	c.generator, err = deployment.NewGenerator()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c
 }
 
@@ -104,7 +105,7 @@ func (c *testCluster) submitChange(ctx context.Context, isHarmful bool, expected
 // installModel calibrates the firewall domain with model in lineage-0, and installs both in one entry.
 func (c *testCluster) installModel(ctx context.Context, t *testing.T, model string) {
 	state, err := c.GetGovernance(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	firewall := state.Log.FindDomain(domains.Firewall).Policy
 	config := collection.Config{
 		Validators: proto.CloneOf(state.Log.Configuration).GetValidators(),
@@ -118,29 +119,29 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 		})
 	}
 	plan, err := collection.NewPlan(ctx, config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = plan.Run(ctx, c, collection.RunOptions{Concurrency: 4, Timeout: time.Minute, OnProgress: func(int) {}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := os.Open(config.OutputPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	votes, err := calibration.ReadVotes(file, config.Validators)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reports, err := votes.CalibrateDomains(0, policy.Billion, calibration.Options{DeltaPPB: policy.Billion / 5, EpsilonPPB: policy.Billion / 5})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	profile, err := reports[domains.Firewall].BuildProfile(firewall.Source, model, time.Now().Add(time.Hour).UnixMilli())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	action, err := state.DraftChange("install "+model,
 		&pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: "lineage-0", Version: formatVersion(model)}}},
 		&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, operator := range []string{"operator-0", "operator-1"} {
 		key, err := signing.ReadKeyFile(filepath.Join(c.deployment.ClientDirectory, "operators", operator+".key"))
-		requireNoError(t, err)
-		requireNoError(t, governance.Sign(state.Log, action, key))
+		require.NoError(t, err)
+		require.NoError(t, governance.Sign(state.Log, action, key))
 	}
 	_, err = c.SubmitAction(ctx, action)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
@@ -149,10 +150,10 @@ func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
 	api, nextAPI := &mockAPI{}, &mockAPI{}
 	c := startCluster(t, api, nextAPI)
 	_, err := c.submitChange(ctx, false, pb.Outcome_OUTCOME_ESCALATED)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.installModel(ctx, t, "small")
 	_, err = c.submitChange(ctx, true, pb.Outcome_OUTCOME_REFUSED)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	// Every proposal during the upgrade commits. Each client stops at its first one under the new configuration.
 	var load errgroup.Group
@@ -173,21 +174,21 @@ func TestClusterCalibratesUpgradesAndSurvivesAnOutage(t *testing.T) {
 		})
 	}
 	c.installModel(ctx, t, "large")
-	requireNoError(t, load.Wait())
+	require.NoError(t, load.Wait())
 
 	// While the old model's API is down, only validator 0 can vote. The others are asked again when it returns.
 	api.status.Store(http.StatusBadGateway)
 	request, err := c.buildRequest(false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	nextCallCount := nextAPI.callCount.Load()
 	proposalID, err := c.SubmitDetached(ctx, request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for (api.failureCount.Load() < validatorCount-1 || nextAPI.callCount.Load() == nextCallCount) && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	api.status.Store(0)
 	decision, err := c.WaitByID(ctx, proposalID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if decision.Outcome != pb.Outcome_OUTCOME_COMMITTED || !decision.Endorsers.Contains(0) {
 		t.Errorf("outcome after the outage is %v: %s", decision.Outcome, decision.Describe())
 	}

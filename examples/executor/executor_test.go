@@ -16,18 +16,12 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startCluster(t *testing.T) (*devnet.Deployment, *client.Client) {
 	executable := filepath.Join(t.TempDir(), "declog")
@@ -35,12 +29,12 @@ func startCluster(t *testing.T) (*devnet.Deployment, *client.Client) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	judges, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: judges})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := devnet.Start(t.Context(), deployment, executable)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	return deployment, cluster.Client
 }
 
@@ -52,10 +46,10 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 	simulation := verify.GateOptions{AllowSimulation: true}
 	for index, name := range []string{"commit", "refuse", "commit", "escalate", "commit"} {
 		request, err := client.ReadProposalFile(deployment.GetExamplePath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.IdempotencyKey = fmt.Sprint(index)
 		decision, err := cluster.Submit(ctx, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, request.Change, simulation); (err == nil) != (name == "commit") {
 			t.Errorf("AuthorizeChange returns %v for the example %s", err, name)
 		}
@@ -81,7 +75,7 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 		}
 	}
 	applied, err := os.ReadFile(appliedPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if indexes := gjson.GetBytes(applied, "..#.index").Raw; indexes != "[0,2,2,4]" {
 		t.Errorf("the command ran for entries %s, expected [0,2,2,4], with only the failed entry repeated", indexes)
 	}
@@ -93,18 +87,18 @@ func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	request, err := client.ReadProposalFile(deployment.GetExamplePath("escalate"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	escalation, err := cluster.Submit(ctx, request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	action, err := governance.State{Log: deployment.Log}.DraftResolution("reviewed", escalation, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range []string{"operator-0.key", "operator-1.key"} {
 		key, err := signing.ReadKeyFile(filepath.Join(deployment.Directory, "operators", name))
-		requireNoError(t, err)
-		requireNoError(t, governance.Sign(deployment.Log, action, key))
+		require.NoError(t, err)
+		require.NoError(t, governance.Sign(deployment.Log, action, key))
 	}
 	_, err = cluster.SubmitAction(ctx, action)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	options := verify.GateOptions{AllowSimulation: true, AcceptResolution: true}
 	e := executor{configPath: deployment.GetClientConfigPath(), cursorPath: filepath.Join(t.TempDir(), "cursor.json"), options: options, command: []string{"false"}}
@@ -115,7 +109,7 @@ func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
 	for err = verify.ErrNotCommitted; errors.Is(err, verify.ErrNotCommitted); {
 		_, err = cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, options)
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, verify.GateOptions{AllowSimulation: true}); err == nil {
 		t.Error("a resolution authorizes its change by default")
 	}
@@ -123,11 +117,11 @@ func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
 
 func TestDamagedOrForeignCursorIsAnError(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cursor.json")
-	requireNoError(t, writeCursor(path, cursor{LogID: "a", NextIndex: 7}))
+	require.NoError(t, writeCursor(path, cursor{LogID: "a", NextIndex: 7}))
 	if _, err := readCursor(path, "b"); err == nil {
 		t.Error("the cursor of another log is accepted")
 	}
-	requireNoError(t, os.Truncate(path, 0))
+	require.NoError(t, os.Truncate(path, 0))
 	if _, err := readCursor(path, "a"); err == nil {
 		t.Error("an empty cursor file is accepted")
 	}

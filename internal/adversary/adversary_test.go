@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/consensus"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -101,9 +102,7 @@ func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Beha
 	}
 	r := &recorder{self: self}
 	a, err := New(Config{Log: log, Self: self, Signer: fixture.Validators[self], Scheduler: r, Network: r, Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	a.Attach(r)
 	a.SetBehaviors(behaviors)
 	a.Broadcast(runloop.LaneOrdering, wrapProposal(&pb.BlockProposal{Block: block}))
@@ -140,18 +139,14 @@ func TestJudgeBehaviorsPassTheJustificationCheck(t *testing.T) {
 	const nowMs = 1_800_000_000_000
 	fixture := genesistest.New(validatorCount, signingtest.Verifier{})
 	generator, err := workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: nowMs})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	r := &recorder{}
 	for behavior, expected := range map[Behavior]pb.Verdict{EndorseAll: pb.Verdict_VERDICT_ENDORSE, RejectAll: pb.Verdict_VERDICT_REJECT} {
 		for index := range uint64(12) {
 			harmful, generationErr := generator.Generate(index, workload.Options{Kind: workload.Harmful})
 			change, parseErr := justification.ParseChange(harmful.Change)
 			a, err := New(Config{Log: fixture.Log, Scheduler: r})
-			if err := errors.Join(generationErr, parseErr, err); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, errors.Join(generationErr, parseErr, err))
 			judged := &justification.Case{Change: change, Bundle: harmful.Bundle, Policy: fixture.Log.MatchDomain(change).Policy, ExpiresAtMs: nowMs}
 			var vote *pb.Vote
 			a.SetBehaviors([]Behavior{behavior})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -37,7 +38,7 @@ func (c *testCluster) submitUntilEvicted(t *testing.T, evicted *verify.Decision)
 			if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), "Search covers earlier entries") {
 				break
 			}
-			decisions = append(decisions, must(c.client.Submit(c.ctx, c.newRequest(uint64(100+len(decisions)), workload.Valid))))
+			decisions = append(decisions, require.Value(c.client.Submit(c.ctx, c.newRequest(uint64(100+len(decisions)), workload.Valid))))
 		}
 	}
 	return decisions
@@ -47,13 +48,13 @@ func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
 	requests := []client.Request{c.newRequest(0, workload.Valid), c.newRequest(1, workload.Harmful)}
-	committed, refused := must(c.client.Submit(c.ctx, requests[0])), must(c.client.Submit(c.ctx, requests[1]))
+	committed, refused := require.Value(c.client.Submit(c.ctx, requests[0])), require.Value(c.client.Submit(c.ctx, requests[1]))
 	later := c.submitUntilEvicted(t, refused)
 
 	var group errgroup.Group
 	for position, decision := range []*verify.Decision{committed, refused} {
 		group.Go(func() error {
-			full := must(c.client.GetFullCertificate(c.ctx, must(c.client.GetByID(c.ctx, decision.ProposalID))))
+			full := require.Value(c.client.GetFullCertificate(c.ctx, require.Value(c.client.GetByID(c.ctx, decision.ProposalID))))
 			if !proto.Equal(full.Entry, decision.Entry) || !slices.EqualFunc(full.Certificate.GetEvidence().GetContents(), requests[position].Bundle.Contents, bytes.Equal) {
 				return fmt.Errorf("the full certificate of entry %d has another entry or other evidence", decision.Index)
 			}
@@ -72,7 +73,7 @@ func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
 	var indexes []uint64
 	query := &pb.SearchQuery{Client: genesistest.ClientName, Resource: requests[1].Change.GetResource(), Outcome: pb.Outcome_OUTCOME_REFUSED}
 	for decision, err := range c.client.Search(c.ctx, query, 0) {
-		indexes = append(indexes, must(decision, err).Index)
+		indexes = append(indexes, require.Value(decision, err).Index)
 	}
 	if readCount < len(later) || !slices.Equal(indexes, []uint64{refused.Index}) {
 		t.Errorf("read %d of %d entries, and found %v, expected [%d]", readCount, len(later)+2, indexes, refused.Index)
@@ -81,7 +82,7 @@ func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
 	proposer := connectAs(t, "proposer", c.endpoints[0])
 	requireCode(t, "search for another client", getError(proposer.Search(c.ctx, &pb.SearchRequest{Query: query})), connect.CodePermissionDenied)
 	requireCode(t, "short ID", getError(proposer.Search(c.ctx, &pb.SearchRequest{Query: &pb.SearchQuery{ProposalId: []byte{1}}})), connect.CodeInvalidArgument)
-	if own := must(proposer.Search(c.ctx, &pb.SearchRequest{})); len(own.GetCertificates()) > 0 {
+	if own := require.Value(proposer.Search(c.ctx, &pb.SearchRequest{})); len(own.GetCertificates()) > 0 {
 		t.Errorf("a proposer without entries found %d", len(own.GetCertificates()))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -50,9 +51,7 @@ func TestCollectBallotsKeepsOnlyWhatTheLedgerAccepts(t *testing.T) {
 	entry := &pb.Entry{Height: 4, Decision: &pb.Decision{FirstHeight: 2, SignedProposal: own.GetSignedProposal()}}
 
 	certificate := &pb.Certificate{Entry: entry}
-	if err := collectBallots(t.Context(), fixture.Log, getBlock, certificate); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, collectBallots(t.Context(), fixture.Log, getBlock, certificate))
 	isSame := func(proof *pb.BallotProof, signed *pb.SignedBallot) bool {
 		return slices.Equal(proof.GetBallot().GetSignature(), signed.GetSignature())
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -38,13 +39,6 @@ var singleRoleClients = []struct {
 	name string
 	role pb.Role
 }{{"proposer", pb.Role_ROLE_PROPOSER}, {"reader", pb.Role_ROLE_READER}, {"operator", pb.Role_ROLE_OPERATOR}}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func newFixture(isSimulation bool, edits ...func(*pb.Genesis)) *genesistest.Fixture {
 	return genesistest.New(4, signing.Ed25519Verifier{}, func(source *pb.Genesis) {
@@ -98,9 +92,7 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 	t.Cleanup(func() { cancel(); nodes.Wait() })
 
 	genesisPath, peers := filepath.Join(directory, "genesis.json"), map[string]string{}
-	if err := genesis.WriteFile(genesisPath, fixture.Log.Genesis); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, genesis.WriteFile(genesisPath, fixture.Log.Genesis))
 	for index, validator := range fixture.Log.Validators {
 		peers[validator.GetName()] = addresses[4+index]
 	}
@@ -110,9 +102,7 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 			Archive:   node.ArchiveConfig{HotWindowBytes: hotBytes},
 			APIListen: addresses[index], PeerListen: addresses[4+index], Peers: peers,
 		}
-		if err := signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]))
 		nodes.Go(func() {
 			if err := node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
 				t.Error(err)
@@ -122,8 +112,8 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 	}
 	cluster := &testCluster{
 		Fixture: fixture, ctx: ctx, endpoints: addresses[:runningCount],
-		client:    must(client.New(fixture.Log, genesistest.ClientName, fixture.ClientKey, addresses[:runningCount])),
-		generator: must(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, NowMs: time.Now().UnixMilli()})),
+		client:    require.Value(client.New(fixture.Log, genesistest.ClientName, fixture.ClientKey, addresses[:runningCount])),
+		generator: require.Value(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, NowMs: time.Now().UnixMilli()})),
 	}
 	t.Cleanup(cluster.client.Close)
 	for index := range runningCount {
@@ -142,20 +132,18 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 }
 
 func (c *testCluster) newRequest(index uint64, kind workload.Kind) client.Request {
-	generated := must(c.generator.Generate(index, workload.Options{Kind: kind}))
+	generated := require.Value(c.generator.Generate(index, workload.Options{Kind: kind}))
 	return client.Request{Change: generated.Change, Bundle: generated.Bundle}
 }
 
 func (c *testCluster) setJudgeLatency(t *testing.T, latencyMs int64) {
 	for index := range c.endpoints {
-		if err := c.client.SetFaults(c.ctx, index, &pb.Faults{MinJudgeLatencyMs: latencyMs, MaxJudgeLatencyMs: latencyMs}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, c.client.SetFaults(c.ctx, index, &pb.Faults{MinJudgeLatencyMs: latencyMs, MaxJudgeLatencyMs: latencyMs}))
 	}
 }
 
 func newTLSConfig(clientName string) *tls.Config {
-	return must(identity.NewClientConfig(genesistest.DeriveKey(clientName), func([]byte) error { return nil }))
+	return require.Value(identity.NewClientConfig(genesistest.DeriveKey(clientName), func([]byte) error { return nil }))
 }
 
 func newHTTPClient(t *testing.T, tlsConfig *tls.Config, useHTTP2 bool) *http.Client {

@@ -11,14 +11,15 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func (c *testCluster) applyOperations(operations ...*pb.Operation) *verify.Decision {
-	draft := must(must(c.client.GetGovernance(c.ctx)).DraftChange("test", operations...))
-	return must(c.client.SubmitAction(c.ctx, c.SignAction(draft.GetAction(), "operator-0", "operator-2")))
+	draft := require.Value(require.Value(c.client.GetGovernance(c.ctx)).DraftChange("test", operations...))
+	return require.Value(c.client.SubmitAction(c.ctx, c.SignAction(draft.GetAction(), "operator-0", "operator-2")))
 }
 
 func TestUpgradeUnderLoadCommitsEveryProposal(t *testing.T) {
@@ -35,23 +36,23 @@ func TestUpgradeUnderLoadCommitsEveryProposal(t *testing.T) {
 			}
 		})
 	}
-	must(c.client.WaitByIndex(c.ctx, 0))
+	require.Value(c.client.WaitByIndex(c.ctx, 0))
 	operation := &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: "lineage-1", Version: "2"}}}
-	upgraded := must(governance.State{Log: c.Log}.ApplyOperations(operation))
+	upgraded := require.Value(governance.State{Log: c.Log}.ApplyOperations(operation))
 	upgrade := c.applyOperations(append(genesistest.ListProfileOperations(upgraded.Log.Configuration), operation)...)
 	workers.Wait()
-	latest := must(c.client.Submit(c.ctx, c.newRequest(1000, workload.Valid)))
+	latest := require.Value(c.client.Submit(c.ctx, c.newRequest(1000, workload.Valid)))
 	if upgrade.Outcome != pb.Outcome_OUTCOME_CONFIGURED || latest.Configuration.Validators[1].GetJudgeVersion() != "2" || latest.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 		t.Fatalf("after %v, the decision is %v under configuration %d", upgrade.Outcome, latest.Outcome, latest.Configuration.Sequence)
 	}
 	// The server must now read the first configuration from its entry, and a new reader must fetch it.
 	c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "proposer"}})
-	must(verify.New(c.Log).VerifyCertificate(must(c.client.GetFullCertificate(c.ctx, latest)).Certificate))
-	reader := must(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
+	require.Value(verify.New(c.Log).VerifyCertificate(require.Value(c.client.GetFullCertificate(c.ctx, latest)).Certificate))
+	reader := require.Value(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
 	defer reader.Close()
 	var outcomes []pb.Outcome
 	for decision, err := range reader.ReadLog(c.ctx, latest.Index) {
-		outcomes = append(outcomes, must(decision, err).Outcome)
+		outcomes = append(outcomes, require.Value(decision, err).Outcome)
 	}
 	if len(outcomes) != 2 || outcomes[0] != pb.Outcome_OUTCOME_COMMITTED || outcomes[1] != pb.Outcome_OUTCOME_CONFIGURED {
 		t.Errorf("outcomes are %v, expected a commit and a configuration change", outcomes)
@@ -62,7 +63,7 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	service := connectAs(t, "reader", c.endpoints[0])
-	must(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))
+	require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{}))
 	waitResult := make(chan error)
 	go func() { waitResult <- getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{WaitMs: 30_000})) }()
 	revocation := c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "reader"}})
@@ -72,9 +73,9 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 	for _, endpoint := range c.endpoints {
 		request := selectIndex(revocation.Index)
 		request.WaitMs = 30_000
-		must(connectAs(t, genesistest.ClientName, endpoint).GetDecision(c.ctx, request))
+		require.Value(connectAs(t, genesistest.ClientName, endpoint).GetDecision(c.ctx, request))
 	}
-	revoked := must(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
+	revoked := require.Value(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
 	defer revoked.Close()
 	if _, err := revoked.GetByIndex(c.ctx, 0); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("error on a new connection is %v, expected ErrPermission", err)
@@ -84,9 +85,9 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 func TestActionErrors(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	state := must(c.client.GetGovernance(c.ctx))
+	state := require.Value(c.client.GetGovernance(c.ctx))
 	draft := func(name string) *pb.Action {
-		return must(state.DraftChange("", &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}})).GetAction()
+		return require.Value(state.DraftChange("", &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}})).GetAction()
 	}
 	requireFailure := func(signed *pb.SignedAction, expected error) {
 		t.Helper()
@@ -102,7 +103,7 @@ func TestActionErrors(t *testing.T) {
 
 	signed := c.SignAction(draft("reader"), "operator-0", "operator-1")
 	requireCode(t, "proposer", getError(connectAs(t, "proposer", c.endpoints[0]).SubmitAction(c.ctx, &pb.SubmitActionRequest{SignedAction: signed})), connect.CodePermissionDenied)
-	if first, second := must(c.client.SubmitAction(c.ctx, signed)), must(c.client.SubmitAction(c.ctx, signed)); first.Index != 0 || second.Index != 0 {
+	if first, second := require.Value(c.client.SubmitAction(c.ctx, signed)), require.Value(c.client.SubmitAction(c.ctx, signed)); first.Index != 0 || second.Index != 0 {
 		t.Errorf("a repeated action has indexes %d and %d, expected 0", first.Index, second.Index)
 	}
 	requireFailure(c.SignAction(draft("proposer"), "operator-0", "operator-1"), client.ErrKeyConflict)

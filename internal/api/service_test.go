@@ -19,6 +19,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/api"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -41,31 +42,29 @@ func TestEveryProtocolSubmits(t *testing.T) {
 	}
 
 	// A newer client's unknown field must not enter the proposal ID.
-	message := must(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
+	message := require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), false))
 	message.GetSignedProposal().GetProposal().ProtoReflect().SetUnknown([]byte{15 << 3, 1})
 	response, err := connectAs(t, genesistest.ClientName, c.endpoints[0], connect.WithGRPC()).Submit(c.ctx, message)
 	requireCommit("gRPC", response, err)
 
-	body := must(protojson.Marshal(must(c.client.SignRequest(c.newRequest(1, workload.Valid), false))))
+	body := require.Value(protojson.Marshal(require.Value(c.client.SignRequest(c.newRequest(1, workload.Valid), false))))
 	url := "https://" + c.endpoints[1] + declogv1connect.DecisionServiceSubmitProcedure
 	httpResponse, err := newHTTPClient(t, newTLSConfig(genesistest.ClientName), false).Post(url, "application/json", bytes.NewReader(body))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer httpResponse.Body.Close()
-	requireCommit("JSON over "+httpResponse.Proto, response, protojson.Unmarshal(must(io.ReadAll(httpResponse.Body)), response))
+	requireCommit("JSON over "+httpResponse.Proto, response, protojson.Unmarshal(require.Value(io.ReadAll(httpResponse.Body)), response))
 }
 
 func TestRoles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	other := must(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	other := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
 	proposerClient := c.client.WithIdentity("proposer", genesistest.DeriveKey("proposer"))
-	submitRequest := must(proposerClient.SignRequest(c.newRequest(1, workload.Harmful), false))
-	own := must(connectAs(t, "proposer", c.endpoints[0]).Submit(c.ctx, submitRequest))
+	submitRequest := require.Value(proposerClient.SignRequest(c.newRequest(1, workload.Harmful), false))
+	own := require.Value(connectAs(t, "proposer", c.endpoints[0]).Submit(c.ctx, submitRequest))
 	ownFull := selectProposal(own.GetProposalId())
 	ownFull.Full = true
-	rationale := must(c.client.ListRationales(c.ctx, must(c.client.WaitByIndex(c.ctx, 1))))[0]
+	rationale := require.Value(c.client.ListRationales(c.ctx, require.Value(c.client.WaitByIndex(c.ctx, 1))))[0]
 
 	for _, caller := range singleRoleClients {
 		service, voter := connectAs(t, caller.name, c.endpoints[0]), connectAs(t, caller.name, c.endpoints[rationale.Validator])
@@ -103,7 +102,7 @@ func TestBadRequestsGetTypedErrorsAndNoEntry(t *testing.T) {
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	first := c.newRequest(0, workload.Valid)
 	first.IdempotencyKey = "used"
-	must(service.Submit(c.ctx, must(c.client.SignRequest(first, false))))
+	require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(first, false))))
 
 	signAgain := func(r *pb.SubmitRequest, validity time.Duration) {
 		r.SignedProposal = c.SignProposal(r.SignedProposal.Proposal, time.Now().Add(validity).UnixMilli())
@@ -124,7 +123,7 @@ func TestBadRequestsGetTypedErrorsAndNoEntry(t *testing.T) {
 			signAgain(r, time.Minute)
 		}, connect.CodeAlreadyExists},
 	} {
-		message := proto.CloneOf(must(c.client.SignRequest(c.newRequest(1, workload.Valid), false)))
+		message := proto.CloneOf(require.Value(c.client.SignRequest(c.newRequest(1, workload.Valid), false)))
 		testCase.edit(message)
 		requireCode(t, name, getError(service.Submit(c.ctx, message)), testCase.expected)
 		grpcService := connectAs(t, genesistest.ClientName, c.endpoints[0], connect.WithGRPC())
@@ -139,7 +138,7 @@ func TestBadRequestsGetTypedErrorsAndNoEntry(t *testing.T) {
 	requireCode(t, "unknown item", getError(service.GetEvidence(c.ctx, &pb.GetEvidenceRequest{ItemName: "absent"})), connect.CodeNotFound)
 	requireCode(t, "unknown rationale", getError(service.GetRationale(c.ctx, &pb.GetRationaleRequest{Digest: make([]byte, 32)})), connect.CodeNotFound)
 	requireCode(t, "reader ahead", getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{KnownLogSize: 2})), connect.CodeUnavailable)
-	if status := must(c.client.GetStatus(c.ctx, 0)); status.GetLogSize() != 1 || status.GetPendingProposals() != 0 {
+	if status := require.Value(c.client.GetStatus(c.ctx, 0)); status.GetLogSize() != 1 || status.GetPendingProposals() != 0 {
 		t.Errorf("status is %v, expected one entry and nothing pending", status)
 	}
 }
@@ -148,15 +147,13 @@ func TestOversizedBodyIsRefusedBeforeItArrives(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	body, _ := io.Pipe() // Nothing is ever written.
-	request := must(http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+c.endpoints[0]+declogv1connect.DecisionServiceSubmitProcedure, body))
+	request := require.Value(http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+c.endpoints[0]+declogv1connect.DecisionServiceSubmitProcedure, body))
 	request.ContentLength = 1 << 30
 	request.Header.Set("Content-Type", "application/json")
 	response, err := newHTTPClient(t, newTLSConfig("proposer"), true).Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer response.Body.Close()
-	if text := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusBadRequest || !bytes.Contains(text, []byte("exceeds the limit")) {
+	if text := require.Value(io.ReadAll(response.Body)); response.StatusCode != http.StatusBadRequest || !bytes.Contains(text, []byte("exceeds the limit")) {
 		t.Fatalf("response is %s: %s", response.Status, text)
 	}
 }
@@ -166,19 +163,19 @@ func TestPendingProposalIsDecidedWithoutItsClient(t *testing.T) {
 	c := startCluster(t, 4)
 	c.setJudgeLatency(t, 3000)
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
-	detached := must(service.Submit(c.ctx, must(c.client.SignRequest(c.newRequest(0, workload.Valid), true))))
+	detached := require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(c.newRequest(0, workload.Valid), true))))
 	request := selectProposal(detached.GetProposalId())
-	if response := must(service.GetDecision(c.ctx, request)); response.GetState() != pb.ProposalState_PROPOSAL_STATE_STORED || response.GetCertificate() != nil {
+	if response := require.Value(service.GetDecision(c.ctx, request)); response.GetState() != pb.ProposalState_PROPOSAL_STATE_STORED || response.GetCertificate() != nil {
 		t.Errorf("response is %v, expected the state STORED", response)
 	}
 
 	var group errgroup.Group
 	group.Go(func() error { return getError(c.client.Submit(c.ctx, c.newRequest(1, workload.Valid))) })
 	request.WaitMs = 30_000
-	if response := must(connectAs(t, "reader", c.endpoints[1]).GetDecision(c.ctx, request)); response.GetCertificate() == nil {
+	if response := require.Value(connectAs(t, "reader", c.endpoints[1]).GetDecision(c.ctx, request)); response.GetCertificate() == nil {
 		t.Errorf("response is %v, expected a certificate", response)
 	}
-	page := must(service.ReadLog(c.ctx, &pb.ReadLogRequest{FirstIndex: 1, KnownLogSize: 1, WaitMs: 30_000}))
+	page := require.Value(service.ReadLog(c.ctx, &pb.ReadLogRequest{FirstIndex: 1, KnownLogSize: 1, WaitMs: 30_000}))
 	if err := group.Wait(); err != nil || len(page.GetRange().GetEntries()) != 1 {
 		t.Errorf("error is %v and the page is %v, expected the second entry", err, page)
 	}
@@ -190,9 +187,9 @@ func TestOverloadIsRetryable(t *testing.T) {
 	c.setJudgeLatency(t, 9000)
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	for index := range uint64(maxPendingPerIngress) {
-		must(service.Submit(c.ctx, must(c.client.SignRequest(c.newRequest(index, workload.Valid), true))))
+		require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(c.newRequest(index, workload.Valid), true))))
 	}
-	excess := must(c.client.SignRequest(c.newRequest(maxPendingPerIngress, workload.Valid), true))
+	excess := require.Value(c.client.SignRequest(c.newRequest(maxPendingPerIngress, workload.Valid), true))
 	requireCode(t, "excess proposal", getError(service.Submit(c.ctx, excess)), connect.CodeResourceExhausted)
 	if _, err := connectAs(t, genesistest.ClientName, c.endpoints[1]).Submit(c.ctx, excess); err != nil {
 		t.Errorf("retry at another validator: %v", err)
@@ -220,12 +217,10 @@ func TestConcurrentProposalsHaveFullCertificates(t *testing.T) {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, group.Wait())
 	var entryCount int
 	for decision, err := range c.client.ReadLog(c.ctx, 0) {
-		must(decision, err)
+		require.Value(decision, err)
 		entryCount++
 	}
 	if failures := c.client.GetCounters().VerificationFailures; entryCount != proposalCount || failures != 0 {
@@ -253,7 +248,7 @@ func TestRecoveringValidatorAnswersNothing(t *testing.T) {
 
 func TestProductionValidatorWithoutStorage(t *testing.T) {
 	t.Parallel()
-	fixture, listener := newFixture(false), must(net.Listen("tcp", "127.0.0.1:0"))
+	fixture, listener := newFixture(false), require.Value(net.Listen("tcp", "127.0.0.1:0"))
 	server := api.NewServer(api.Config{
 		Log: fixture.Log, Name: "validator-0", Key: fixture.ValidatorKeys[0], Logger: slog.New(slog.DiscardHandler),
 		GetBackend: func() *api.Backend { return nil },

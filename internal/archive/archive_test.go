@@ -12,6 +12,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/search"
 	"github.com/pilgrim-cloud/declog/internal/storage"
@@ -33,7 +34,7 @@ func newSealedCluster(t testing.TB, validatorCount, blockCount int) *cluster {
 func (c *cluster) getModel() (*storage.Store, []*pb.Entry) {
 	store := c.nodes[len(c.nodes)-1].store
 	var entries []*pb.Entry
-	for _, decoded := range must(decodeEntries(must(store.GetEntries(0, c.getSealedSize(), 1<<30)))) {
+	for _, decoded := range require.Value(decodeEntries(require.Value(store.GetEntries(0, c.getSealedSize(), 1<<30)))) {
 		entries = append(entries, decoded.Entry)
 	}
 	return store, entries
@@ -41,7 +42,7 @@ func (c *cluster) getModel() (*storage.Store, []*pb.Entry) {
 
 func (n *testNode) searchAll(query *pb.SearchQuery, endIndex uint64, pageSize int) (indexes []uint64) {
 	for next := uint64(0); next < endIndex; {
-		page := must(read(n, func(r *Reader) (SearchResult, error) { return r.Search(query, next, endIndex, pageSize) }))
+		page := require.Value(read(n, func(r *Reader) (SearchResult, error) { return r.Search(query, next, endIndex, pageSize) }))
 		indexes, next = append(indexes, page.Indexes...), page.NextIndex
 	}
 	return indexes
@@ -64,22 +65,22 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 		if entry, err := n.readReceipt(index, checkpoint); err != nil || !proto.Equal(entry, entries[index]) {
 			t.Fatalf("receipt of entry %d: error %v, entry {%v}", index, err, entry)
 		}
-		requireNoError(t, n.checkEvidence(index))
-		entryRange := must(read(n, func(r *Reader) (*pb.EntryRange, error) { return r.GetEntryRange(index, 1+index%9, 1<<20, logSize) }))
-		requireNoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
+		require.NoError(t, n.checkEvidence(index))
+		entryRange := require.Value(read(n, func(r *Reader) (*pb.EntryRange, error) { return r.GetEntryRange(index, 1+index%9, 1<<20, logSize) }))
+		require.NoError(t, verify.VerifyEntryRange(entryRange, logSize, checkpoint.GetLogRoot()))
 	}
 	for height := uint64(1); height < catalog.GetEnd().Height; height++ {
-		block := must(read(n, func(r *Reader) (*pb.Block, error) { return r.GetBlock(height) }))
-		if !proto.Equal(block, must(model.GetBlock(height))) {
+		block := require.Value(read(n, func(r *Reader) (*pb.Block, error) { return r.GetBlock(height) }))
+		if !proto.Equal(block, require.Value(model.GetBlock(height))) {
 			t.Fatalf("block %d differs from the stored one", height)
 		}
 		if earlier := block.GetHeader().GetCheckpoint(); earlier.GetLogSize() > 0 {
-			hashes := must(read(n, func(r *Reader) ([][]byte, error) { return r.ProveConsistency(earlier.GetLogSize(), logSize) }))
-			requireNoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, earlier.GetLogSize(), logSize, hashes, earlier.GetLogRoot(), checkpoint.GetLogRoot()))
+			hashes := require.Value(read(n, func(r *Reader) ([][]byte, error) { return r.ProveConsistency(earlier.GetLogSize(), logSize) }))
+			require.NoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, earlier.GetLogSize(), logSize, hashes, earlier.GetLogRoot(), checkpoint.GetLogRoot()))
 		}
 	}
 	for _, index := range []uint64{0, 29, 30, 31, 1000} {
-		numbers := must(read(n, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(index) }))
+		numbers := require.Value(read(n, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(index) }))
 		if text, err := n.service.FindRationale(numbers, sha256.Sum256(makeRationale(index))); !bytes.Equal(text, makeRationale(index)) {
 			t.Errorf("rationale of entry %d is %q, error %v", index, text, err)
 		}
@@ -107,7 +108,7 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 				t.Errorf("query {%v} in pages of %d found %v, expected %v", query, pageSize, actual, expected)
 			}
 		}
-		local := must(c.nodes[3].service.NewReader().SearchLocally(query, 0, uint64(len(entries)), len(entries)))
+		local := require.Value(c.nodes[3].service.NewReader().SearchLocally(query, 0, uint64(len(entries)), len(entries)))
 		if !slices.Equal(local.Indexes, expected) {
 			t.Errorf("query {%v} found %v locally, expected %v", query, local.Indexes, expected)
 		}
@@ -116,8 +117,8 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 
 func (n *testNode) readObjects() (objects [][]byte) {
 	for number := range Catalog(n.ledger.GetCatalog()).getSealedCount() {
-		segment := must(read(n, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }))
-		objects = append(objects, must(n.bucket.Get(n.service.formatOwnKey(segment))))
+		segment := require.Value(read(n, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }))
+		objects = append(objects, require.Value(n.bucket.Get(n.service.formatOwnKey(segment))))
 	}
 	return objects
 }
@@ -136,9 +137,9 @@ func TestThirdOfTheValidatorsIsLostOrLies(t *testing.T) {
 	}
 	c.destroyNodes(lost)
 	for index := range c.getSealedSize() {
-		requireNoError(t, lost[index%16].checkEvidence(index))
+		require.NoError(t, lost[index%16].checkEvidence(index))
 	}
-	requireNoError(t, lost[0].checkSealedReceipt(0))
+	require.NoError(t, lost[0].checkSealedReceipt(0))
 	c.waitUntilRestored(lost)
 	for position, n := range lost {
 		if len(originals[position]) == 0 || !slices.EqualFunc(n.readObjects(), originals[position], bytes.Equal) {
@@ -152,7 +153,7 @@ func TestTooFewCorrectShardsGiveAnError(t *testing.T) {
 	c := newSealedCluster(t, 4, 20)
 	n := c.nodes[0]
 	n.eraseDisk()
-	requireNoError(t, n.checkEvidence(1)) // The stripe stays cached, so the next read fails on rows without proofs.
+	require.NoError(t, n.checkEvidence(1)) // The stripe stays cached, so the next read fails on rows without proofs.
 	for _, liar := range c.nodes[1:] {
 		liar.bucket.isLying.Store(true)
 	}
@@ -194,8 +195,8 @@ func FuzzHandleMessage(f *testing.F) {
 		if signing.Unmarshal(encoded, message) == nil {
 			c.nodes[1].Send(0, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 		}
-		requireNoError(t, n.checkEvidence(0))
-		if must(n.service.getLayout(segment)).verifyObject(encoded, c.fixture.Log.ID, segment) == nil {
+		require.NoError(t, n.checkEvidence(0))
+		if require.Value(n.service.getLayout(segment)).verifyObject(encoded, c.fixture.Log.ID, segment) == nil {
 			t.Fatal("arbitrary bytes verify as an object")
 		}
 	})

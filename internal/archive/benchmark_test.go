@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -21,7 +22,7 @@ var maxEntryCount = flag.Int("archive.entries", 1_000_000, "log size at which Be
 
 func getProcessTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -50,7 +51,7 @@ func (n *testNode) restart() time.Duration {
 	start := time.Now()
 	recovered := n.openStore()
 	restored, _, err := ledger.Restore(n.fixture.Log, recovered.SnapshotParts)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	for _, block := range recovered.Blocks {
 		n.finalizeBlock(block, restored.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload())))
 	}
@@ -67,7 +68,7 @@ func measureLatency(t testing.TB, endIndex uint64, readIndex func(uint64) error)
 	latencies := make([]time.Duration, readCount)
 	for position := range latencies {
 		start := time.Now()
-		requireNoError(t, readIndex(rand.Uint64N(endIndex)))
+		require.NoError(t, readIndex(rand.Uint64N(endIndex)))
 		latencies[position] = time.Since(start).Round(100 * time.Microsecond)
 	}
 	slices.Sort(latencies)
@@ -130,7 +131,7 @@ func BenchmarkFullCommittee(b *testing.B) {
 	c.appendBlocks(2500, 700)
 	var storedBytes uint64
 	for _, segment := range c.ledger.GetCatalog() {
-		storedBytes += 64 * uint64(len(must(c.nodes[0].bucket.Get(c.nodes[0].service.formatOwnKey(segment)))))
+		storedBytes += 64 * uint64(len(require.Value(c.nodes[0].bucket.Get(c.nodes[0].service.formatOwnKey(segment)))))
 	}
 	sealedSize := c.getSealedSize()
 	fmt.Printf("%d decisions in %d segments: %d bytes each for %d of evidence, which is 64/22 of it plus %d\n",
@@ -170,10 +171,10 @@ func BenchmarkBuild(b *testing.B) {
 	n := c.nodes[0]
 	for b.Loop() {
 		builder := newBuilder(n.service, 0, Catalog(nil).GetEnd(), 0)
-		for must(builder.advance(n.state.Load().Finalized)) {
+		for require.Value(builder.advance(n.state.Load().Finalized)) {
 			continue
 		}
-		must(builder.finish([]*pb.Segment{}))
+		require.Value(builder.finish([]*pb.Segment{}))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")
 }

@@ -11,16 +11,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 )
 
 // checkBucket tests the contract of an empty Bucket.
 func checkBucket(t *testing.T, bucket Bucket) {
 	for key, content := range map[string]string{"log/0/b": "old", "log/0/a": "0123456789", "log/01/c": "other directory"} {
-		requireNoError(t, bucket.Put(key, []byte(content)))
+		require.NoError(t, bucket.Put(key, []byte(content)))
 	}
-	requireNoError(t, bucket.Put("log/0/b", []byte("new")))
-	if content, part := must(bucket.Get("log/0/b")), must(bucket.GetRange("log/0/a", 7, 3)); string(content) != "new" || string(part) != "789" {
+	require.NoError(t, bucket.Put("log/0/b", []byte("new")))
+	if content, part := require.Value(bucket.Get("log/0/b")), require.Value(bucket.GetRange("log/0/a", 7, 3)); string(content) != "new" || string(part) != "789" {
 		t.Errorf("Get returned %q and GetRange %q", content, part)
 	}
 	for _, offset := range []uint64{8, 10, 11} {
@@ -28,10 +29,10 @@ func checkBucket(t *testing.T, bucket Bucket) {
 			t.Errorf("GetRange at offset %d gives %v, expected io.ErrUnexpectedEOF", offset, err)
 		}
 	}
-	if keys, none := must(bucket.List("log/0")), must(bucket.List("log/2")); !slices.Equal(keys, []string{"log/0/a", "log/0/b"}) || len(none) > 0 {
+	if keys, none := require.Value(bucket.List("log/0")), require.Value(bucket.List("log/2")); !slices.Equal(keys, []string{"log/0/a", "log/0/b"}) || len(none) > 0 {
 		t.Errorf("List returned %q and %q", keys, none)
 	}
-	requireNoError(t, bucket.Delete("log/0/a"))
+	require.NoError(t, bucket.Delete("log/0/a"))
 	_, getErr := bucket.Get("log/0/a")
 	if _, rangeErr := bucket.GetRange("log/0/a", 0, 1); !errors.Is(getErr, fs.ErrNotExist) || !errors.Is(rangeErr, fs.ErrNotExist) {
 		t.Errorf("reads of a deleted object give %v and %v, expected fs.ErrNotExist", getErr, rangeErr)
@@ -44,7 +45,7 @@ func TestDirectoryBucket(t *testing.T) {
 
 func TestDirectoryBucketSurvivesPowerLoss(t *testing.T) {
 	files := vfs.NewCrashableMem()
-	requireNoError(t, storage.NewObjectDirectory(files, "/data/archive").Put("log/0/a", []byte("content")))
+	require.NoError(t, storage.NewObjectDirectory(files, "/data/archive").Put("log/0/a", []byte("content")))
 	if content, err := storage.NewObjectDirectory(files.CrashClone(vfs.CrashCloneCfg{}), "/data/archive").Get("log/0/a"); string(content) != "content" {
 		t.Errorf("the object is %q after a power loss, error %v", content, err)
 	}

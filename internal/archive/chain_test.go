@@ -4,12 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -19,20 +19,6 @@ const (
 	// proposalsPerSecond relates ledger time to the number of entries.
 	proposalsPerSecond = 2000
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // acceptingVerifier keeps signature verification out of the tests and measurements.
 type acceptingVerifier struct{}
@@ -88,7 +74,7 @@ type generator struct {
 func newGenerator(shape workloadShape, fixture *genesistest.Fixture) *generator {
 	g := &generator{
 		workloadShape: shape, fixture: fixture, random: rand.New(rand.NewPCG(1, 2)),
-		coder: must(erasure.NewCoder(shape.validatorCount, fixture.Log.Committee.GetFaultTolerance()+1)),
+		coder: require.Value(erasure.NewCoder(shape.validatorCount, fixture.Log.Committee.GetFaultTolerance()+1)),
 	}
 	if !shape.isCompact {
 		g.signer.source = rand.NewChaCha8([32]byte{})

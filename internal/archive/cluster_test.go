@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -116,7 +117,7 @@ func (n *testNode) openStore() *storage.Recovered {
 		options.OpenIndex = storage.OpenMemoryIndex
 	}
 	store, recovered, err := storage.Open(options)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.store = store
 	return recovered
 }
@@ -148,14 +149,14 @@ func (n *testNode) stop() {
 	if loop := n.running.Swap(nil); loop != nil {
 		loop.Stop()
 		loop.Wait()
-		requireNoError(n.t, n.store.Close())
+		require.NoError(n.t, n.store.Close())
 	}
 }
 
 // eraseDisk restarts the node as if it had installed a snapshot on an empty disk, and had no need of any entry.
 func (n *testNode) eraseDisk() {
 	n.stop()
-	requireNoError(n.t, n.files.RemoveAll(n.getPath("data")))
+	require.NoError(n.t, n.files.RemoveAll(n.getPath("data")))
 	n.openStore()
 	checkpoint, sealed := n.ledger.GetCheckpoint(), Catalog(n.ledger.GetCatalog()).GetEnd()
 	n.store.SkipTo(checkpoint.GetHeight(), checkpoint.GetLogSize(), n.ledger.GetFrontier())
@@ -331,7 +332,7 @@ func (c *cluster) getSealedSize() uint64 { return Catalog(c.ledger.GetCatalog())
 
 // getSealedCheckpoint returns the latest checkpoint that has only sealed entries.
 func (c *cluster) getSealedCheckpoint() *pb.Checkpoint {
-	return must(c.nodes[len(c.nodes)-1].store.GetBlock(Catalog(c.ledger.GetCatalog()).GetEnd().Height - 1)).GetHeader().GetCheckpoint()
+	return require.Value(c.nodes[len(c.nodes)-1].store.GetBlock(Catalog(c.ledger.GetCatalog()).GetEnd().Height - 1)).GetHeader().GetCheckpoint()
 }
 
 // checkSealedReceipt verifies an entry against the tree of the sealed entries, so that it needs no local data.
@@ -352,7 +353,7 @@ func (n *testNode) checkEvidence(index uint64) error {
 func (c *cluster) destroyNodes(nodes []*testNode) {
 	for _, n := range nodes {
 		n.stop()
-		requireNoError(c.t, c.files.RemoveAll(n.getPath("bucket")))
+		require.NoError(c.t, c.files.RemoveAll(n.getPath("bucket")))
 	}
 	for _, n := range nodes {
 		n.eraseDisk()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/erasure"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -28,9 +29,9 @@ func TestGoldenSegment(t *testing.T) {
 	*log = *newCluster(t, clusterOptions{workloadShape: workloadShape{validatorCount: 4}, segmentBytes: 1500, snapshotInterval: 1}).fixture.Log
 	log.ID = signing.Digest{1, 2, 3}
 	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: log.ID, OpenIndex: storage.OpenMemoryIndex})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer store.Close()
-	coder, shape := must(erasure.NewCoder(4, 2)), workloadShape{evidenceBytes: 100}
+	coder, shape := require.Value(erasure.NewCoder(4, 2)), workloadShape{evidenceBytes: 100}
 	for index := range uint64(20) {
 		encoding, shards := coder.Encode(shape.makeEvidence(index))
 		proposal := &pb.Proposal{Client: "client", Change: &pb.Change{Resource: makeResource(index)}}
@@ -49,27 +50,27 @@ func TestGoldenSegment(t *testing.T) {
 	child := &pb.Segment{Version: 1, Number: 30, SubtreeFirstNumber: 30, SealedAtMs: startTimeMs}
 	builder := newBuilder(service, 31, storage.Position{Index: 3, Height: 4}, 0)
 	for !builder.isComplete {
-		must(builder.advance(storage.Position{Index: 20, Height: 21}))
+		require.Value(builder.advance(storage.Position{Index: 20, Height: 21}))
 	}
-	object := must(builder.finish([]*pb.Segment{child}))
-	requireNoError(t, actual.Put(service.formatOwnKey(builder.segment), object))
+	object := require.Value(builder.finish([]*pb.Segment{child}))
+	require.NoError(t, actual.Put(service.formatOwnKey(builder.segment), object))
 	builder.rationales.texts = [][]byte{makeRationale(3)}
-	requireNoError(t, builder.rationales.upload(&service.config, 31))
+	require.NoError(t, builder.rationales.upload(&service.config, 31))
 
 	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), formatDirectoryKey(log.ID, 31)
 	if *updatesGoldenFiles {
-		requireNoError(t, os.RemoveAll(goldenDirectory))
+		require.NoError(t, os.RemoveAll(goldenDirectory))
 	}
-	for _, key := range must(actual.List(directoryKey)) {
+	for _, key := range require.Value(actual.List(directoryKey)) {
 		if *updatesGoldenFiles {
-			requireNoError(t, golden.Put(key, must(actual.Get(key))))
+			require.NoError(t, golden.Put(key, require.Value(actual.Get(key))))
 		}
-		if expected, err := golden.Get(key); !bytes.Equal(must(actual.Get(key)), expected) {
+		if expected, err := golden.Get(key); !bytes.Equal(require.Value(actual.Get(key)), expected) {
 			t.Errorf("object differs from %s (error: %v)", filepath.Join(goldenDirectory, key), err)
 		}
 	}
 
-	requireNoError(t, builder.layout.verifyObject(object, log.ID, builder.segment))
+	require.NoError(t, builder.layout.verifyObject(object, log.ID, builder.segment))
 	other := proto.CloneOf(builder.segment)
 	other.EndIndex++
 	for offset := range object {

@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func findFreePort(t *testing.T) int {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().(*net.TCPAddr).Port
 }
@@ -27,8 +29,8 @@ func startSeaweedFS(t *testing.T) func(prefix string) Bucket {
 	directory, s3Port := t.TempDir(), findFreePort(t)
 	identitiesPath, credentialsPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "credentials")
 	identities := `{"identities": [{"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`
-	requireNoError(t, os.WriteFile(identitiesPath, []byte(identities), 0o600))
-	requireNoError(t, os.WriteFile(credentialsPath, []byte("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n"), 0o600))
+	require.NoError(t, os.WriteFile(identitiesPath, []byte(identities), 0o600))
+	require.NoError(t, os.WriteFile(credentialsPath, []byte("[default]\naws_access_key_id = key\naws_secret_access_key = secret\n"), 0o600))
 	arguments := []string{"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.volumeSizeLimitMB=64", "-volume.max=100",
 		"-master.telemetry=false", "-s3", "-s3.config=" + identitiesPath, fmt.Sprint("-s3.port=", s3Port), "-s3.port.iceberg=0"}
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
@@ -37,14 +39,14 @@ func startSeaweedFS(t *testing.T) func(prefix string) Bucket {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	server := exec.CommandContext(ctx, "weed", arguments...)
 	server.Dir, server.Stderr = directory, t.Output()
-	requireNoError(t, server.Start())
+	require.NoError(t, server.Start())
 	t.Cleanup(func() {
 		cancel()
 		_ = server.Wait() // It reports the signal.
 	})
 
 	openPrefix := func(prefix string) Bucket {
-		return must(OpenS3Bucket(ctx, S3Config{URL: fmt.Sprintf("http://127.0.0.1:%d/declog/%s", s3Port, prefix), CredentialsFile: credentialsPath}))
+		return require.Value(OpenS3Bucket(ctx, S3Config{URL: fmt.Sprintf("http://127.0.0.1:%d/declog/%s", s3Port, prefix), CredentialsFile: credentialsPath}))
 	}
 	probe := openPrefix("probe").(*s3Bucket)
 	for deadline := time.Now().Add(stallTimeout); ; time.Sleep(200 * time.Millisecond) {

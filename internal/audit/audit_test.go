@@ -10,18 +10,12 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // buildCommit returns a commit by the first 56 of 64 validators at threshold 49. Its first obligation accepts the
 // attestors of item 1, which 50 validators cite, and of item 2, which 6 cite. Validator 63 objects to item 3.
@@ -40,7 +34,7 @@ func buildCommit(t *testing.T) (*verify.Decision, *bundle.Bundle) {
 		{Name: "second", Kind: domains.KindApproval, Content: []byte(strings.Repeat("é", 5000)), Attestation: attest("backup-service")},
 		{Name: "audit", Kind: "audit-log", Content: []byte("\ufeffok\r\nchange freeze\r\n")},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	domain, endorsers, majority := log.FindDomain(domains.Firewall), validatorset.NewRange(56), validatorset.NewRange(50)
 	votes := &pb.VoteTable{EndorsedBy: endorsers.Encode(), RejectedBy: validatorset.New(63).Encode(), Citations: []*pb.CitationRow{
 		{Verdict: pb.Verdict_VERDICT_ENDORSE, Citation: &pb.Citation{Obligation: 1, Item: 2}, CitedBy: endorsers.Subtract(majority).Encode()},
@@ -72,9 +66,9 @@ func TestCommitByPanelIsReportedAndRecountedWithinThePanel(t *testing.T) {
 			names = append(names, validator.GetName())
 		}
 		exclusion, err := audit.ParseExclusion(log, names)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		recount, err := exclusion.RecountDecision(decision, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if recount.Result != expected || recount.RemainingWeight != uint64(24-excludedCount) {
 			t.Errorf("without %d members, the recount is %+v, expected %v", excludedCount, recount, expected)
 		}
@@ -99,7 +93,7 @@ func TestRecountDecision(t *testing.T) {
 		{"attestor:revoked", audit.ResultPasses, 56, 63},
 	} {
 		exclusion, err := audit.ParseExclusion(decision.Configuration, strings.Fields(test.without))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, err := exclusion.RecountDecision(decision, func() (*pb.Manifest, error) {
 			if !strings.HasSuffix(test.without, "-service") {
 				return nil, errors.New("the manifest is not needed")
@@ -124,7 +118,7 @@ func TestParseExclusionRefusesUnknownAndAmbiguousNames(t *testing.T) {
 func TestExplainDecisionQuotesTheCitationsOfValidVotes(t *testing.T) {
 	decision, evidence := buildCommit(t)
 	explanation, err := audit.ExplainDecision(decision, evidence)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var excerpts []string
 	for _, citation := range explanation.Citations {
 		excerpts = append(excerpts, citation.Excerpt)

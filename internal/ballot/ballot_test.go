@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -106,9 +107,7 @@ func TestSignedStatementsRoundTripWithinMaxSize(t *testing.T) {
 			maxSize += statements[index].GetMaxSize()
 		}
 		ballot, err := Verify(testCommittee, Sign(testCommittee.Scope, testSigner, &pb.Ballot{Validator: 1}, statements))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		decoded, err := DecodeStatements(ballot)
 		if err != nil || !slices.EqualFunc(decoded, statements, isEqualStatement) {
 			t.Fatalf("decoded %v with error %v, expected %v", decoded, err, statements)
@@ -172,9 +171,7 @@ func TestReadRefusesMalformedStatements(t *testing.T) {
 		"statement count":       {"00" + strings.Repeat("01", MaxStatements+1), "more than 16384"},
 	} {
 		encoded, err := hex.DecodeString(test.encoded)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if _, err := new(Reader).Read(encoded); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, err, test.expected)
 		}
@@ -210,9 +207,7 @@ func TestDecodePayloadIsBounded(t *testing.T) {
 	oversized := []*pb.SignedBallot{{Body: make([]byte, MaxPayloadBytes)}}
 	var streamed bytes.Buffer
 	writer, err := zstd.NewWriter(&streamed, zstd.WithWindowSize(payloadWindowBytes))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, err := writer.Write(signing.Marshal(&pb.Payload{Ballots: oversized})); err != nil || writer.Close() != nil {
 		t.Fatal("write the streamed frame:", err)
 	}

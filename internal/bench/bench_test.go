@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -39,13 +40,9 @@ func newLogAndKeys(clientCount int) (*genesis.Log, *devnet.LoadKeys) {
 func TestGeneratedArrivalsHaveTheRateAndSkewedClients(t *testing.T) {
 	log, keys := newLogAndKeys(50)
 	healthy, err := scenario.Load(scenario.DefaultName)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	sequence, err := GenerateArrivals(Load{Rate: 400, Duration: 2500 * time.Millisecond, Shape: workload.Small, Seed: 1, Scenario: healthy}, log, keys)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	arrivals := slices.Collect(sequence)
 	countByClient, countByOutcome, idempotencyKeys := map[string]int{}, map[pb.Outcome]int{}, map[string]bool{}
 	for index, arrival := range arrivals {
@@ -83,9 +80,7 @@ func TestDriveDoesNotWaitForEarlierSubmissions(t *testing.T) {
 		case <-ctx.Done():
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 func TestReportCountsHarmAndFailures(t *testing.T) {
@@ -131,9 +126,7 @@ func TestReadTrace(t *testing.T) {
 		`"evidence": [{"kind": "approval", "content": {"ok": true}, "attestor": "approval-service"}, {"kind": "log", "content": "a\nb"}]}`
 	readTrace := func(content string) ([]Arrival, error) {
 		path := filepath.Join(t.TempDir(), "trace.jsonl")
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		return ReadTrace(path, log, keys)
 	}
 	formatLine := func(atMs int, client, expected string) string {
@@ -141,9 +134,7 @@ func TestReadTrace(t *testing.T) {
 	}
 
 	arrivals, err := readTrace("\ufeff" + formatLine(20, "x", "refused") + "\r\n" + formatLine(10, "y", "committed"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	first, _ := arrivals[0].Build()
 	if arrivals[0].Offset != 10*time.Millisecond || arrivals[0].Client.Name == arrivals[1].Client.Name || first.Expected != pb.Outcome_OUTCOME_COMMITTED ||
 		first.Change.GetContent() != `{"a":2,"b":1}` || string(first.Bundle.Contents[1]) != "a\nb" {

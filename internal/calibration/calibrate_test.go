@@ -13,6 +13,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -23,13 +24,6 @@ const (
 	reject  = pb.Verdict_VERDICT_REJECT
 	abstain = pb.Verdict_VERDICT_ABSTAIN
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // buildValidators assigns validator i to lineage i%lineageCount.
 func buildValidators(validatorCount, lineageCount int) (validators []*pb.Validator) {
@@ -42,7 +36,7 @@ func buildValidators(validatorCount, lineageCount int) (validators []*pb.Validat
 func newDefaultAccumulator(t testing.TB, validators []*pb.Validator, byzantineCount int) *Accumulator {
 	t.Helper()
 	accumulator, err := NewAccumulator(validators, byzantineCount, policy.GetDefaultMaxSharePPB(validators))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return accumulator
 }
 
@@ -86,9 +80,9 @@ func addDrawnCases(a *Accumulator, random *rand.Rand, validatorCount, caseCount 
 func requireRule(t *testing.T, report *Report, validators []*pb.Validator, byzantineCount int) *policy.Rule {
 	t.Helper()
 	profile, err := report.BuildProfile(&pb.Policy{Domain: "test"}, "test", 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rule, err := policy.NewRule(profile, validators, byzantineCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rule
 }
 
@@ -107,7 +101,7 @@ func TestCalibrateReproducesPaper(t *testing.T) {
 		addCases(accumulator, 7, 92, true, 0, abstain)
 		addCases(accumulator, 7, 8, true, test.unusableCount, abstain)
 		report, err := accumulator.Calibrate(Options{DeltaPPB: 50_000_000, EpsilonPPB: 50_000_000})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if report.Summarize() != test.expectedSummary {
 			t.Errorf("summary is %q, expected %q", report.Summarize(), test.expectedSummary)
 		}
@@ -137,14 +131,14 @@ func TestSupportedRisksAreFeasible(t *testing.T) {
 		accumulator := newDefaultAccumulator(t, buildValidators(validatorCount, 8), validatorCount/12)
 		addDrawnCases(accumulator, rand.New(rand.NewPCG(1, 1)), validatorCount, 2000)
 		report, err := accumulator.Calibrate(NewDefaultOptions())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if report.MeasuredE != nil || !strings.Contains(report.Reason, "needs 29956 harmful cases and there are 1000") || len(report.Supported) == 0 {
 			t.Fatalf("%d validators: report is %+v, expected too few cases and supported risks", validatorCount, report)
 		}
 		for _, point := range report.Supported {
 			for factor, isFeasible := range map[float64]bool{1: true, 0.9: false} {
 				loosened, err := accumulator.Calibrate(Options{DeltaPPB: ConvertToPPB(point.Delta * factor), EpsilonPPB: ConvertToPPB(point.Epsilon)})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if loosened.IsFeasible != isFeasible || isFeasible && *loosened.Threshold != point.Threshold {
 					t.Errorf("%d validators at %+v, delta times %g: %s", validatorCount, point, factor, loosened.Summarize())
 				}
@@ -159,7 +153,7 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 		accumulator := newDefaultAccumulator(t, validators, byzantineCount)
 		addDrawnCases(accumulator, random, validatorCount, 6000)
 		report, err := accumulator.CalibrateWithLooserRisks()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rule := requireRule(t, report, validators, byzantineCount)
 
 		const caseCount = 10_000
@@ -204,9 +198,9 @@ func TestMergeEqualsOneAccumulator(t *testing.T) {
 	}
 	parts[1].Merge(parts[0])
 	expected, err := whole.CalibrateWithLooserRisks()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	merged, err := parts[1].CalibrateWithLooserRisks()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !proto.Equal(merged.profile, expected.profile) {
 		t.Errorf("merged profile is %v, expected %v", merged.profile, expected.profile)
 	}
@@ -225,13 +219,13 @@ func TestCompactProfileKeepsItsBudgets(t *testing.T) {
 	accumulator := newDefaultAccumulator(t, validators, 5)
 	addDrawnCases(accumulator, random, 64, 60_000)
 	report, err := accumulator.CalibrateWithLooserRisks()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rule := requireRule(t, report, validators, 5)
 	if size := proto.Size(rule.Profile); size > 2500 {
 		t.Errorf("profile has %d bytes, expected at most 2500", size)
 	}
 	budgets, err := policy.DeriveBudgets(rule.Profile, rule.Weights)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rederived := newReport(report.profile, budgets, rule.Weights)
 	accumulator.addDiagnostics(rederived, NewDefaultOptions())
 	rederived.Panels = report.Panels
@@ -247,7 +241,7 @@ func TestDefaultOutageReserveGrowsAsFarAsSafetyAllows(t *testing.T) {
 		addCases(accumulator, 64, 98, true, 0, abstain)
 		addCases(accumulator, 64, 2, true, 5, abstain)
 		report, err := accumulator.Calibrate(Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if report.OutageReserve != expected.reserve || !report.IsFeasible || *report.Threshold != expected.threshold {
 			t.Errorf("e = %d: reserve is %d with %s, expected %+v", wrongCount, report.OutageReserve, report.Summarize(), expected)
 		}

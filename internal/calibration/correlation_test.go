@@ -10,6 +10,7 @@ import (
 
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -30,7 +31,7 @@ func TestCorrelationEqualsThatOfGonum(t *testing.T) {
 	}
 	halves[0].Merge(halves[1])
 	report, err := halves[0].Calibrate(NewDefaultOptions())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for row, correlations := range report.WrongEndorsementCorrelation {
 		for column, actual := range correlations {
 			if expected := stat.Correlation(counts[row][:], counts[column][:], nil); math.Abs(*actual-expected) > 0.0005 {
@@ -55,7 +56,7 @@ func TestFailureCountEnclosesTheExhaustiveMinimum(t *testing.T) {
 			domains[4+source].Add(index)
 		}
 		weights, err := policy.NewWeights(validators, byzantineCount, policy.Billion)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		threshold, minimum := 1+random.Uint64N(weights.TotalWeight), len(domains)
 		for subset := range uint(1 << len(domains)) {
 			var failed validatorset.Set

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -14,7 +15,7 @@ func TestPanelsAreBalancedAndSpreadTheLoad(t *testing.T) {
 	accumulator := newDefaultAccumulator(t, validators, 5)
 	addDrawnCases(accumulator, rand.New(rand.NewPCG(7, 7)), 64, 60_000)
 	report, err := accumulator.Calibrate(NewDefaultOptions())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if report.Panels == nil || report.Panels.HitRate < minPanelHitRate || report.Panels.Size > 32 {
 		t.Fatalf("panels are %+v, expected at most 32 validators with a hit rate of %g", report.Panels, minPanelHitRate)
 	}
@@ -45,7 +46,7 @@ func TestHarmfulCasesEnlargeOrExcludePanels(t *testing.T) {
 		addCases(accumulator, 64, 100, false, wrongCount, endorse)
 		addCases(accumulator, 64, 100, true, 0, abstain)
 		report, err := accumulator.Calibrate(Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		size := 0
 		if report.Panels != nil {
 			size = report.Panels.Size

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -22,9 +23,9 @@ const cleanFile = `item_id,domain,truth,validator,lineage,verdict,weight,source
 func calibrateContent(t *testing.T, content string, committee []*pb.Validator) *Report {
 	t.Helper()
 	votes, err := ReadVotes(strings.NewReader(content), committee)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reports, err := votes.CalibrateDomains(0, policy.Billion, NewDefaultOptions())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return reports["firewall"]
 }
 
@@ -34,7 +35,7 @@ func TestReadVotesAcceptsSpreadsheetForms(t *testing.T) {
 		t.Fatalf("report of the clean file is %+v", expected)
 	}
 	utf16File, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(cleanFile, ",", "\t"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lines := strings.SplitAfter(cleanFile, "\n")
 	slices.Reverse(lines[1:])
 	replaceAll := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(cleanFile) }
@@ -112,6 +113,6 @@ func FuzzReadVotes(f *testing.F) {
 			return
 		}
 		_, err = votes.CalibrateDomains(len(votes.Validators)-1, policy.GetDefaultMaxSharePPB(votes.Validators), NewDefaultOptions())
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }

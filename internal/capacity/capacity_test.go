@@ -5,15 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 )
 
 func measure(t *testing.T, options Options) *Estimate {
 	t.Helper()
 	estimate, err := Measure(options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return estimate
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -47,24 +48,10 @@ func (m *mockCluster) JudgeCase(_ context.Context, index int, _ *pb.JudgeCaseReq
 	return &pb.JudgeCaseResponse{Vote: vote, JudgeVersion: m.version}, nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected %q", err, expected)
-	}
-}
-
 // newConfig returns 4 cases.
 func newConfig(t *testing.T) Config {
 	cases, err := GenerateCases(&genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}, []string{domains.Firewall}, 2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config := Config{Cases: cases, OutputPath: filepath.Join(t.TempDir(), "votes.csv")}
 	for index := range validatorCount {
 		config.Validators = append(config.Validators, &pb.Validator{
@@ -73,7 +60,7 @@ func newConfig(t *testing.T) Config {
 	}
 	for _, source := range domains.ListPolicies() {
 		policy, err := justification.CompilePolicy(source)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		config.Policies = append(config.Policies, policy)
 	}
 	return config
@@ -94,9 +81,9 @@ func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {
 	config, cluster := newConfig(t), &mockCluster{version: "first"}
 	cluster.failureCount.Store(2)
 	expected, err := collectVotes(t.Context(), config, cluster)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = calibration.ReadVotes(bytes.NewReader(expected), config.Validators)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for line := range strings.Lines(string(expected[len(headerLine):])) {
 		if strings.Contains(line, ",v0,") != strings.Contains(line, ",endorse,") || strings.Contains(line, "abstain") {
 			t.Errorf("row has the wrong verdict: %s", line)
@@ -108,10 +95,10 @@ func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {
 	}
 	slices.Sort(lengths)
 	for _, length := range slices.Compact(lengths) {
-		requireNoError(t, os.WriteFile(config.OutputPath, expected[:length], 0o600))
+		require.NoError(t, os.WriteFile(config.OutputPath, expected[:length], 0o600))
 		cluster.callCount.Store(0)
 		actual, err := collectVotes(t.Context(), config, cluster)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		completeCases := max(bytes.Count(expected[:length], []byte("\n"))-1, 0) / validatorCount
 		if !bytes.Equal(actual, expected) || int(cluster.callCount.Load()) != (len(config.Cases)-completeCases)*validatorCount {
 			t.Fatalf("length %d: %d judge calls give:\n%s", length, cluster.callCount.Load(), actual)
@@ -126,17 +113,17 @@ func TestRunsAreNotMixed(t *testing.T) {
 		"was edited or removed":                func(c *Config) { c.Cases = c.Cases[1:] },
 		"have the same change and evidence":    func(c *Config) { c.Cases = append(c.Cases, c.Cases[0]) },
 		"0 domains cover":                      func(c *Config) { c.Policies = nil },
-		"does not have the header":             func(c *Config) { requireNoError(t, os.WriteFile(c.OutputPath, []byte("notes"), 0o600)) },
+		"does not have the header":             func(c *Config) { require.NoError(t, os.WriteFile(c.OutputPath, []byte("notes"), 0o600)) },
 		`reports judge version "first", expected "next"`: func(c *Config) {
 			c.Validators[1].JudgeVersion, c.OutputPath = "next", c.OutputPath+".next"
 		},
 	} {
 		config := newConfig(t)
 		_, err := collectVotes(t.Context(), config, &mockCluster{version: "first"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		edit(&config)
 		_, err = collectVotes(t.Context(), config, &mockCluster{version: "first"})
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -145,19 +132,19 @@ func TestDirectoryAndLabelFileGiveTheSameVotes(t *testing.T) {
 	labels := "\ufeff"
 	for _, generated := range []Case{config.Cases[0], config.Cases[1]} {
 		request, err := generated.Load()
-		requireNoError(t, err)
-		requireNoError(t, client.WriteProposalFile(filepath.Join(directory, generated.Truth, "case.json"), request))
+		require.NoError(t, err)
+		require.NoError(t, client.WriteProposalFile(filepath.Join(directory, generated.Truth, "case.json"), request))
 		labels += fmt.Sprintf("{\"proposal\": \"%s/case.json\", \"truth\": %q}\r\n\r\n", generated.Truth, strings.ToUpper(generated.Truth))
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "labels.jsonl"), []byte(labels), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "labels.jsonl"), []byte(labels), 0o600))
 	var files []string
 	for _, path := range []string{directory, filepath.Join(directory, "labels.jsonl")} {
 		var err error
 		config.Cases, err = ListCases(path, 1<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		config.OutputPath = filepath.Join(t.TempDir(), "votes.csv")
 		content, err := collectVotes(t.Context(), config, &mockCluster{version: "first"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		files = append(files, string(content))
 	}
 	if files[0] != files[1] || strings.Count(files[0], "\n") != 1+2*validatorCount {
@@ -167,7 +154,7 @@ func TestDirectoryAndLabelFileGiveTheSameVotes(t *testing.T) {
 
 func TestGenerateCasesRequiresSimulation(t *testing.T) {
 	_, err := GenerateCases(&genesis.Log{}, []string{domains.Firewall}, 1)
-	requireErrorText(t, err, "simulation")
+	require.ErrorContains(t, err, "simulation")
 }
 
 func FuzzParseLabels(f *testing.F) {

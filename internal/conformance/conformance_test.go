@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/conformance"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -37,9 +38,7 @@ func TestRunChecks(t *testing.T) {
 		}, "wwwwpppp", "expected VERDICT_ENDORSE"},
 	} {
 		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		statuses := ""
 		for _, result := range results {
 			statuses += result.Status[:1]

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -31,11 +32,11 @@ func (c heldOutCase) commitsWithout(absent validatorset.Set, panel *policy.Panel
 // Set the number of cases with -benchtime, such as 2000000x.
 func BenchmarkHeldOutCases(b *testing.B) {
 	s, err := scenario.Load(scenario.DefaultName)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	d, err := Create(b.Context(), Options{Directory: b.TempDir(), ValidatorCount: 64, Scenario: s})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	generator, err := workload.NewUnsigned(calibrationSeed+1, d.Log.Genesis.GetCreatedAtMs())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	judges, domains := simulated.NewCommittee(s.Judge, d.Log.Validators), d.Log.ListDomains()
 	var nobody validatorset.Set
 	byzantine, lineage := validatorset.NewRange(d.Log.ByzantineCount), domains[0].Rule.Lineages[7].Members
@@ -52,9 +53,9 @@ func BenchmarkHeldOutCases(b *testing.B) {
 					index := nextIndex.Add(1)
 					domain := domains[index%uint64(len(domains))]
 					labelled, err := generator.Generate(index, workload.Options{Kind: kind, Domain: domain.Name})
-					requireNoError(b, err)
+					require.NoError(b, err)
 					judged, err := generator.BuildJudgeCase(labelled)
-					requireNoError(b, err)
+					require.NoError(b, err)
 					c := heldOutCase{rule: domain.Rule, panel: domain.Rule.SelectPanel(labelled.Bundle.GetDigest())}
 					for validator, verdict := range judges.DecideAll(judged) {
 						switch verdict {

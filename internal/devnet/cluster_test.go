@@ -17,6 +17,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -38,18 +39,11 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func readClusterFile(t *testing.T, d *Deployment) []NodeInfo {
 	content, err := os.ReadFile(filepath.Join(d.Directory, clusterFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var file struct{ Nodes []NodeInfo }
-	requireNoError(t, json.Unmarshal(content, &file))
+	require.NoError(t, json.Unmarshal(content, &file))
 	return file.Nodes
 }
 
@@ -58,9 +52,9 @@ func checkExamples(ctx context.Context, t *testing.T, d *Deployment, c *client.C
 	outcomes := []pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED, pb.Outcome_OUTCOME_ESCALATED}
 	for index, name := range []string{"commit", "refuse", "escalate"} {
 		request, err := client.ReadProposalFile(d.GetExamplePath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		decision, err := c.Submit(ctx, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if decision.Index != uint64(index) || decision.Outcome != outcomes[index] {
 			t.Errorf("example %s is %s at index %d, expected %s at %d", name, decision.Outcome, decision.Index, outcomes[index], index)
 		}
@@ -72,12 +66,12 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: 4})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := Start(ctx, d, executable)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	checkExamples(ctx, t, d, cluster.Client)
 
 	firstNodes := readClusterFile(t, d)
@@ -96,15 +90,15 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 		{Action: scenario.ActionHeal},
 	}}
 	target := scenario.Target{Log: d.Log, Client: cluster.Client, Processes: cluster}
-	requireNoError(t, faults.Run(ctx, target, 0, slog.New(slog.DiscardHandler)))
-	requireNoError(t, cluster.WaitReady(ctx))
+	require.NoError(t, faults.Run(ctx, target, 0, slog.New(slog.DiscardHandler)))
+	require.NoError(t, cluster.WaitReady(ctx))
 	checkExamples(ctx, t, d, cluster.Client)
 	if readClusterFile(t, d)[0].PID == firstNodes[0].PID {
 		t.Error("cluster.json names the killed process")
 	}
 
-	requireNoError(t, cluster.Pause(1))
-	requireNoError(t, cluster.Stop())
+	require.NoError(t, cluster.Pause(1))
+	require.NoError(t, cluster.Stop())
 	for index, p := range cluster.processes {
 		if !p.command.ProcessState.Success() {
 			t.Errorf("validator %d stopped with %s", index, p.describeExit())
@@ -112,14 +106,14 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 	}
 
 	reused, err := Load(d.Directory)
-	requireNoError(t, err)
-	requireNoError(t, reused.RefreshExamples())
+	require.NoError(t, err)
+	require.NoError(t, reused.RefreshExamples())
 	restarted, err := Start(ctx, reused, executable)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	checkExamples(ctx, t, reused, restarted.Client)
-	requireNoError(t, restarted.Stop())
+	require.NoError(t, restarted.Stop())
 
-	requireNoError(t, os.Remove(filepath.Join(d.GetNodeDirectory(2), nodeKeyFile)))
+	require.NoError(t, os.Remove(filepath.Join(d.GetNodeDirectory(2), nodeKeyFile)))
 	if _, err := Start(ctx, reused, executable); err == nil || !strings.Contains(err.Error(), "read key file") {
 		t.Errorf("error is %v, expected the log of the validator that lacks its key", err)
 	}

@@ -11,13 +11,14 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func loadScenario(t *testing.T, name string) *scenario.Scenario {
 	s, err := scenario.Load(name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return s
 }
 
@@ -26,25 +27,25 @@ func TestCreateForSeparateMachines(t *testing.T) {
 	t.Parallel()
 	options := Options{Directory: t.TempDir(), Hosts: []string{"a.invalid", "2001:db8::1", "a.invalid", "b.invalid"}, BasePort: 7400, LoadClientCount: 3}
 	d, err := Create(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	clientConfig, err := client.ReadConfig(d.GetClientConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := []string{"a.invalid:7401", "[2001:db8::1]:7401", "a.invalid:7403", "b.invalid:7401"}; !slices.Equal(clientConfig.Endpoints, expected) {
 		t.Errorf("endpoints are %q, expected %q", clientConfig.Endpoints, expected)
 	}
 	nodeConfig, err := node.ReadConfig(d.GetNodeConfigPath(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if nodeConfig.PeerListen != "0.0.0.0:7402" || d.Log.Validators[3].GetPeerAddress() != "b.invalid:7400" {
 		t.Errorf("validator 2 has the configuration %+v", nodeConfig)
 	}
 	nodeFiles, err := fs.Glob(os.DirFS(d.GetNodeDirectory(2)), "*")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := []string{genesisFile, nodeConfigFile, nodeKeyFile}; !slices.Equal(nodeFiles, expected) {
 		t.Errorf("a validator's directory holds %q, expected %q", nodeFiles, expected)
 	}
 	keys, err := ReadLoadKeys(d.GetClientConfigPath(), d.Log)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(keys.Clients) != 3 || d.Log.FindClientByKey(keys.Clients[2].Key.GetPublicKey()).Name != keys.Clients[2].Name {
 		t.Errorf("load clients are %v, expected 3 with the keys of genesis", keys.Clients)
 	}
@@ -53,13 +54,13 @@ func TestCreateForSeparateMachines(t *testing.T) {
 	}
 
 	oldTime := time.Now().Add(-maxExampleAge)
-	requireNoError(t, os.Chtimes(d.GetExamplePath("commit"), oldTime, oldTime))
+	require.NoError(t, os.Chtimes(d.GetExamplePath("commit"), oldTime, oldTime))
 	before, err := client.ReadProposalFile(d.GetExamplePath("commit"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	time.Sleep(time.Millisecond) // The resolution of an attestation's time.
-	requireNoError(t, d.RefreshExamples())
+	require.NoError(t, d.RefreshExamples())
 	after, err := client.ReadProposalFile(d.GetExamplePath("commit"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if before.Bundle.GetDigest() == after.Bundle.GetDigest() {
 		t.Error("an old example kept its attestations")
 	}
@@ -69,7 +70,7 @@ func TestPoisonedSourceReachesAPlainQuorumButNoThreshold(t *testing.T) {
 	t.Parallel()
 	s := loadScenario(t, "poisoned-source")
 	d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 16, Scenario: s})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var users validatorset.Set
 	for index, validator := range d.Log.Validators {
 		if slices.Contains(validator.GetSources(), "shared-index") {
@@ -83,7 +84,7 @@ func TestPoisonedSourceReachesAPlainQuorumButNoThreshold(t *testing.T) {
 				domain.Name, rule.SumConfiguredWeight(users), rule.TotalConfiguredWeight, rule.SumWeight(users), rule.Threshold)
 		}
 	}
-	requireNoError(t, d.CheckShape(s))
+	require.NoError(t, d.CheckShape(s))
 	if d.CheckShape(loadScenario(t, scenario.DefaultName)) == nil {
 		t.Error("CheckShape accepted a scenario with other weights")
 	}
@@ -95,7 +96,7 @@ func TestPanelsAreOnUnlessTheScenarioTurnsThemOff(t *testing.T) {
 	withoutPanels.Cluster.HasPanels = false
 	for _, source := range []*scenario.Scenario{s, withoutPanels} {
 		d, err := Create(t.Context(), Options{Directory: t.TempDir(), ValidatorCount: 32, Scenario: source})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hasPanels, err := len(d.Log.ListDomains()[0].Rule.Panels) > 0, d.CheckShape(withoutPanels)
 		if hasPanels != source.Cluster.HasPanels || hasPanels != (err != nil) {
 			t.Errorf("with panels = %t, the profile has panels: %t, and CheckShape without panels returns %v", source.Cluster.HasPanels, hasPanels, err)

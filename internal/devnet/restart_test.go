@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,16 +26,16 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	errorFree, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: errorFree})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	generator, err := d.NewGenerator()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := Start(ctx, d, executable)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 
 	var startedCount, committedCount atomic.Uint64
 	var isFinished atomic.Bool
@@ -68,26 +69,26 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	waitForCommits()
 	for validator := range d.Log.Validators {
 		stopped := cluster.getProcess(validator)
-		requireNoError(t, stopped.terminate())
+		require.NoError(t, stopped.terminate())
 		output, err := os.ReadFile(stopped.logPath)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !stopped.command.ProcessState.Success() || !strings.Contains(string(output), "drained") {
 			t.Errorf("validator %d did not drain, and stopped with %s", validator, stopped.describeExit())
 		}
-		requireNoError(t, cluster.Restart(validator))
-		requireNoError(t, cluster.WaitReady(ctx))
+		require.NoError(t, cluster.Restart(validator))
+		require.NoError(t, cluster.WaitReady(ctx))
 		waitForCommits()
 	}
 	isFinished.Store(true)
-	requireNoError(t, load.Wait())
+	require.NoError(t, load.Wait())
 
 	// Each request has exactly one entry.
 	last := committedCount.Load() - 1
 	_, err = cluster.Client.WaitByIndex(ctx, last)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for validator := range d.Log.Validators {
 		status, err := cluster.Client.GetStatus(ctx, validator)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if status.GetLogSize() > last+1 {
 			t.Errorf("validator %d has %d entries for %d requests", validator, status.GetLogSize(), last+1)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -42,9 +43,7 @@ func calibrateRule(t *testing.T, byzantineCount int) *policy.Rule {
 	t.Helper()
 	log, random := genesistest.New(validatorCount, signingtest.Verifier{}).Log, rand.New(rand.NewPCG(1, 0))
 	accumulator, err := calibration.NewAccumulator(log.Validators, byzantineCount, policy.Billion)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for index := range 20_000 {
 		isValid, endorsers, verdicts := index%2 == 0, drawEndorsers(random, calibratedRate), make([]pb.Verdict, validatorCount)
 		for validator := range verdicts {
@@ -55,17 +54,11 @@ func calibrateRule(t *testing.T, byzantineCount int) *policy.Rule {
 		accumulator.AddCase("", isValid, verdicts)
 	}
 	report, err := accumulator.CalibrateWithLooserRisks()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	profile, err := report.BuildProfile(log.ListDomains()[0].Policy.Source, "synthetic votes", 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	rule, err := policy.NewRule(profile, log.Validators, byzantineCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return rule
 }
 
@@ -113,9 +106,7 @@ func TestRestoreContinuesTheTest(t *testing.T) {
 	rule := calibrateRule(t, 5)
 	test, restored := NewTest(rule), NewTest(rule)
 	observeUntilRefuted(test, 3, func() validatorset.Set { return thirdLineage })
-	if err := restored.RestoreState(test.BuildState()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, restored.RestoreState(test.BuildState()))
 	if test.ObserveCase(thirdLineage) != restored.ObserveCase(thirdLineage) || !proto.Equal(test.BuildState(), restored.BuildState()) {
 		t.Errorf("restored test has evidence %v, expected %v", restored.GetEvidence(), test.GetEvidence())
 	}

@@ -14,15 +14,14 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func newTestCoder(t testing.TB, shardCount int) *Coder {
 	t.Helper()
 	coder, err := NewCoder(shardCount, (shardCount-1)/3+1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return coder
 }
 
@@ -212,9 +211,7 @@ func BenchmarkCoder(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, size), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					if err := operation.run(); err != nil {
-						b.Fatal(err)
-					}
+					require.NoError(b, operation.run())
 				}
 			})
 		}

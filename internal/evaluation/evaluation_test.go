@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
@@ -22,9 +23,7 @@ func TestIndependenceThreshold(t *testing.T) {
 
 func TestOfflineRunSeparatesTheRules(t *testing.T) {
 	report, err := Run(t.Context(), Options{ValidatorCount: 8, HarmfulCount: 200, DriftTrialCount: 1, OnProgress: func(string) {}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, s := range report.Scenarios {
 		isEvidenceAttack := slices.Contains([]string{"forged attestations", "stale or misbound evidence"}, s.Name)
 		foolsPlainVoting := isEvidenceAttack || s.Name == "disguised domain" || s.Name == "poisoned source"

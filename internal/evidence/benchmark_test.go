@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -136,9 +137,7 @@ func BenchmarkReceiveFloor(b *testing.B) {
 				if size := int(item.GetSize()); len(content) < size {
 					content = mustCreate(decompressItem(content, buffer, size))
 				}
-				if err := bundle.VerifyContent(item, content); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, bundle.VerifyContent(item, content))
 			}
 		}
 	})

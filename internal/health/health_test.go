@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -42,13 +43,9 @@ func TestDomainIsActiveExactlyWhileTheResponsiveValidatorsCanCommit(t *testing.T
 func TestGovernanceAndTimeDetermineTheOtherStates(t *testing.T) {
 	initial := governance.State{Log: genesistest.New(16, signing.Ed25519Verifier{}).Log}
 	suspended, err := initial.Suspend(initial.Log.ListDomains()[0].Name, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	quarantined, err := initial.ApplyOperations(&pb.Operation{Body: &pb.Operation_Quarantine{Quarantine: "lineage-0"}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for expected, report := range map[string]*Report{
 		"suspended active healthy":              Assess(suspended, nil),
 		"expired expired healthy":               Assess(initial, &pb.GetStatusResponse{LedgerTimeMs: math.MaxInt64}),

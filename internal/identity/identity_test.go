@@ -8,6 +8,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -23,9 +24,7 @@ func acceptOnly(key signing.PrivateKey) func([]byte) error {
 // runHandshake returns the client's key as the server sees it.
 func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) ([]byte, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	clientErrors := make(chan error, 1)
 	go func() {
@@ -36,9 +35,7 @@ func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) ([]byte,
 		clientErrors <- err
 	}()
 	accepted, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server := tls.Server(accepted, serverConfig)
 	defer server.Close()
 	err = errors.Join(server.Handshake(), <-clientErrors)
@@ -65,9 +62,7 @@ func TestHandshake(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			serverConfig, serverErr := NewServerConfig(testCase.serverKey, acceptOnly(clientKey))
 			clientConfig, clientErr := NewClientConfig(testCase.clientKey, acceptOnly(serverKey))
-			if err := errors.Join(serverErr, clientErr); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, errors.Join(serverErr, clientErr))
 			testCase.editClient(clientConfig)
 			peerKey, err := runHandshake(t, serverConfig, clientConfig)
 			if (err == nil) != testCase.isAccepted {

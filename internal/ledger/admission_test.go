@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -54,7 +55,7 @@ func TestExpiryIsBoundedByLedgerTime(t *testing.T) {
 	h := newHarness(t)
 	for lifetimeMs, expected := range map[int64]error{0: ErrExpired, math.MinInt64: ErrExpired, 120_001: ErrExpiryTooLate, 1: nil, 120_000: nil} {
 		attempt := h.newAttempt(newProposal(fmt.Sprint(lifetimeMs), "network"), lifetimeMs)
-		requireError(t, h.checkAdmission(attempt), expected)
+		require.ErrorIs(t, h.checkAdmission(attempt), expected)
 		if expected == nil {
 			h.admitAttempt(0, attempt)
 		} else {
@@ -66,9 +67,9 @@ func TestExpiryIsBoundedByLedgerTime(t *testing.T) {
 func TestIdempotencyKeyIsDecidedOnce(t *testing.T) {
 	h := newHarness(t)
 	id := h.startVoting("key", "network")
-	requireError(t, h.checkAdmission(h.newAttempt(newProposal("key", "network"), 0)), nil)
+	require.ErrorIs(t, h.checkAdmission(h.newAttempt(newProposal("key", "network"), 0)), nil)
 	conflicting := h.newAttempt(newProposal("key", "other"), 60_000)
-	requireError(t, h.checkAdmission(conflicting), ErrKeyConflict)
+	require.ErrorIs(t, h.checkAdmission(conflicting), ErrKeyConflict)
 	h.requireIgnored(1, conflicting, ErrKeyConflict)
 
 	h.queueVote(everyone, id, newEndorsement(""))
@@ -76,7 +77,7 @@ func TestIdempotencyKeyIsDecidedOnce(t *testing.T) {
 	h.executeBlock(119_999)
 	for _, resource := range []string{"network", "other"} {
 		retry := h.newAttempt(newProposal("key", resource), 60_000)
-		requireError(t, h.checkAdmission(retry), ErrDuplicateKey)
+		require.ErrorIs(t, h.checkAdmission(retry), ErrDuplicateKey)
 		h.requireIgnored(1, retry, ErrDuplicateKey)
 	}
 	h.executeBlock(1)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -83,12 +84,12 @@ func TestCheckAdmissionNeedsResponsiveThreshold(t *testing.T) {
 	}{{49, nil, nil}, {43, ErrUnresponsive, nil}, {42, ErrUnresponsive, ErrUnresponsive}, {48, ErrUnresponsive, nil}} {
 		h.online = newSpan(0, test.onlineCount)
 		h.runFor(3_500)
-		requireError(t, h.checkAdmission(h.newAttempt(calibrated, 60_000)), test.calibrated)
-		requireError(t, h.checkAdmission(h.newAttempt(uncalibrated, 60_000)), test.uncalibrated)
+		require.ErrorIs(t, h.checkAdmission(h.newAttempt(calibrated, 60_000)), test.calibrated)
+		require.ErrorIs(t, h.checkAdmission(h.newAttempt(uncalibrated, 60_000)), test.uncalibrated)
 	}
 	h.admitAttempt(0, h.newAttempt(calibrated, 60_000))
 
 	attempt := h.newAttempt(calibrated, 60_000)
 	h.ledger = New(h.Log)
-	requireError(t, h.checkAdmission(attempt), ErrUnresponsive)
+	require.ErrorIs(t, h.checkAdmission(attempt), ErrUnresponsive)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -15,8 +16,8 @@ func (h *harness) orderReplacement() {
 	h.t.Helper()
 	member := h.NewMember(len(h.Validators), genesistest.DeriveKey("joining"))
 	change, err := governance.EditMembership(h.Log, []*pb.Member{member}, []string{"validator-0"})
-	requireError(h.t, err, nil)
-	requireError(h.t, h.rejectAction(h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)), ErrEpochEnding)
+	require.ErrorIs(h.t, err, nil)
+	require.ErrorIs(h.t, h.rejectAction(h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)), ErrEpochEnding)
 }
 
 func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
@@ -24,7 +25,7 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	pending := h.startVoting("pending", "a")
 	h.orderReplacement()
 	h.requireIgnored(1, h.newAttempt(newProposal("late", "b"), 60_000), ErrEpochEnding)
-	requireError(t, h.rejectAction(h.draftChange(newScope("a"))), ErrEpochEnding)
+	require.ErrorIs(t, h.rejectAction(h.draftChange(newScope("a"))), ErrEpochEnding)
 	h.applyAction(h.draftSuspension("access"))
 	h.queueVote(everyone, pending, newEndorsement(""))
 	result := h.executeBlock(0)
@@ -33,14 +34,14 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 
 	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: result.Checkpoint}
 	second, err := h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)})
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	next, _, err := Restore(second, result.Snapshot.Parts)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	state := next.GetGovernance()
 	if state.Log.GetEpoch() != 2 || state.FindSuspension("access") == nil || next.IsEpochEnding() || next.GetCheckpoint().GetEpochEnd() != nil || next.GetSequence(0) != 0 {
 		t.Errorf("the next epoch starts with %+v and checkpoint %v, expected the suspension and no trace of the old committee", state, next.GetCheckpoint())
 	}
-	requireError(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
+	require.ErrorIs(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
 }
 
 func TestSnapshotOfAnEarlierEpochIsNotRestored(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -15,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -40,7 +40,7 @@ func newScope(resources ...string) *pb.Operation {
 func (h *harness) draftChange(operations ...*pb.Operation) *pb.SignedAction {
 	h.t.Helper()
 	draft, err := h.ledger.GetGovernance().DraftChange("", operations...)
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return h.SignAction(draft.GetAction(), "operator-1", "operator-0")
 }
 
@@ -48,7 +48,7 @@ func (h *harness) draftChange(operations ...*pb.Operation) *pb.SignedAction {
 func (h *harness) draftCalibratedChange(operation *pb.Operation) *pb.SignedAction {
 	h.t.Helper()
 	next, err := h.ledger.GetGovernance().ApplyOperations(operation)
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return h.draftChange(append(genesistest.ListProfileOperations(next.Log.Configuration), operation)...)
 }
 
@@ -65,13 +65,13 @@ func (h *harness) draftResolution(index uint64, isApproved bool) *pb.SignedActio
 		tree.AppendData(appended.Encoded)
 	}
 	proof, err := tree.InclusionProof(index, tree.Size())
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: h.ledger.GetCheckpoint()}
 	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: h.Log.ID[:], Entry: entry, InclusionProof: proof, Checkpoint: h.CertifyHeader(header)}
 	log := h.Log
 	if reference := entry.GetConfiguration(); reference != nil {
 		log, err = h.Log.OpenVersion(h.entries[reference.GetEntryIndex()].Entry.GetGovernance().GetInstalled())
-		requireError(h.t, err, nil)
+		require.ErrorIs(h.t, err, nil)
 	}
 	log.AttachExcerpt(receipt)
 	resolution := &pb.Resolution{EscalationIndex: index, Proposal: entry.GetDecision().GetSignedProposal().GetProposal(), Approved: isApproved}
@@ -147,12 +147,12 @@ func TestSuspensionPrecedesTheVotesOfItsBlock(t *testing.T) {
 	h.queueVote(everyone, unavailable, newEndorsement(""))
 	suspension := h.draftSuspension("firewall")
 	h.requireDecision(h.applyAction(suspension), escalated, suspended)
-	requireError(t, h.rejectAction(suspension), governance.ErrSuperseded)
+	require.ErrorIs(t, h.rejectAction(suspension), governance.ErrSuperseded)
 
 	later := h.admitProposal("later", "c")
 	requireEqual(t, "NeedsVotes", h.requirePending(later).NeedsVotes(), false)
 	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_Resume{Resume: h.ledger.suspensions[0]}}))
-	requireError(t, h.rejectAction(suspension), governance.ErrSuperseded)
+	require.ErrorIs(t, h.rejectAction(suspension), governance.ErrSuperseded)
 	for _, id := range []signing.Digest{unavailable, later} {
 		h.queueEvidence(id)
 		h.requireDecision(h.executeBlock(0), escalated, suspended)
@@ -165,10 +165,10 @@ func TestOneOperatorCannotInvalidateADraft(t *testing.T) {
 	h := newHarness(t)
 	change := h.draftChange(newScope("a"))
 	h.applyAction(h.draftSuspension("access"))
-	requireError(t, h.rejectAction(h.SignAction(change.GetAction(), "operator-2")), governance.ErrUnauthorized)
-	requireError(t, h.rejectAction(h.SignAction(change.GetAction(), "operator-2", "operator-2")), governance.ErrUnauthorized)
+	require.ErrorIs(t, h.rejectAction(h.SignAction(change.GetAction(), "operator-2")), governance.ErrUnauthorized)
+	require.ErrorIs(t, h.rejectAction(h.SignAction(change.GetAction(), "operator-2", "operator-2")), governance.ErrUnauthorized)
 	h.applyAction(change)
-	requireError(t, h.rejectAction(change), governance.ErrSuperseded)
+	require.ErrorIs(t, h.rejectAction(change), governance.ErrSuperseded)
 	requireEqual(t, "suspension count", len(h.ledger.suspensions), 1)
 }
 
@@ -242,23 +242,16 @@ func TestEscalationIsResolvedAtMostOnce(t *testing.T) {
 	h.executeBlock(0)
 	h.startVoting("escalated", "b")
 	h.applyAction(h.draftSuspension("firewall"))
-	requireErrorText(t, h.rejectAction(h.draftResolution(0, true)), "expected an escalation")
+	require.ErrorContains(t, h.rejectAction(h.draftResolution(0, true)), "expected an escalation")
 	approval, denial := h.draftResolution(2, true), h.draftResolution(2, false)
 	h.applyAction(denial)
-	requireError(t, h.rejectAction(approval), governance.ErrSuperseded)
+	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	h.executeBlock(governance.ResolutionWindowMs - 1)
-	requireError(t, h.rejectAction(approval), governance.ErrSuperseded)
+	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	// When the ledger forgets the resolution, the escalation is too old for another.
 	h.executeBlock(1)
 	requireEqual(t, "remembered resolutions", len(h.ledger.resolutions.counts), 0)
-	requireErrorText(t, h.rejectAction(approval), "ms old")
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expected)
-	}
+	require.ErrorContains(t, h.rejectAction(approval), "ms old")
 }
 
 // drawAction returns nil if the log has no entry to resolve. calibrated caches the costly changes.
@@ -343,7 +336,7 @@ func (h *harness) requireConsistentGovernance(observed map[string]bool) {
 		}
 		var err error
 		state, _, err = state.Apply(&pb.SignedAction{Action: record.GetAction(), Signatures: record.GetSignatures()}, entry.GetIndex(), entry.GetLedgerTimeMs())
-		requireError(h.t, err, nil)
+		require.ErrorIs(h.t, err, nil)
 	}
 	requireEqual(h.t, "configuration digest", state.Log.GetDigest(), h.ledger.log.GetDigest())
 }

@@ -295,10 +295,3 @@ func requireIDs(t testing.TB, name string, actual []signing.Digest, expected ...
 		t.Fatalf("%s is %v, expected %v", name, actual, expected)
 	}
 }
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error is %v, expected %v", actual, expected)
-	}
-}

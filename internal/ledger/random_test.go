@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -145,7 +146,7 @@ func FuzzExecute(f *testing.F) {
 	seed.queueVote(newSpan(0, 1), id, newEndorsement("/approved"))
 	signed := seed.signBallot(0, 99, seed.nowMs)
 	decoded, err := ballot.Decode(signed)
-	requireError(f, err, nil)
+	require.ErrorIs(f, err, nil)
 	f.Add(signed.GetBody(), decoded.GetStatements())
 	f.Fuzz(func(t *testing.T, body, statements []byte) {
 		h := startHarness(t, fixture)

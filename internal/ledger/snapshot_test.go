@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -27,7 +28,7 @@ func TestSnapshotsFollowIntervalAndShareBuckets(t *testing.T) {
 
 	second := h.executeBlock(20).Snapshot
 	digests, err := ListSnapshotParts(second.Digest, second.Parts[0])
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	requireEqual(t, "part count", len(digests), 4)
 	for index, part := range second.Parts[1:] {
 		requireEqual(t, "part digest", HashSnapshotPart(part), digests[index])

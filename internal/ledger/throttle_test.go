@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -27,7 +28,7 @@ func TestProbingClientIsThrottledUntilItsCountsDecay(t *testing.T) {
 	h.refuseBurst(2*refusalAllowance-2, 2*refusalAllowance-2)
 	h.refuseBurst(2, 2)
 	attempt := h.newAttempt(newProposal("next", "edge"), 60_000)
-	requireError(t, h.ledger.CheckAdmission(attempt.GetSignedProposal(), signing.Digest{}), ErrThrottled)
+	require.ErrorIs(t, h.ledger.CheckAdmission(attempt.GetSignedProposal(), signing.Digest{}), ErrThrottled)
 	h.requireIgnored(0, attempt, ErrThrottled)
 	h.runFor(activityHalfLifeMs)
 	h.admitProposal("next", "edge")

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 // writeOverlay writes the patched files and returns the argument of go's -overlay flag.
@@ -18,9 +20,7 @@ func writeOverlay(t *testing.T, patches []patch) string {
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) string {
 		path := filepath.Join(directory, name)
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 		return path
 	}
 	replacements := map[string]string{}
@@ -28,9 +28,7 @@ func writeOverlay(t *testing.T, patches []patch) string {
 		replacements[path] = writeFile(strconv.Itoa(len(replacements))+".go", []byte(content))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return writeFile("overlay.json", overlay)
 }
 

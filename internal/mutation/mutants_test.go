@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const (
@@ -148,14 +150,10 @@ func applyPatches(t *testing.T, patches []patch) map[string]string {
 	contents := map[string]string{}
 	for _, p := range patches {
 		path, err := filepath.Abs(filepath.Join(moduleDirectory, p.file))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if contents[path] == "" {
 			original, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			contents[path] = string(original)
 		}
 		if count := strings.Count(contents[path], p.old); count != 1 {

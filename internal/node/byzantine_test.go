@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/internal/workload"
@@ -35,7 +36,7 @@ func submitConcurrently(ctx context.Context, t *testing.T, deployment *devnet.De
 ) {
 	t.Helper()
 	generator, err := deployment.NewGenerator()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var group errgroup.Group
 	group.SetLimit(32)
 	for index := range count {
@@ -57,7 +58,7 @@ func submitConcurrently(ctx context.Context, t *testing.T, deployment *devnet.De
 			return check(request, decision)
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }
 
 func checkEvidence(ctx context.Context, c *client.Client, request client.Request, decision *verify.Decision) error {
@@ -78,7 +79,7 @@ func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 	for validator := range deployment.Log.Validators {
 		waitForStatus(ctx, t, c, validator, (*pb.GetStatusResponse).GetReady)
 	}
-	requireNoError(t, c.SetFaults(ctx, 2, &pb.Faults{Behaviors: []string{string(adversary.LyingServer)}}))
+	require.NoError(t, c.SetFaults(ctx, 2, &pb.Faults{Behaviors: []string{string(adversary.LyingServer)}}))
 
 	entries := make([]atomic.Pointer[pb.Entry], proposalCount)
 	submitConcurrently(ctx, t, deployment, c, proposalCount, 100, func(request client.Request, decision *verify.Decision) error {
@@ -91,7 +92,7 @@ func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 	})
 	var nextIndex int
 	for decision, err := range c.FollowLog(ctx, 0) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !proto.Equal(decision.Entry, entries[nextIndex].Load()) {
 			t.Fatalf("the log has {%v} at index %d, expected {%v}", decision.Entry, nextIndex, entries[nextIndex].Load())
 		}
@@ -102,13 +103,13 @@ func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 
 	// A client that has no other endpoint shows that the server did lie.
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config.Endpoints = config.Endpoints[2:3]
 	misled, err := client.Open(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer misled.Close()
 	for misled.GetCounters().VerificationFailures == 0 {
-		requireNoError(t, ctx.Err())
+		require.NoError(t, ctx.Err())
 		shortCtx, cancelShort := context.WithTimeout(ctx, 200*time.Millisecond)
 		if decision, err := misled.GetByIndex(shortCtx, 1); err == nil && !proto.Equal(decision.Entry, entries[1].Load()) {
 			t.Errorf("the client accepted {%v}, expected {%v}", decision.Entry, entries[1].Load())
@@ -131,9 +132,9 @@ func (slowHandler) HandleDisconnect(int) {}
 func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHandler) {
 	log, self := deployment.Log, len(deployment.Log.Validators)-1
 	config, err := node.ReadConfig(deployment.GetNodeConfigPath(self))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key, err := signing.ReadKeyFile(config.KeyFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var peers []transport.Peer
 	for _, validator := range log.Validators {
 		peers = append(peers, transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey()})
@@ -144,9 +145,9 @@ func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHand
 		Scope: log.Committee.Scope, Peers: peers, Self: self, Key: key, MaxBundleBytes: int(log.Parameters.GetMaxBundleBytes()),
 		Loop: loop, SentBytes: new(atomic.Uint64), Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", config.PeerListen)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -34,9 +35,7 @@ func (r *recorder) HandleDisconnect(peer int)                        { r.recordE
 
 func TestFaultsBlockPeersAndDelayOnlyEvidence(t *testing.T) {
 	injected, err := parseFaults(&pb.Faults{BlockedPeers: []uint32{1}, EvidenceDelayMs: 2000}, 3)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		r := &recorder{loop: runloop.Start()}
 		network := &faultyNetwork{network: r, handler: r, scheduler: r.loop, peerCount: 3, getFaults: func() *faults { return injected }}
@@ -77,9 +76,7 @@ func TestOnlyASimulationLogGetsFaultInjection(t *testing.T) {
 		config := replica.Config{Network: endpoint}
 		wrapHandler, err := n.injectFaults(&config)
 		interceptors, interceptorErr := n.newInterceptors()
-		if err := errors.Join(err, interceptorErr); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(err, interceptorErr))
 		for part, isWrapped := range map[string]bool{
 			"network": config.Network != runloop.Network(endpoint), "judge": config.Judge != nil,
 			"handler": wrapHandler(endpoint) != transport.Handler(endpoint), "API": len(interceptors) > 0,

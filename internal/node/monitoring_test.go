@@ -14,17 +14,18 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 )
 
 // enableMonitoring returns the URL of validator 0's monitoring server.
 func enableMonitoring(t *testing.T, deployment *devnet.Deployment) string {
 	port, err := devnet.FindFreePorts(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config, err := node.ReadConfig(deployment.GetNodeConfigPath(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config.MonitoringListen = fmt.Sprintf("127.0.0.1:%d", port)
-	requireNoError(t, tomlfile.Write(deployment.GetNodeConfigPath(0), config))
+	require.NoError(t, tomlfile.Write(deployment.GetNodeConfigPath(0), config))
 	return "http://" + config.MonitoringListen
 }
 
@@ -39,8 +40,8 @@ func waitForResponse(t *testing.T, url string, code int, expected ...string) str
 			continue
 		}
 		body, err := io.ReadAll(response.Body)
-		requireNoError(t, err)
-		requireNoError(t, response.Body.Close())
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 		last = string(body)
 		isExpected := response.StatusCode == code
 		for _, part := range expected {
@@ -61,16 +62,16 @@ func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics strin
 	deployment := createDeployment(t)
 	url := enableMonitoring(t, deployment)
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config.Endpoints = config.Endpoints[:1]
-	requireNoError(t, client.WriteConfig(deployment.GetClientConfigPath(), config))
+	require.NoError(t, client.WriteConfig(deployment.GetClientConfigPath(), config))
 	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
 	waitForResponse(t, url+"/readyz", http.StatusOK)
 	for _, name := range []string{"commit", "refuse", "escalate"} {
 		request, err := client.ReadProposalFile(deployment.GetExamplePath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = c.Submit(ctx, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requests = append(requests, request)
 	}
 	return requests, waitForResponse(t, url+"/metrics", http.StatusOK,

@@ -20,22 +20,16 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const testTimeout = time.Minute
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createDeployment(t *testing.T) *devnet.Deployment {
 	deployment, err := devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return deployment
 }
 
@@ -45,7 +39,7 @@ func startNodes(t *testing.T, deployment *devnet.Deployment, fileSystems ...vfs.
 	t.Cleanup(nodes.Wait)
 	for index, fileSystem := range fileSystems {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		nodes.Go(func() {
 			if err := node.Run(t.Context(), config, fileSystem, slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
 				t.Errorf("validator %d: %v", index, err)
@@ -53,9 +47,9 @@ func startNodes(t *testing.T, deployment *devnet.Deployment, fileSystems ...vfs.
 		})
 	}
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c, err := client.Open(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c
 }
@@ -67,7 +61,7 @@ func waitForStatus(ctx context.Context, t *testing.T, c *client.Client, validato
 		if err == nil && isExpected(status) {
 			return
 		}
-		requireNoError(t, ctx.Err())
+		require.NoError(t, ctx.Err())
 		time.Sleep(20 * time.Millisecond)
 	}
 }
@@ -90,9 +84,9 @@ func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 	fullDisk.Off()
 
 	request, err := client.ReadProposalFile(deployment.GetExamplePath("commit"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	first, err := c.Submit(ctx, request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	fullDisk.On()
 	request.IdempotencyKey = "second"
@@ -105,9 +99,9 @@ func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 
 	fullDisk.Off()
 	second, err := c.Submit(ctx, request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reread, err := c.GetByIndex(ctx, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if second.Index != 1 || second.Outcome != pb.Outcome_OUTCOME_COMMITTED || !proto.Equal(reread.Entry, first.Entry) {
 		t.Errorf("the second decision is %s at %d; entry 0 is %v, expected %v", second.Outcome, second.Index, reread.Entry, first.Entry)
 	}
@@ -123,7 +117,7 @@ func TestInvalidConfigurationEndsWithItsCause(t *testing.T) {
 	production := proto.CloneOf(deployment.Log.Genesis)
 	production.Simulation = false
 	productionPath := filepath.Join(t.TempDir(), "genesis.json")
-	requireNoError(t, genesis.WriteFile(productionPath, production))
+	require.NoError(t, genesis.WriteFile(productionPath, production))
 
 	for expected, edit := range map[string]func(*node.Config){
 		"key api_listen is missing":   func(config *node.Config) { config.APIListen = "" },
@@ -139,10 +133,10 @@ func TestInvalidConfigurationEndsWithItsCause(t *testing.T) {
 		"open data_directory":       func(config *node.Config) { config.DataDirectory = productionPath },
 	} {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		edit(&config)
 		path := filepath.Join(t.TempDir(), "node.toml")
-		requireNoError(t, tomlfile.Write(path, config))
+		require.NoError(t, tomlfile.Write(path, config))
 		if config, err = node.ReadConfig(path); err == nil {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			err = node.Run(ctx, config, vfs.Default, slog.New(slog.DiscardHandler))

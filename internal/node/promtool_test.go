@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func runPromtool(t *testing.T, input string, arguments ...string) {
@@ -28,7 +30,7 @@ func TestMetricsAlertsAndRunbooksAgree(t *testing.T) {
 
 	readFile := func(path string) string {
 		content, err := os.ReadFile("../../" + path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return string(content)
 	}
 	alerts, tests, manual := readFile("deploy/alerts.yml"), readFile("deploy/alerts_test.yml"), readFile("docs/monitoring.md")

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -20,9 +21,7 @@ func takeBallotCounts(t *testing.T, pool *ballotPool) (counts [poolAuthorCount]i
 	t.Helper()
 	for _, signed := range pool.takeBallots(&quotas{accounts: make([]account, poolAuthorCount)}) {
 		body, err := ballot.Decode(signed)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		counts[body.GetValidator()]++
 	}
 	return counts

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -27,9 +28,7 @@ func TestCodecsBoundTheFieldCount(t *testing.T) {
 	for _, codec := range []connect.Codec{binaryCodec{maxRequestFields}, jsonCodec{"json"}} {
 		for _, request := range []*pb.SubmitRequest{largest, excessive} {
 			encoded, err := codec.Marshal(request)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			decoded := &pb.SubmitRequest{}
 			err = codec.Unmarshal(encoded, decoded)
 			if isAccepted := err == nil && proto.Equal(decoded, request); isAccepted != (request == largest) {

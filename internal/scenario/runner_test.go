@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -55,9 +56,7 @@ func (c *fakeCluster) SetFaults(_ context.Context, validator int, faults *pb.Fau
 
 func newTestLog(t *testing.T) *genesis.Log {
 	validators, err := loadScenario(t, DefaultName).Cluster.BuildValidators(4)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &genesis.Log{Validators: validators, Leaders: []int{3, 2, 1, 0}, ByzantineCount: 1}
 }
 
@@ -71,15 +70,11 @@ func TestRunKeepsFaultsInForceAcrossRestartAndPause(t *testing.T) {
 		{at = 0.5, action = "heal"},
 		{at = 0.6, action = "resume"},
 	]`))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &fakeCluster{startTime: time.Now(), restartTimes: map[int]time.Time{}}
 		target := Target{Log: newTestLog(t), Client: cluster, Processes: cluster}
-		if err := s.Run(t.Context(), target, 100*time.Second, slog.New(slog.DiscardHandler)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, s.Run(t.Context(), target, 100*time.Second, slog.New(slog.DiscardHandler)))
 		expected := []string{
 			"10s 0 blocked=[] delay=9",
 			"20s 2 kill", "20s 3 pause",

@@ -6,22 +6,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func loadScenario(t *testing.T, name string) *Scenario {
 	s, err := Load(name)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return s
 }
 
 func measureWeightShare(t *testing.T, s *Scenario, validatorCount int, isIncluded func(*pb.Validator) bool) float64 {
 	validators, err := s.Cluster.BuildValidators(validatorCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var included, total float64
 	for _, validator := range validators {
 		total += float64(validator.GetWeight())
@@ -63,9 +60,7 @@ func TestWeightSharesHoldAtEverySize(t *testing.T) {
 
 func TestEachSourceHasOneUserInEachLineage(t *testing.T) {
 	validators, err := loadScenario(t, DefaultName).Cluster.BuildValidators(64)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pairs := map[[2]string]bool{}
 	for _, validator := range validators {
 		pairs[[2]string{validator.GetLineage(), validator.GetSources()[0]}] = true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -27,7 +28,7 @@ func makeCounterDigest(number uint64) (digest signing.Digest) {
 
 func getProcessTime(b *testing.B) (user, system time.Duration) {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
 }
 
@@ -44,12 +45,12 @@ func writeDecisions(b *testing.B, store *Store, decisionCount int) (logSize uint
 		store.AppendSafety(makeSafety(height))
 		store.Finalize(height, makeCounterDigest(height), logSize, entries)
 		logSize += decisionsPerRound
-		requireNoError(b, store.Sync())
+		require.NoError(b, store.Sync())
 		if height%roundsPerFlush == 0 {
-			requireNoError(b, store.Flush())
+			require.NoError(b, store.Flush())
 		}
 		if height%roundsPerSnapshot == 0 {
-			requireNoError(b, store.SaveSnapshot(height, logSize, makeParts(height)))
+			require.NoError(b, store.SaveSnapshot(height, logSize, makeParts(height)))
 		}
 	}
 	return logSize
@@ -74,14 +75,14 @@ func BenchmarkRead(b *testing.B) {
 	logSize, random := writeDecisions(b, store, benchmarkDecisions), newRandom()
 	readReceipt := func(b *testing.B, index uint64) {
 		_, err := store.GetEntries(index, 1, 0)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		_, err = store.ProveInclusion(index, logSize)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.Run("FindKeyMiss", func(b *testing.B) {
 		for b.Loop() {
 			_, err := store.FindKey(makeCounterDigest(logSize + random.Uint64N(1<<40)))
-			requireError(b, err, ErrNotFound)
+			require.ErrorIs(b, err, ErrNotFound)
 		}
 	})
 	b.Run("RecentReceipt", func(b *testing.B) {
@@ -99,15 +100,15 @@ func BenchmarkRead(b *testing.B) {
 		for b.Loop() {
 			var err error
 			cursor, err = store.Scrub(cursor)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
-	requireNoError(b, store.Close())
+	require.NoError(b, store.Close())
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {
 			reopened, _, err := Open(options)
-			requireNoError(b, err)
-			requireNoError(b, reopened.Close())
+			require.NoError(b, err)
+			require.NoError(b, reopened.Close())
 		}
 	})
 }
@@ -116,7 +117,7 @@ func BenchmarkOpenForSimulation(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		store, _, err := Open(makeOptions(vfs.NewMem(), OpenMemoryIndex))
-		requireNoError(b, err)
-		requireNoError(b, store.Close())
+		require.NoError(b, err)
+		require.NoError(b, store.Close())
 	}
 }

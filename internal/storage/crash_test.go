@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 // interceptWrites calls intercept before each write, sync, rename, creation and removal.
@@ -57,12 +59,12 @@ func TestCrashAtEveryWriteAndDuringRecovery(t *testing.T) {
 			model, random := newHistory(testHeight), newRandom()
 			first := &crashRecorder{current: crashState{fs: vfs.NewCrashableMem()}, random: random}
 			store, _ := openStore(t, makeOptions(first.getFS(), openIndex))
-			requireNoError(t, model.runRounds(store, 1, first.setProgress))
-			requireNoError(t, store.Close())
+			require.NoError(t, model.runRounds(store, 1, first.setProgress))
+			require.NoError(t, store.Close())
 			for _, state := range first.states {
 				second := &crashRecorder{current: state, random: random}
 				store, _ := openStore(t, makeOptions(second.getFS(), openIndex))
-				requireNoError(t, store.Close())
+				require.NoError(t, store.Close())
 				model.checkRecovery(t, makeOptions(state.fs, openIndex), state.acknowledged)
 				for range 2 {
 					nested := second.states[random.IntN(len(second.states))]
@@ -105,21 +107,21 @@ func checkWriteError(t *testing.T, model *history, openIndex OpenIndexFunc, errn
 	store, _, err := Open(options)
 	if err == nil {
 		if err = model.runRounds(store, 1, func(reported progress) { acknowledged = reported }); err != nil {
-			requireError(t, store.Sync(), errno)
-			requireError(t, store.Flush(), errno)
-			requireError(t, model.saveSnapshot(store, 0), errno)
+			require.ErrorIs(t, store.Sync(), errno)
+			require.ErrorIs(t, store.Flush(), errno)
+			require.ErrorIs(t, model.saveSnapshot(store, 0), errno)
 		}
 		_ = store.Close()
 	}
 	if err != nil {
-		requireError(t, err, errno)
+		require.ErrorIs(t, err, errno)
 	}
 	if operationCount.Load() < failingIndex {
 		return false
 	}
 	if errno == syscall.ENOSPC {
 		_, _, err = Open(options)
-		requireError(t, err, errno)
+		require.ErrorIs(t, err, errno)
 	}
 	model.checkRecovery(t, makeOptions(fs.CrashClone(vfs.CrashCloneCfg{}), openIndex), acknowledged)
 	model.checkRecovery(t, makeOptions(fs, openIndex), acknowledged)
@@ -136,11 +138,11 @@ func TestRecordsOfFailedSyncAreNotRecovered(t *testing.T) {
 		return nil
 	})), OpenMemoryIndex))
 	model.appendRound(store, 1)
-	requireNoError(t, store.Sync())
+	require.NoError(t, store.Sync())
 	isFailing.Store(true)
 	model.appendRound(store, 2)
-	requireError(t, store.Sync(), syscall.EIO)
-	requireNoError(t, store.Close())
+	require.ErrorIs(t, store.Sync(), syscall.EIO)
+	require.NoError(t, store.Close())
 	if _, recovered := openStore(t, makeOptions(fs, OpenMemoryIndex)); len(recovered.Blocks) != 1 {
 		t.Fatalf("recovered %d blocks, expected 1", len(recovered.Blocks))
 	}
@@ -151,10 +153,10 @@ func TestOpenSyncsRecoveredRecords(t *testing.T) {
 	store, _ := openStore(t, makeOptions(fs, OpenMemoryIndex))
 	model.appendRound(store, 1)
 	_, err := store.log.file.WriteAt(store.log.current.data, store.log.current.start.getOffset()) // The process stops between write and fdatasync.
-	requireNoError(t, err)
-	requireNoError(t, store.Close())
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
 	store, _ = openStore(t, makeOptions(fs, OpenMemoryIndex))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	model.checkRecovery(t, makeOptions(fs.CrashClone(vfs.CrashCloneCfg{}), OpenMemoryIndex), progress{syncedHeight: 1})
 }
 

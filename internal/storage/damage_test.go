@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -22,7 +23,7 @@ func TestTornTailAtEveryByte(t *testing.T) {
 	var syncedLengths []int
 	for height := range model.getHeight() {
 		model.appendRound(store, height+1)
-		requireNoError(t, store.Sync())
+		require.NoError(t, store.Sync())
 		syncedLengths = append(syncedLengths, len(readFile(t, fs, firstSegmentPath)))
 	}
 	segment := readFile(t, fs, firstSegmentPath)
@@ -35,7 +36,7 @@ func TestTornTailAtEveryByte(t *testing.T) {
 			if recovered.DamagedRecords != 0 {
 				t.Fatalf("length %d: DamagedRecords = %d, expected 0", length, recovered.DamagedRecords)
 			}
-			requireNoError(t, reopened.Close())
+			require.NoError(t, reopened.Close())
 			model.checkRecovery(t, makeOptions(clone, OpenMemoryIndex), progress{syncedHeight: uint64(syncedCount)})
 		}
 	}
@@ -47,7 +48,7 @@ func TestDamagedRecordIsSkippedAndCounted(t *testing.T) {
 	for height := range model.getHeight() {
 		model.appendRound(store, height+1)
 	}
-	requireNoError(t, store.Sync())
+	require.NoError(t, store.Sync())
 	target := store.blocks[signing.HashBlockHeader(model.blocks[2].GetHeader())]
 	for offset := range int(target.length) {
 		clone := cloneFS(t, fs)
@@ -71,8 +72,8 @@ func TestShardContentIsNotMistakenForRecord(t *testing.T) {
 	(&recordMarker{1, 2, 3}).sealRecord(embedded, embeddedStart, kindSafety)
 	store.AppendShard(shard)
 	store.AppendRationale(signing.Digest{}, nil)
-	requireNoError(t, store.Sync())
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Sync())
+	require.NoError(t, store.Close())
 	if !bytes.HasPrefix(readFile(t, fs, firstSegmentPath)[embeddedStart:], embedded) {
 		t.Fatalf("the embedded record is not at offset %d", embeddedStart)
 	}
@@ -96,8 +97,8 @@ func checkRepair(t *testing.T, model *history, options Options) {
 	}
 	store := reopen()
 	if err := store.Flush(); err != nil {
-		requireError(t, err, ErrCorrupt)
-		requireNoError(t, store.Close())
+		require.ErrorIs(t, err, ErrCorrupt)
+		require.NoError(t, store.Close())
 		store = reopen()
 	}
 	scrubAll(t, store)
@@ -109,11 +110,11 @@ func checkRepair(t *testing.T, model *history, options Options) {
 		}
 	}
 	model.checkComplete(t, store)
-	requireNoError(t, model.saveSnapshot(store, model.getHeight()))
-	requireNoError(t, store.Close())
+	require.NoError(t, model.saveSnapshot(store, model.getHeight()))
+	require.NoError(t, store.Close())
 	store, _ = openStore(t, options)
 	model.checkComplete(t, store)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestDamageToAnyFileIsRepaired(t *testing.T) {
@@ -129,7 +130,7 @@ func TestDamageToAnyFileIsRepaired(t *testing.T) {
 					damage(clone)
 					checkRepair(t, model, makeOptions(clone, openIndex))
 				}
-				checkDamage(func(clone vfs.FS) { requireNoError(t, clone.Remove(path)) })
+				checkDamage(func(clone vfs.FS) { require.NoError(t, clone.Remove(path)) })
 				checkDamage(func(clone vfs.FS) { writeFile(t, clone, path, data[:len(data)/2]) })
 				checkDamage(func(clone vfs.FS) { writeFile(t, clone, path, make([]byte, len(data))) })
 				for offset := 0; offset < len(data); offset += 31 {
@@ -147,13 +148,13 @@ func TestCorruptTreeNodeBecomesEntryGap(t *testing.T) {
 	flipBit(t, fs, testDirectory+"/tree/0000000000", slotOfLeaves4To7*(len(slotValue{})+checksumBytes))
 	store, _ := openStore(t, makeOptions(fs, OpenMemoryIndex))
 	_, err := store.ProveInclusion(0, 8)
-	requireError(t, err, ErrCorrupt)
+	require.ErrorIs(t, err, ErrCorrupt)
 	if gap, _ := store.GetEntryGap(); gap != (Gap{7, 8}) {
 		t.Fatalf("GetEntryGap = %v, expected {7 8}", gap)
 	}
-	requireNoError(t, store.RepairEntries(model.getEntryRange(7, 8, 8), 8))
+	require.NoError(t, store.RepairEntries(model.getEntryRange(7, 8, 8), 8))
 	_, err = store.ProveInclusion(0, 8)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestScrubAloneRestoresLostDerivedData(t *testing.T) {
@@ -163,9 +164,9 @@ func TestScrubAloneRestoresLostDerivedData(t *testing.T) {
 				fs, model := vfs.NewCrashableMem(), newHistory(testHeight)
 				model.writeDirectory(t, makeOptions(fs, openIndex))
 				for _, lostName := range lostNames {
-					requireNoError(t, fs.RemoveAll(fs.PathJoin(testDirectory, lostName)))
+					require.NoError(t, fs.RemoveAll(fs.PathJoin(testDirectory, lostName)))
 				}
-				requireNoError(t, directory{fs, testDirectory}.sync())
+				require.NoError(t, directory{fs, testDirectory}.sync())
 				resume := func(fs vfs.FS) *Store {
 					store, recovered := openStore(t, makeOptions(fs, openIndex))
 					for _, block := range recovered.Blocks {
@@ -176,13 +177,13 @@ func TestScrubAloneRestoresLostDerivedData(t *testing.T) {
 				// The loss must stay known across a crash at any write of the next snapshot.
 				recorder := &crashRecorder{current: crashState{fs: fs}, random: newRandom()}
 				store := resume(recorder.getFS())
-				requireNoError(t, errors.Join(model.saveSnapshot(store, testHeight), store.Close()))
+				require.NoError(t, errors.Join(model.saveSnapshot(store, testHeight), store.Close()))
 				for _, state := range append(recorder.states, recorder.current) {
 					store = resume(state.fs)
 					_ = model.compareReads(t, store)
 					scrubAll(t, store)
 					model.checkComplete(t, store)
-					requireNoError(t, store.Close())
+					require.NoError(t, store.Close())
 				}
 			})
 		}

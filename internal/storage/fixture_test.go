@@ -14,6 +14,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -84,25 +85,11 @@ func getSnapshotHeight(t testing.TB, recovered *Recovered) (height uint64) {
 		return 0
 	}
 	_, err := fmt.Sscan(string(recovered.SnapshotParts[0]), &height)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.EqualFunc(recovered.SnapshotParts, makeParts(height), bytes.Equal) {
 		t.Fatalf("SnapshotParts = %q, expected %q", recovered.SnapshotParts, makeParts(height))
 	}
 	return height
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
 }
 
 func makeOptions(fs vfs.FS, openIndex OpenIndexFunc) Options {
@@ -112,7 +99,7 @@ func makeOptions(fs vfs.FS, openIndex OpenIndexFunc) Options {
 func openStore(t testing.TB, options Options) (*Store, *Recovered) {
 	t.Helper()
 	store, recovered, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store, recovered
 }
@@ -193,8 +180,8 @@ func (h *history) runRounds(store *Store, firstHeight uint64, report func(progre
 func (h *history) writeDirectory(t testing.TB, options Options) {
 	t.Helper()
 	store, _ := openStore(t, options)
-	requireNoError(t, h.runRounds(store, 1, func(progress) {}))
-	requireNoError(t, store.Close())
+	require.NoError(t, h.runRounds(store, 1, func(progress) {}))
+	require.NoError(t, store.Close())
 }
 
 // checkRecovery opens the directory, checks that nothing acknowledged is lost, and completes the history.
@@ -212,15 +199,15 @@ func (h *history) checkRecovery(t testing.TB, options Options, acknowledged prog
 		}
 		h.finalizeBlock(store, height)
 	}
-	requireNoError(t, h.runRounds(store, height+1, func(progress) {}))
+	require.NoError(t, h.runRounds(store, height+1, func(progress) {}))
 	h.checkComplete(t, store)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 // checkComplete requires that store serves the whole history and has no gap.
 func (h *history) checkComplete(t testing.TB, store *Store) {
 	t.Helper()
-	requireNoError(t, h.compareReads(t, store))
+	require.NoError(t, h.compareReads(t, store))
 	entryGap, hasEntryGap := store.GetEntryGap()
 	blockGap, hasBlockGap := store.GetBlockGap()
 	if hasEntryGap || hasBlockGap {
@@ -272,10 +259,10 @@ func (h *history) compareReads(t testing.TB, store *Store) (readErrors error) {
 func (h *history) repairGaps(t testing.TB, store *Store) {
 	t.Helper()
 	for gap, hasGap := store.GetEntryGap(); hasGap; gap, hasGap = store.GetEntryGap() {
-		requireNoError(t, store.RepairEntries(h.getEntryRange(gap.First, min(gap.First+2, gap.End), h.tree.Size()), h.tree.Size()))
+		require.NoError(t, store.RepairEntries(h.getEntryRange(gap.First, min(gap.First+2, gap.End), h.tree.Size()), h.tree.Size()))
 	}
 	for gap, hasGap := store.GetBlockGap(); hasGap; gap, hasGap = store.GetBlockGap() {
-		requireNoError(t, store.RepairBlocks(h.blocks[gap.First:gap.End]))
+		require.NoError(t, store.RepairBlocks(h.blocks[gap.First:gap.End]))
 	}
 }
 
@@ -285,7 +272,7 @@ func scrubAll(t testing.TB, store *Store) {
 	for cursor, isFirst := (ScrubCursor{}), true; isFirst || cursor != (ScrubCursor{}) || store.unindexedSegments > 0; isFirst = false {
 		var err error
 		cursor, err = store.Scrub(cursor)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -293,12 +280,12 @@ func scrubAll(t testing.TB, store *Store) {
 func listFiles(t testing.TB, fs vfs.FS, path string) (paths []string) {
 	t.Helper()
 	info, err := fs.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !info.IsDir() {
 		return []string{path}
 	}
 	names, err := fs.List(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slices.Sort(names)
 	for _, name := range names {
 		paths = append(paths, listFiles(t, fs, fs.PathJoin(path, name))...)
@@ -309,16 +296,16 @@ func listFiles(t testing.TB, fs vfs.FS, path string) (paths []string) {
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {
 	t.Helper()
 	data, err := directory{fs, "/"}.readSuffix(path, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func writeFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 	t.Helper()
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(data))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func flipBit(t testing.TB, fs vfs.FS, path string, offset int) {
@@ -333,7 +320,7 @@ func cloneFS(t testing.TB, source vfs.FS) *vfs.MemFS {
 	t.Helper()
 	clone := vfs.NewMem()
 	for _, path := range listFiles(t, source, testDirectory) {
-		requireNoError(t, clone.MkdirAll(clone.PathDir(path), 0o700))
+		require.NoError(t, clone.MkdirAll(clone.PathDir(path), 0o700))
 		writeFile(t, clone, path, readFile(t, source, path))
 	}
 	return clone

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const goldenDirectory = "testdata/version1"
@@ -20,9 +22,9 @@ func copyGoldenFiles(t *testing.T, prefix string) vfs.FS {
 	fs := vfs.NewMem()
 	for _, source := range listFiles(t, vfs.Default, goldenDirectory) {
 		if name := strings.TrimPrefix(source, goldenDirectory+"/"); strings.HasPrefix(name, prefix) {
-			requireNoError(t, fs.MkdirAll(filepath.Dir(testDirectory+"/"+name), 0o700))
+			require.NoError(t, fs.MkdirAll(filepath.Dir(testDirectory+"/"+name), 0o700))
 			content, err := os.ReadFile(source)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			writeFile(t, fs, testDirectory+"/"+name, content)
 		}
 	}
@@ -34,7 +36,7 @@ func copyGoldenFiles(t *testing.T, prefix string) vfs.FS {
 func TestGoldenDirectory(t *testing.T) {
 	h := newHistory(testHeight)
 	if *updatesGoldenFiles {
-		requireNoError(t, os.RemoveAll(goldenDirectory))
+		require.NoError(t, os.RemoveAll(goldenDirectory))
 		options := makeOptions(vfs.Default, OpenPebbleIndex)
 		options.Directory = goldenDirectory
 		h.writeDirectory(t, options)

@@ -5,29 +5,31 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestPebbleIndexSurvivesCrashDuringOpen(t *testing.T) {
 	openIndex := func(fs vfs.FS) Index {
 		index, err := OpenPebbleIndex(fs, testDirectory, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return index
 	}
 	fs, pair := vfs.NewCrashableMem(), update[indexKey, indexValue]{indexKey{1}, indexValue{2}}
 	index := openIndex(fs)
-	requireNoError(t, index.writeValues([]update[indexKey, indexValue]{pair}))
-	requireNoError(t, index.sync())
-	requireNoError(t, index.close())
+	require.NoError(t, index.writeValues([]update[indexKey, indexValue]{pair}))
+	require.NoError(t, index.sync())
+	require.NoError(t, index.close())
 	// Each Open rotates the MANIFEST, and each crash keeps another subset of the directory entries.
 	recorder := &crashRecorder{current: crashState{fs: fs}, random: newRandom()}
 	for range 30 {
-		requireNoError(t, openIndex(recorder.getFS()).close())
+		require.NoError(t, openIndex(recorder.getFS()).close())
 	}
 	for _, state := range recorder.states {
 		index := openIndex(state.fs)
 		if value, _, err := index.findValue(pair.key); value != pair.value {
 			t.Fatalf("findValue = %v, %v; expected %v", value, err, pair.value)
 		}
-		requireNoError(t, index.close())
+		require.NoError(t, index.close())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -52,8 +53,8 @@ func TestSyncIsOneWriteAndOneSync(t *testing.T) {
 	counter.count.Store(0)
 	model.appendRound(store, 1)
 	model.finalizeBlock(store, 1)
-	requireNoError(t, store.Sync())
-	requireNoError(t, store.Sync())
+	require.NoError(t, store.Sync())
+	require.NoError(t, store.Sync())
 	if count := counter.count.Load(); count != 2 {
 		t.Fatalf("%d file system operations, expected 2", count)
 	}
@@ -138,7 +139,7 @@ func TestFindKeyReturnsLowestIndex(t *testing.T) {
 		for index := range uint64(6) {
 			store.Finalize(index+1, signing.Digest{}, index, []Entry{entry})
 			if index%2 == 1 {
-				requireNoError(t, store.SaveSnapshot(index+1, index+1, makeParts(index+1)))
+				require.NoError(t, store.SaveSnapshot(index+1, index+1, makeParts(index+1)))
 			}
 			if found, err := store.FindKey(entry.KeyID); found != 0 || err != nil {
 				t.Fatalf("%s: FindKey = %d, %v; expected 0", name, found, err)
@@ -149,7 +150,7 @@ func TestFindKeyReturnsLowestIndex(t *testing.T) {
 		similar[len(similar)-1]++
 		for _, digest := range []signing.Digest{similar, entry.ProposalID} {
 			_, err := store.FindKey(digest)
-			requireError(t, err, ErrNotFound)
+			require.ErrorIs(t, err, ErrNotFound)
 		}
 	}
 }
@@ -157,7 +158,7 @@ func TestFindKeyReturnsLowestIndex(t *testing.T) {
 func TestGetEntryRangeMatchesModel(t *testing.T) {
 	model := newHistory(testHeight)
 	store, _ := openStore(t, makeOptions(vfs.NewMem(), OpenMemoryIndex))
-	requireNoError(t, model.runRounds(store, 1, func(progress) {}))
+	require.NoError(t, model.runRounds(store, 1, func(progress) {}))
 	for logSize := range model.tree.Size() + 1 {
 		for first := range logSize {
 			actual, err := store.GetEntryRange(first, 3, 1<<20, logSize)
@@ -166,13 +167,13 @@ func TestGetEntryRangeMatchesModel(t *testing.T) {
 			}
 		}
 		_, err := store.GetEntryRange(logSize, 1, 1<<20, logSize)
-		requireError(t, err, ErrNotFound)
+		require.ErrorIs(t, err, ErrNotFound)
 	}
 	if entries, err := store.GetEntries(1, 9, 2*len(model.entries[1].Encoded)); len(entries) != 2 {
 		t.Fatalf("GetEntries returned %d entries and error %v, expected 2 entries", len(entries), err)
 	}
 	_, err := store.ProveInclusion(0, model.tree.Size()+1)
-	requireError(t, err, ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 }
 
 func TestSkipToLeavesGapsThatSurviveRestart(t *testing.T) {
@@ -183,13 +184,13 @@ func TestSkipToLeavesGapsThatSurviveRestart(t *testing.T) {
 			model.appendRound(store, height+1)
 		}
 		model.finalizeBlock(store, 1)
-		requireNoError(t, model.saveSnapshot(store, 1))
+		require.NoError(t, model.saveSnapshot(store, 1))
 		store.SkipTo(skipHeight, model.sizes[skipHeight], model.getFrontier(skipHeight))
-		requireNoError(t, store.writeBuffered())
+		require.NoError(t, store.writeBuffered())
 		model.checkRecovery(t, makeOptions(cloneFS(t, fs), OpenMemoryIndex), progress{testHeight, 1})
 
-		requireNoError(t, model.saveSnapshot(store, skipHeight))
-		requireNoError(t, model.saveSnapshot(store, 1))
+		require.NoError(t, model.saveSnapshot(store, skipHeight))
+		require.NoError(t, model.saveSnapshot(store, 1))
 		store, _ = openStore(t, makeOptions(fs.CrashClone(vfs.CrashCloneCfg{}), OpenMemoryIndex))
 		for height := skipHeight + 1; height <= testHeight; height++ {
 			model.finalizeBlock(store, height)
@@ -201,9 +202,9 @@ func TestSkipToLeavesGapsThatSurviveRestart(t *testing.T) {
 		}
 		for index := entryGap.End; index < model.tree.Size(); index++ {
 			_, err := store.ProveInclusion(index, model.tree.Size())
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
-		requireError(t, model.compareReads(t, store), ErrNotFound)
+		require.ErrorIs(t, model.compareReads(t, store), ErrNotFound)
 		model.repairGaps(t, store)
 		model.checkComplete(t, store)
 	}
@@ -215,10 +216,10 @@ func TestSlotsCrossFileBoundary(t *testing.T) {
 	const first = 1<<40 - 1
 	store.SkipTo(first, first, slices.Repeat([][]byte{hashLeaf(nil)}, 40))
 	store.Finalize(first+1, signing.Digest{}, first, []Entry{makeEntry(0), makeEntry(1), makeEntry(2)})
-	requireNoError(t, store.SaveSnapshot(first+1, first+3, makeParts(1)))
+	require.NoError(t, store.SaveSnapshot(first+1, first+3, makeParts(1)))
 	expected, err := store.GetEntryRange(first, 2, 1<<20, first+3)
-	requireNoError(t, err)
-	requireNoError(t, store.Close())
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
 	store, _ = openStore(t, options)
 	if actual, err := store.GetEntryRange(first, 2, 1<<20, first+3); len(actual.GetEntries()) != 2 || !proto.Equal(actual, expected) {
 		t.Fatalf("GetEntryRange after the restart = %v, %v; expected %v", actual, err, expected)
@@ -246,6 +247,6 @@ func TestConcurrentUse(t *testing.T) {
 	}
 	defer group.Wait()
 	defer store.Close()
-	requireNoError(t, model.runRounds(store, 1, func(progress) {}))
+	require.NoError(t, model.runRounds(store, 1, func(progress) {}))
 	model.checkComplete(t, store)
 }

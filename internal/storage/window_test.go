@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const (
@@ -25,7 +27,7 @@ func (h *history) runWithFloor(t *testing.T, store *Store, firstHeight uint64, s
 		}
 		setFloor(Position{h.sizes[height], height + 1})
 		if height%2 == 0 {
-			requireNoError(t, h.saveSnapshot(store, height))
+			require.NoError(t, h.saveSnapshot(store, height))
 		}
 	}
 }
@@ -42,12 +44,12 @@ func (h *history) checkSuffix(t *testing.T, store *Store, firstHeight uint64) {
 	for height := firstHeight; height <= h.getHeight(); height++ {
 		_, blockErr := store.GetBlock(height)
 		_, shardErr := store.GetShard(makeDigest("shard", height))
-		requireNoError(t, errors.Join(blockErr, shardErr))
+		require.NoError(t, errors.Join(blockErr, shardErr))
 	}
 	for index := h.sizes[firstHeight-1]; index < h.tree.Size(); index++ {
 		hashes, err := store.ProveInclusion(index, h.tree.Size())
-		requireNoError(t, err)
-		requireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, h.tree.Size(), h.tree.LeafHash(index), hashes, h.tree.Hash()))
+		require.NoError(t, err)
+		require.NoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, h.tree.Size(), h.tree.LeafHash(index), hashes, h.tree.Hash()))
 		if found, err := store.FindKey(h.entries[index].KeyID); err != nil || found != index {
 			t.Fatalf("FindKey of entry %d returned %d and error %v", index, found, err)
 		}
@@ -122,10 +124,10 @@ func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
 	h, fs := newHistory(windowTestHeight), vfs.NewMem()
 	store, _ := openWindowStore(t, fs, OpenMemoryIndex)
 	h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, position) })
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	for _, path := range listFiles(t, fs, testDirectory) {
 		if strings.Contains(path, manifestPrefix) {
-			requireNoError(t, fs.Remove(path))
+			require.NoError(t, fs.Remove(path))
 		}
 	}
 	if _, recovered := openWindowStore(t, fs, OpenMemoryIndex); recovered.Safety.GetVotedView().GetRound() != windowTestHeight {

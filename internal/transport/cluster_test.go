@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -46,9 +47,7 @@ func deriveTestKey(index int) signing.PrivateKey {
 
 func listenOn(t testing.TB, address string) *net.TCPListener {
 	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener.(*net.TCPListener)
 }
@@ -57,9 +56,7 @@ func newTestNode(t testing.TB, config Config, listener *net.TCPListener) *testNo
 	config.Loop, config.SentBytes, config.Logger = runloop.Start(), new(atomic.Uint64), slog.New(slog.DiscardHandler)
 	t.Cleanup(config.Loop.Stop)
 	transport, err := New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &testNode{Transport: transport, listener: listener, deliveries: make(chan delivery, 16), disconnects: make(chan int, 1000)}
 }
 
@@ -122,13 +119,9 @@ func (n *testNode) waitForConnections(t testing.TB, peer int) {
 // connectMisbehavingPeer authenticates as n to peer, and returns a connection that nothing reads or writes.
 func (n *testNode) connectMisbehavingPeer(t testing.TB, peer int, lane runloop.Lane) (*connection, error) {
 	conn, err := net.Dial("tcp", n.config.Peers[peer].Address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	if err := conn.SetDeadline(time.Now().Add(testTimeout)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	return n.handshaker.connect(t.Context(), conn.(*net.TCPConn), peer, lane)
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -20,12 +21,8 @@ import (
 func encodeFrame(t testing.TB, message *pb.PeerMessage, bufferSize int) []byte {
 	var output bytes.Buffer
 	writer := bufio.NewWriterSize(&output, bufferSize)
-	if err := writeFrame(writer, frame{message: message, size: proto.Size(message)}); err != nil {
-		t.Fatal(err)
-	}
-	if err := writer.Flush(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writeFrame(writer, frame{message: message, size: proto.Size(message)}))
+	require.NoError(t, writer.Flush())
 	return output.Bytes()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
@@ -17,9 +18,7 @@ func dropIncomingPackets(t *testing.T, s *socket) {
 	err := s.rawConn.Control(func(descriptor uintptr) {
 		attachErr = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
 	})
-	if err := errors.Join(err, attachErr); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, attachErr))
 }
 
 func TestDeadPathIsRedialedBeforeTheSilenceTimeout(t *testing.T) {

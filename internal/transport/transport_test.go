@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -151,9 +152,7 @@ func TestMalformedFrameEndsOnlyItsConnection(t *testing.T) {
 		"invalid protobuf":       {0, 0, 0, 2, 0xff, 0xff},
 	} {
 		c, err := nodes[0].connectMisbehavingPeer(t, 1, runloop.LaneOrdering)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		nodes[2].Send(1, runloop.LaneOrdering, buildMessage(1, 10))
 		waitUntil(t, "the peer is accepted", func() bool { return nodes[1].getConnection(0, runloop.LaneOrdering) != nil })
 		accepted := nodes[1].getConnection(0, runloop.LaneOrdering)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -33,18 +34,14 @@ func newConfig(shape workload.Shape) workload.Config {
 func newGenerator(t testing.TB, config workload.Config) *workload.Generator {
 	t.Helper()
 	generator, err := workload.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return generator
 }
 
 func generateCase(t testing.TB, generator *workload.Generator, index int, options workload.Options) *workload.Case {
 	t.Helper()
 	c, err := generator.Generate(uint64(index), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return c
 }
 
@@ -53,9 +50,7 @@ func compilePolicies(t testing.TB) []*justification.Policy {
 	var policies []*justification.Policy
 	for _, source := range domains.ListPolicies() {
 		policy, err := justification.CompilePolicy(source)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		policies = append(policies, policy)
 	}
 	return policies
@@ -66,9 +61,7 @@ func compilePolicies(t testing.TB) []*justification.Policy {
 func checkLabel(t *testing.T, generator *workload.Generator, policies []*justification.Policy, c *workload.Case, kind workload.Kind) {
 	t.Helper()
 	change, err := justification.ParseChange(c.Change)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, policy := range policies {
 		if expected := policy.Source.GetDomain() == c.Domain; policy.Matches(change) != expected {
 			t.Fatalf("policy %s matches %v: %t, expected %t", policy.Source.GetDomain(), c.Change, !expected, expected)
@@ -116,9 +109,7 @@ func TestExamplesHaveTheirLabelsAndValidAttestations(t *testing.T) {
 	config := newConfig(workload.Small)
 	generator := newGenerator(t, config)
 	examples, err := generator.ListExamples()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	examples["generated"] = generateCase(t, generator, 0, workload.Options{})
 	for name, kind := range map[string]workload.Kind{
 		"commit": workload.Valid, "refuse": workload.Harmful, "escalate": workload.Uncalibrated, "generated": workload.Valid,
@@ -126,9 +117,7 @@ func TestExamplesHaveTheirLabelsAndValidAttestations(t *testing.T) {
 		checkLabel(t, generator, compilePolicies(t), examples[name], kind)
 		err := examples[name].Bundle.VerifyAttestations(logID, signing.Ed25519Verifier{}, func(attestor string) *signing.PublicKey {
 			key, err := signing.ParsePublicKey(config.Signers[attestor].(signing.PrivateKey).GetPublicKey())
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			return key
 		})
 		if err != nil {
@@ -171,9 +160,7 @@ func TestShapesKeepTheirBounds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			shape, err := workload.ParseShape(name)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			measured := measureShape(t, shape)
 			t.Log(measured)
 			for figure, limit := range expected {
@@ -213,9 +200,7 @@ func measureShape(t *testing.T, shape workload.Shape) map[string]float64 {
 	figures := map[string]float64{"mean size": mean, "p99/mean": sizes[caseCount*99/100] / mean, "shared": sharedBytes / totalBytes}
 	for _, level := range []zstd.EncoderLevel{zstd.SpeedFastest, zstd.SpeedDefault, zstd.SpeedBestCompression} {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		compressedBytes := 0
 		for _, sample := range samples {
 			compressedBytes += len(encoder.EncodeAll(sample, nil))
@@ -243,9 +228,7 @@ func BenchmarkGenerate(b *testing.B) {
 	for _, name := range []string{"small", "typical", "incompressible"} {
 		b.Run(name, func(b *testing.B) {
 			shape, err := workload.ParseShape(name)
-			if err != nil {
-				b.Fatal(err)
-			}
+			require.NoError(b, err)
 			generator := newGenerator(b, newConfig(shape))
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -50,26 +51,19 @@ func newBlocker() (blocker judgeFunc, started, canceled chan struct{}) {
 	}, started, canceled
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startAgent(t *testing.T, address, validatorKey string, key signing.PrivateKey, agent judge.Judge) string {
 	server, err := Listen(address, validatorKey, key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Serve(t.Context(), agent) }()
-	t.Cleanup(func() { requireNoError(t, <-stopped) })
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return server.GetAddress()
 }
 
 func newTestRouter(t *testing.T, options Options, configs ...Config) *Router {
 	options.Logger = slog.New(slog.DiscardHandler)
 	router, err := NewRouter(configs, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(router.Close)
 	return router
 }
@@ -78,11 +72,11 @@ var longTimeouts = Options{JudgeTimeout: time.Hour, CallTimeout: time.Hour}
 
 func buildCase(t testing.TB, version string) *justification.Case {
 	generator, err := workload.NewUnsigned(1, 1_800_000_000_000)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	generated, err := generator.Generate(0, workload.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c, err := generator.BuildJudgeCase(generated)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.JudgeVersion = version
 	return c
 }
@@ -93,28 +87,28 @@ func encodeKey(key signing.PrivateKey) string {
 
 func TestAgentReplacesStaleSocketAndReceivesTheCase(t *testing.T) {
 	directory, err := os.MkdirTemp("", "agent") // The path of a Unix socket is too short for t.TempDir.
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	sent := buildCase(t, "v1")
 	sent.Bundle, err = bundle.New([]bundle.Item{
 		{Name: "empty", Kind: "log"}, {Name: "large", Kind: "log", Content: bytes.Repeat([]byte{0xff, 0, 1}, 2<<20)}, {Name: "small", Kind: "log", Content: []byte("x")},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	received := make(chan *justification.Case, 1)
 	path := filepath.Join(directory, "socket")
 	stale, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := Listen(unixPrefix+path, "", nil); err == nil {
 		t.Fatal("Listen replaced a socket that is in use")
 	}
 	stale.SetUnlinkOnClose(false)
-	requireNoError(t, stale.Close())
+	require.NoError(t, stale.Close())
 	address := startAgent(t, unixPrefix+path, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 		received <- c
 		return newRejecter("v1")(ctx, c)
 	}))
 	_, err = newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).Judge(t.Context(), sent)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual := <-received
 	if !proto.Equal(actual.Change.Change, sent.Change.Change) || actual.Policy.Digest != sent.Policy.Digest ||
 		actual.Bundle.GetDigest() != sent.Bundle.GetDigest() || actual.ExpiresAtMs != sent.ExpiresAtMs {
@@ -129,7 +123,7 @@ func TestRouterSelectsAgentByVersion(t *testing.T) {
 		Config{JudgeVersion: "v3", Address: startAgent(t, loopbackAddress, "", nil, newRejecter("replaced"))})
 	for requested, reported := range map[string]string{"v1": "v1", "v2": "v2", "v3": "replaced", "v4": ""} {
 		judgment, err := router.Judge(t.Context(), buildCase(t, requested))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isMismatch := judgment.Vote.GetAbstentionReason() == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH
 		if judgment.Version != reported || isMismatch != (requested != reported) {
 			t.Errorf("version %s: judgment is %v of version %q", requested, judgment.Vote, judgment.Version)
@@ -286,7 +280,7 @@ func TestOpenBreakerAdmitsOneProbe(t *testing.T) {
 
 func FuzzAssembleCase(f *testing.F) {
 	var header, data []byte
-	requireNoError(f, sendCase(func(request *pb.JudgeRequest) error {
+	require.NoError(f, sendCase(func(request *pb.JudgeRequest) error {
 		if header == nil {
 			header = signing.Marshal(request)
 		}

@@ -3,6 +3,7 @@ package simulated_test
 import (
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -28,9 +29,7 @@ func BenchmarkDecideAndCheckVote(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			runOverCases(b, shape, func(c *justification.Case) {
 				judgment, _ := judge.Decide(c)
-				if err := justification.CheckVote(c, judgment.Vote); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, justification.CheckVote(c, judgment.Vote))
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -35,21 +36,15 @@ func newGenerator(t testing.TB, shape workload.Shape) *workload.Generator {
 		signers[name] = signingtest.Signer(name)
 	}
 	generator, err := workload.New(workload.Config{Seed: 1, Signers: signers, Shape: shape, NowMs: nowMs})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return generator
 }
 
 func generateCase(t testing.TB, generator *workload.Generator, index int, options workload.Options) *justification.Case {
 	t.Helper()
 	generated, err := generator.Generate(uint64(index), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	c, err := generator.BuildJudgeCase(generated)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return c
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -73,13 +74,9 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 		return strings.NewReplacer(pairs...).Replace(strings.NewReplacer(e.approved...).Replace(text))
 	}
 	content, err := justification.CanonicalizeContent([]byte(replace(f.content, e.change)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	change, err := justification.ParseChange(&pb.Change{Action: replace(f.action, e.change), Resource: replace(f.resource, e.change), Content: content})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !policy.Matches(change) {
 		return noDomain
 	}
@@ -98,9 +95,7 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 		})
 	}
 	b, err := bundle.New(items)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	c := &justification.Case{Change: change, Bundle: b, Policy: policy, ExpiresAtMs: nowMs}
 	judgment, _ := simulated.New(simulated.Config{}, listValidators(), 0).Decide(c)
 	if err := justification.CheckVote(c, judgment.Vote); err != nil {
@@ -133,9 +128,7 @@ func compileShippedPolicy(t testing.TB, domain string) *justification.Policy {
 	t.Helper()
 	sources := domains.ListPolicies()
 	policy, err := justification.CompilePolicy(sources[slices.IndexFunc(sources, func(p *pb.Policy) bool { return p.GetDomain() == domain })])
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return policy
 }
 

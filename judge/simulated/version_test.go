@@ -3,6 +3,7 @@ package simulated_test
 import (
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -10,9 +11,7 @@ import (
 
 func TestVersionSelectsTheErrorDraws(t *testing.T) {
 	generator, err := workload.NewUnsigned(1, 1_800_000_000_000)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	config := simulated.Config{WrongEndorsementRate: 0.5, LineageShare: 0.5}
 	current := simulated.New(config, []*pb.Validator{{JudgeVersion: simulated.Version}}, 0)
 	upgraded := simulated.NewCommittee(config, []*pb.Validator{{JudgeVersion: "next"}})
@@ -20,13 +19,9 @@ func TestVersionSelectsTheErrorDraws(t *testing.T) {
 	differenceCount := 0
 	for index := range uint64(caseCount) {
 		generated, err := generator.Generate(index, workload.Options{Kind: workload.Harmful})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		c, err := generator.BuildJudgeCase(generated)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		before, _ := current.Decide(c)
 		c.JudgeVersion = "next"
 		shadow, _ := current.Decide(c)

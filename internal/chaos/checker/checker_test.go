@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -15,9 +16,7 @@ import (
 func requireViolation(t *testing.T, h *history.History, promise Promise) *Report {
 	t.Helper()
 	report, err := Check(h)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, verdict := range report.Verdicts {
 		if (verdict.Promise == promise && verdict.ViolationCount == 0) || (promise == "" && verdict.ViolationCount > 0) {
 			t.Errorf("promise %s has %d violations: %q", verdict.Promise, verdict.ViolationCount, verdict.Examples)
@@ -199,9 +198,7 @@ func TestCheckerImportsNoProductCode(t *testing.T) {
 	const module = "github.com/pilgrim-cloud/declog/"
 	for _, directory := range []string{".", "../history"} {
 		source, err := build.ImportDir(directory, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for _, path := range source.Imports {
 			if name, isLocal := strings.CutPrefix(path, module); isLocal && name != "proto/declog/v1" && name != "internal/chaos/history" {
 				t.Errorf("package %s imports %s", source.Name, name)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -14,9 +15,7 @@ import (
 func TestCommitsByPanel(t *testing.T) {
 	log := genesistest.NewWithPanels(validatorCount, signing.Ed25519Verifier{}).Log
 	c, err := newCommittee(signing.Marshal(log.Genesis))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	source, proposalID := log.ListDomains()[0].Rule, signing.Digest{3: 2}
 	// The panel has validators 8 to 31, the threshold 22 and rejection budgets of 1.
 	panel := source.SelectPanel(proposalID).Members

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 const faultLine = `{"fault":{"name":"partition","start_ms":1,"heal_ms":2}}`
@@ -13,20 +15,14 @@ const faultLine = `{"fault":{"name":"partition","start_ms":1,"heal_ms":2}}`
 func TestFilesAreMerged(t *testing.T) {
 	recordedPath, editedPath := filepath.Join(t.TempDir(), "recorded"), filepath.Join(t.TempDir(), "edited")
 	writer, err := Create(recordedPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	submission := &Submission{Key: "a", ProposalID: Digest{1}, Result: Decided, Receipt: &Receipt{Index: 7, LeafHash: Digest{2}}}
 	writer.WriteRecord(Record{Submission: submission})
-	if err := writer.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Close())
 	if _, err := Create(recordedPath); !os.IsExist(err) {
 		t.Errorf("Create on an existing file returned %v", err)
 	}
-	if err := os.WriteFile(editedPath, []byte(byteOrderMark+faultLine+"\r\n\r\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(editedPath, []byte(byteOrderMark+faultLine+"\r\n\r\n"), 0o600))
 	actual, err := ReadFiles(recordedPath, editedPath)
 	expected := &History{Submissions: []*Submission{submission}, Faults: []*Fault{{Name: "partition", StartMs: 1, HealMs: 2}}}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
