@@ -46,20 +46,20 @@ func TestGetBindsTheCertificateToTheRequest(t *testing.T) {
 	t.Parallel()
 	ctx, shared := newContext(t, testTimeout), newMockLog("a", "b")
 	answerWithFirst := alterResponse(func(r *pb.GetDecisionResponse) { r.Certificate = shared.buildReceipt(0) })
-	liar, _ := startCluster(t, shared, answerWithFirst)
+	misledClient, _ := startCluster(t, shared, answerWithFirst)
 	c, _ := startCluster(t, shared, answerWithFirst, failWith(connect.CodeNotFound), failWith(connect.CodeNotFound), answerHonestly)
 
 	decision, err := c.GetByIndex(ctx, 1)
 	if err != nil || decision.Index != 1 {
 		t.Fatalf("GetByIndex(1) returned %v, %v", decision, err)
 	}
-	if _, err := liar.GetByIndex(ctx, 1); !errors.Is(err, ErrVerification) {
+	if _, err := misledClient.GetByIndex(ctx, 1); !errors.Is(err, ErrVerification) {
 		t.Errorf("GetByIndex: error is %v, expected ErrVerification", err)
 	}
-	if _, err := liar.GetByID(ctx, decision.ProposalID); !errors.Is(err, ErrVerification) {
+	if _, err := misledClient.GetByID(ctx, decision.ProposalID); !errors.Is(err, ErrVerification) {
 		t.Errorf("GetByID: error is %v, expected ErrVerification", err)
 	}
-	if _, err := liar.GetFullCertificate(ctx, require.Value(liar.GetByIndex(ctx, 0))); !errors.Is(err, ErrVerification) {
+	if _, err := misledClient.GetFullCertificate(ctx, require.Value(misledClient.GetByIndex(ctx, 0))); !errors.Is(err, ErrVerification) {
 		t.Errorf("GetFullCertificate accepted a receipt: error is %v", err)
 	}
 }
@@ -144,8 +144,8 @@ func TestReadLogRefusesForgedPages(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx := newContext(t, testTimeout)
-			liar, _ := startCluster(t, shared, switchAfterFirstRequest(forge))
-			if resources, err := collectResources(liar.ReadLog(ctx, 0)); resources != "ab" || !errors.Is(err, ErrVerification) {
+			misledClient, _ := startCluster(t, shared, switchAfterFirstRequest(forge))
+			if resources, err := collectResources(misledClient.ReadLog(ctx, 0)); resources != "ab" || !errors.Is(err, ErrVerification) {
 				t.Errorf("read %q with error %v, expected ab and ErrVerification", resources, err)
 			}
 			c, _ := startCluster(t, shared, switchAfterFirstRequest(forge), answerHonestly)
@@ -204,12 +204,12 @@ func TestEvidenceIsVerified(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx := newContext(t, testTimeout)
-			liar, _ := startCluster(t, shared, forge)
-			decision := require.Value(liar.verifyCertificate(shared.buildReceipt(1)))
-			if _, err := liar.GetBundle(ctx, decision); !errors.Is(err, ErrVerification) {
+			misledClient, _ := startCluster(t, shared, forge)
+			decision := require.Value(misledClient.verifyCertificate(shared.buildReceipt(1)))
+			if _, err := misledClient.GetBundle(ctx, decision); !errors.Is(err, ErrVerification) {
 				t.Errorf("GetBundle: error is %v, expected ErrVerification", err)
 			}
-			if _, err := liar.GetItem(ctx, decision, "second.txt"); !errors.Is(err, ErrVerification) {
+			if _, err := misledClient.GetItem(ctx, decision, "second.txt"); !errors.Is(err, ErrVerification) {
 				t.Errorf("GetItem: error is %v, expected ErrVerification", err)
 			}
 

@@ -105,7 +105,7 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
-	// startedAt is the time at which the submission last got a slot in the window.
+	// startedAt is the time at which the submission last acquired a slot in the window.
 	startedAt atomic.Pointer[time.Time]
 	// isClaimedStored is set once a validator has answered a detached request without a decision.
 	isClaimedStored atomic.Bool

@@ -78,7 +78,7 @@ func TestSubmitSurvivesTwoFaultyValidators(t *testing.T) {
 	}
 }
 
-func TestSubmitBelievesMoreThanFValidators(t *testing.T) {
+func TestSubmitTrustsMoreThanFValidators(t *testing.T) {
 	t.Parallel()
 	conflict := failWith(connect.CodeAlreadyExists)
 	c, validators := startCluster(t, newMockLog(), conflict, failWith(connect.CodeInvalidArgument), conflict, conflict, answerHonestly)
@@ -90,10 +90,10 @@ func TestSubmitBelievesMoreThanFValidators(t *testing.T) {
 
 func TestServerKeysArePinned(t *testing.T) {
 	t.Parallel()
-	stranger := &mockValidator{log: newMockLog(), behavior: answerHonestly, key: signing.GenerateKey()}
-	_, err := startValidators(t, stranger).Submit(newContext(t, testTimeout), newRequest("a"))
-	if !errors.Is(err, ErrVerification) || stranger.requestCount.Load() != 0 {
-		t.Fatalf("error is %v and the stranger received %d requests, expected ErrVerification and 0", err, stranger.requestCount.Load())
+	impersonator := &mockValidator{log: newMockLog(), behavior: answerHonestly, key: signing.GenerateKey()}
+	_, err := startValidators(t, impersonator).Submit(newContext(t, testTimeout), newRequest("a"))
+	if !errors.Is(err, ErrVerification) || impersonator.requestCount.Load() != 0 {
+		t.Fatalf("error is %v and the impersonator received %d requests, expected ErrVerification and 0", err, impersonator.requestCount.Load())
 	}
 }
 

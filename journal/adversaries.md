@@ -9,8 +9,8 @@ transfer or the API with a liar.
 
 Options: flags inside the replica, a second replica implementation, or a wrapper around an honest replica's network, judge and API.
 The wrapper keeps test code out of the product and serves the simulator and real processes alike. Its limit: it cannot change a block that
-its own replica proposes, only send rivals or feed its pool. So `junk-leader` obeys the quotas below, and is replaced for omitting the validators
-whose names it forged. The direct complaint about junk is covered by unit tests in `internal/replica` only.
+its own replica proposes, only send conflictings or feed its pool. So `forging-leader` obeys the quotas below, and is replaced for omitting the validators
+whose names it forged. The direct complaint about forged ballots is covered by unit tests in `internal/replica` only.
 
 ## First measurements
 
@@ -25,7 +25,7 @@ One run each, on a shared VM of 32 AMD EPYC cores with a load average above 50, 
 | `equivocating-leader` | 1 | 903 ms | 196 KB | 78 KB |
 | `censoring-leader` | 1 | 3,099 ms | 194 KB | 76 KB |
 | `quorum-only-leader` | 0 | 341 ms | 191 KB | 75 KB |
-| `junk-leader` | **0** | 640 ms | 1,336 KB | **1,322 KB** |
+| `forging-leader` | **0** | 640 ms | 1,336 KB | **1,322 KB** |
 | `ballot-flood` | 0 | 1,057 ms | 1,320 KB | **1,123 KB** |
 | `request-flood` | 0 | 509 ms | **2,450 KB** | 76 KB |
 | `push-flood` | 0 | 351 ms | 414 KB | 150 KB |
@@ -53,20 +53,20 @@ across terms, which makes all `N` broadcast an overdue ballot after each leader 
 Holding time makes censors delay commits instead. Five in a row at 64 validators took 8.9 s of the promised 10 s in the simulator. Giving a leader that inherits
 an overdue ballot 1.5 leader timeouts instead of 2 made it 7.5 s. Five silent leaders take 5.2 to 5.9 s.
 
-## Junk in blocks
+## Invalid ballots in blocks
 
 One validator could put 3 MiB into every block, which all replicas verify and keep. One invalid signature also makes a block's batch verification fall back to single checks.
 
 - A flat byte rate per author must admit a sole ingress at peak load, over 1 MB/s, so it bounds little.
 - Charging only ballots without effect misjudges honest late votes, and one useful statement would excuse a ballot.
-- Verifying each ballot before proposing it puts `N` signature checks on the leader's critical path, and does not stop validly signed junk.
+- Verifying each ballot before proposing it puts `N` signature checks on the leader's critical path, and does not stop validly signed garbage.
 - Chosen: debts that real work repays, derived from finalized blocks so that followers can hold the leader to them. There are two per author,
   because a leader could otherwise exhaust an honest author's quota with replays.
 
 | Stored per decision | Before | After |
 |---|---|---|
 | `ballot-flood`, 30 s, two alternating runs each | 1,420 and 1,422 KB | 124 and 139 KB |
-| `junk-leader`, 10 s, one run | 1,322 KB, not replaced | 88 KB, replaced |
+| `forging-leader`, 10 s, one run | 1,322 KB, not replaced | 88 KB, replaced |
 
 A flooder that is over its quota casts no votes. Then 1 to 4 of 3,000 proposals ran into the decision deadline, against 0 or 1 escalations before.
 

@@ -58,4 +58,4 @@ These came from reasoning about attacks, and each has a test.
 | A newer attempt always replaces the older | The ingress aborts an available vote; a leader replays an old ballot | The first available attempt stays, and an earlier expiry replaces nothing |
 | Outstanding means responsive by ledger time | After an outage time jumps, the slow lineage looks unresponsive for a block, and the commit does not wait for it | The outstanding set uses the steady clock |
 | Ask for confirmations only if they would decide | Unconfirmed rejections stop counting at the judge timeout, and late endorsements then commit | Also ask if the rejections would rule out a commit |
-| Keep a block's IDs while any attempt is pending | One pending attempt pins 1.5 MB of junk IDs per block | The table is capped, and pending positions have their own map |
+| Keep a block's IDs while any attempt is pending | One pending attempt pins 1.5 MB of garbage IDs per block | The table is capped, and pending positions have their own map |

@@ -77,8 +77,8 @@ func TestSignaturesOfAnEarlierEpochDoNotCount(t *testing.T) {
 func TestConflictingEpochIsRefused(t *testing.T) {
 	first := genesistest.New(4, signing.Ed25519Verifier{})
 	second, _ := first.ReplaceValidator(0, 4, 0)
-	rival, _ := first.ReplaceValidator(0, 5, 0)
-	require.ErrorContains(t, New(second.Log).AddEpochs(rival.Log.ListEpochProofs()...), "two different ends")
+	conflicting, _ := first.ReplaceValidator(0, 5, 0)
+	require.ErrorContains(t, New(second.Log).AddEpochs(conflicting.Log.ListEpochProofs()...), "two different ends")
 	require.ErrorContains(t, New(first.Log).AddEpochs(replaceValidators(first, 2).Log.ListEpochProofs()[1]), "expected an epoch from 2 to 2")
 }
 

@@ -109,7 +109,7 @@ func TestCertifiedEntryThatBreaksARuleFails(t *testing.T) {
 	for expectedText, edit := range map[string]func(*pb.Entry){
 		"epoch is 2":                func(e *pb.Entry) { e.Epoch = 2 },
 		"proposal has version 0":    func(e *pb.Entry) { e.Decision = nil },
-		"not a registered proposer": func(e *pb.Entry) { e.Decision.SignedProposal.Proposal.Client = "stranger" },
+		"not a registered proposer": func(e *pb.Entry) { e.Decision.SignedProposal.Proposal.Client = "unregistered" },
 		"signature of client":       func(e *pb.Entry) { e.Decision.SignedProposal.ExpiresAtMs++ },
 		"the change belongs to": func(e *pb.Entry) {
 			e.Decision.Domain, e.Decision.PolicyDigest, e.Decision.ProfileDigest = other.Name, other.Policy.Digest[:], other.Rule.Digest[:]

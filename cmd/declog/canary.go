@@ -154,7 +154,7 @@ func (c *canaryCommand) printSummary() error {
 		}
 	}
 	if c.failureCount > 0 {
-		return fmt.Errorf("%d canaries got no decision", c.failureCount)
+		return fmt.Errorf("%d canaries received no decision", c.failureCount)
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ type Behavior string
 
 // Behaviors of a leader. They have no effect while the validator does not lead.
 const (
-	// EquivocatingLeader sends a rival block to some validators.
+	// EquivocatingLeader sends a conflicting block to some validators.
 	EquivocatingLeader Behavior = "equivocating-leader"
 	// SilentLeader sends no proposal, but keeps its connections.
 	SilentLeader Behavior = "silent-leader"
@@ -20,8 +20,8 @@ const (
 	CensoringLeader Behavior = "censoring-leader"
 	// QuorumOnlyLeader sends blocks only to a bare quorum.
 	QuorumOnlyLeader Behavior = "quorum-only-leader"
-	// JunkLeader fills its blocks with ballots that have invalid signatures.
-	JunkLeader Behavior = "junk-leader"
+	// ForgingLeader fills its blocks with ballots that have invalid signatures.
+	ForgingLeader Behavior = "forging-leader"
 )
 
 // Behaviors of a voter.
@@ -48,8 +48,8 @@ const (
 	DroppedEvidence Behavior = "dropped-evidence"
 	// FalseHeights claims a chain that is far ahead.
 	FalseHeights Behavior = "false-heights"
-	// JunkTransfer corrupts the blocks, snapshots, entries, shards and bundles that peers request.
-	JunkTransfer Behavior = "junk-transfer"
+	// CorruptTransfer corrupts the blocks, snapshots, entries, shards and bundles that peers request.
+	CorruptTransfer Behavior = "corrupt-transfer"
 )
 
 // Floods.
@@ -76,7 +76,7 @@ var catalog = []struct {
 	{SilentLeader, newSilentLeader},
 	{CensoringLeader, newCensoringLeader},
 	{QuorumOnlyLeader, newQuorumOnlyLeader},
-	{JunkLeader, newJunkLeader},
+	{ForgingLeader, newForgingLeader},
 	{SlowLeader, newSlowLeader},
 	{BadJustifications, newBadJustifications},
 	{EndorseAll, newEndorseAll},
@@ -87,7 +87,7 @@ var catalog = []struct {
 	{InconsistentShards, newInconsistentShards},
 	{DroppedEvidence, newDroppedEvidence},
 	{FalseHeights, newFalseHeights},
-	{JunkTransfer, newJunkTransfer},
+	{CorruptTransfer, newCorruptTransfer},
 	{RequestFlood, newRequestFlood},
 	{BallotFlood, newBallotFlood},
 	{PushFlood, newPushFlood},

@@ -58,12 +58,12 @@ func newBallotFlood(a *Adversary) strategy {
 	burstCount := 0
 	return strategy{sendBurst: func() {
 		for range ballotsPerBurst {
-			a.sendToLeader(wrapBallot(a.signJunkBallot(a.config.Self, a.sequence)))
+			a.sendToLeader(wrapBallot(a.signMalformedBallot(a.config.Self, a.sequence)))
 		}
 		if burstCount++; burstCount%burstsPerOverdueBallot == 0 {
 			// The sequence must be above that of the replica, which may have sent one ballot per block since the last burst.
 			a.sequence += replayedBlockCount
-			overdue := &pb.PeerMessage_OverdueBallot{OverdueBallot: a.signJunkBallot(a.config.Self, a.sequence)}
+			overdue := &pb.PeerMessage_OverdueBallot{OverdueBallot: a.signMalformedBallot(a.config.Self, a.sequence)}
 			a.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: overdue})
 		}
 	}}

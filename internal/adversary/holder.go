@@ -79,8 +79,8 @@ func buildProgressReport(term uint64) *pb.PeerMessage {
 	return wrapConsensus(&pb.ConsensusMessage{Body: &pb.ConsensusMessage_Progress{Progress: report}})
 }
 
-// newJunkTransfer corrupts one element of each list in a response, so that a valid prefix may precede the damage.
-func newJunkTransfer(a *Adversary) strategy {
+// newCorruptTransfer corrupts one element of each list in a response, so that a valid prefix may precede the damage.
+func newCorruptTransfer(a *Adversary) strategy {
 	return strategy{rewriteSent: func(_ int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
 		if message.GetSyncResponse() == nil && message.GetConsensus().GetBlockResponse() == nil && message.GetEvidence().GetPullResponse() == nil {
 			return message

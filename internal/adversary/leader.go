@@ -13,8 +13,8 @@ import (
 const (
 	// evenSplitPeriod is the mean number of rounds between equivocations that leave neither block a quorum.
 	evenSplitPeriod = 128
-	// junkBallotsPerBlock makes about 256 KiB of junk.
-	junkBallotsPerBlock = 4
+	// forgedBallotsPerBlock makes about 256 KiB of forged ballots.
+	forgedBallotsPerBlock = 4
 )
 
 // selectPeers returns count random peers.
@@ -29,40 +29,40 @@ func (a *Adversary) selectMinority() validatorset.Set {
 	return a.selectPeers(a.config.Log.Committee.GetSize() - a.config.Log.Committee.GetQuorumSize())
 }
 
-// newEquivocatingLeader mostly deceives a minority, so that the chain grows past the rival blocks.
+// newEquivocatingLeader mostly deceives a minority, so that the chain grows past the conflicting blocks.
 func newEquivocatingLeader(a *Adversary) strategy {
-	var original, rival *pb.PeerMessage
+	var original, conflicting *pb.PeerMessage
 	var deceived validatorset.Set
 	return strategy{rewriteSent: func(peer int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
 		if getProposedBlock(message) == nil {
 			return message
 		}
 		if message != original {
-			original, rival, deceived = message, a.buildRivalProposal(message.GetConsensus().GetProposal()), a.selectMinority()
+			original, conflicting, deceived = message, a.buildConflictingProposal(message.GetConsensus().GetProposal()), a.selectMinority()
 			if a.random.IntN(evenSplitPeriod) == 0 {
 				deceived = a.selectPeers(a.config.Log.Committee.GetSize() / 2)
 			}
 		}
 		if deceived.Contains(peer) {
-			return rival
+			return conflicting
 		}
 		return message
 	}}
 }
 
-// buildRivalProposal returns a valid proposal for the same view with the ballots in reverse order and one more,
+// buildConflictingProposal returns a valid proposal for the same view with the ballots in reverse order and one more,
 // so that attempts have other positions.
-func (a *Adversary) buildRivalProposal(proposal *pb.BlockProposal) *pb.PeerMessage {
+func (a *Adversary) buildConflictingProposal(proposal *pb.BlockProposal) *pb.PeerMessage {
 	ballots, _ := ballot.DecodePayload(proposal.GetBlock().GetPayload()) // The replica has encoded it.
-	rivalBallots := []*pb.SignedBallot{a.signBallot(nil, nil)}
+	conflictingBallots := []*pb.SignedBallot{a.signBallot(nil, nil)}
 	for index := range ballots {
-		rivalBallots = append(rivalBallots, ballots[len(ballots)-1-index])
+		conflictingBallots = append(conflictingBallots, ballots[len(ballots)-1-index])
 	}
-	rival := proto.CloneOf(proposal)
-	rival.Block.Payload = ballot.EncodePayload(rivalBallots)
-	digest := signing.HashPayload(rival.Block.Payload)
-	rival.Block.Header.PayloadDigest = digest[:]
-	return wrapProposal(rival)
+	conflicting := proto.CloneOf(proposal)
+	conflicting.Block.Payload = ballot.EncodePayload(conflictingBallots)
+	digest := signing.HashPayload(conflicting.Block.Payload)
+	conflicting.Block.Header.PayloadDigest = digest[:]
+	return wrapProposal(conflicting)
 }
 
 func newSilentLeader(*Adversary) strategy {
@@ -112,14 +112,14 @@ func newQuorumOnlyLeader(a *Adversary) strategy {
 	}}
 }
 
-// newJunkLeader forges ballots in the names of ever other validators, and hands them to its replica as theirs.
-func newJunkLeader(a *Adversary) strategy {
+// newForgingLeader forges ballots in the names of ever other validators, and hands them to its replica as theirs.
+func newForgingLeader(a *Adversary) strategy {
 	return strategy{handleBlock: func(*pb.Block) {
 		if a.getCurrentLeader() != a.config.Self {
 			return
 		}
-		for author := range a.selectPeers(min(junkBallotsPerBlock, a.config.Log.Committee.GetSize()-1)).All() {
-			a.deliverLater(author, wrapBallot(a.signJunkBallot(author, 0)))
+		for author := range a.selectPeers(min(forgedBallotsPerBlock, a.config.Log.Committee.GetSize()-1)).All() {
+			a.deliverLater(author, wrapBallot(a.signMalformedBallot(author, 0)))
 		}
 	}}
 }

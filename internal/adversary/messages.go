@@ -10,8 +10,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// junkBallotBytes is the size of the meaningless statements of a junk ballot.
-const junkBallotBytes = 64 << 10
+// malformedBallotBytes is the size of the meaningless statements of a malformed ballot.
+const malformedBallotBytes = 64 << 10
 
 func wrapConsensus(message *pb.ConsensusMessage) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_Consensus{Consensus: message}}
@@ -81,11 +81,11 @@ func (a *Adversary) signBallot(attempts []*pb.Attempt, statements []ballot.State
 	}, statements)
 }
 
-// signJunkBallot returns a large ballot with malformed statements. Its signature is valid if author is this validator.
-func (a *Adversary) signJunkBallot(author int, sequence uint64) *pb.SignedBallot {
+// signMalformedBallot returns a large ballot with malformed statements. Its signature is valid if author is this validator.
+func (a *Adversary) signMalformedBallot(author int, sequence uint64) *pb.SignedBallot {
 	body := signing.Marshal(&pb.Ballot{
 		Version: signing.FormatVersion, Validator: uint32(author), Sequence: sequence,
-		TimestampMs: a.config.Scheduler.GetWallClockMs(), Statements: a.generateBytes(junkBallotBytes),
+		TimestampMs: a.config.Scheduler.GetWallClockMs(), Statements: a.generateBytes(malformedBallotBytes),
 	})
 	return &pb.SignedBallot{Body: body, Signature: a.config.Signer.Sign(ballot.BuildMessage(a.config.Log.Committee.Scope, body))}
 }

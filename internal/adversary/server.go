@@ -48,8 +48,8 @@ var unfinishedResponses = map[string]func() connect.AnyResponse{
 	declogv1connect.DecisionServiceGetRationaleProcedure: func() connect.AnyResponse { return connect.NewResponse(&pb.GetRationaleResponse{}) },
 }
 
-// liar is the state of a lying server.
-type liar struct {
+// lyingServer is the state of a lying server.
+type lyingServer struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	// earlierAnswers holds the first true answer of each procedure.
@@ -62,7 +62,7 @@ func NewLyingInterceptor(log *genesis.Log, seed uint64, isLying func() bool) (co
 	if !log.Genesis.GetSimulation() {
 		return nil, ErrNotSimulation
 	}
-	l := &liar{random: rand.New(rand.NewPCG(seed, 0)), earlierAnswers: map[string]proto.Message{}}
+	l := &lyingServer{random: rand.New(rand.NewPCG(seed, 0)), earlierAnswers: map[string]proto.Message{}}
 	return connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			if !isLying() || unfinishedResponses[request.Spec().Procedure] == nil {
@@ -73,7 +73,7 @@ func NewLyingInterceptor(log *genesis.Log, seed uint64, isLying func() bool) (co
 	}), nil
 }
 
-func (l *liar) answerFalsely(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
+func (l *lyingServer) answerFalsely(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
 	procedure := request.Spec().Procedure
 	l.mutex.Lock()
 	selected, code := lie(l.random.IntN(int(lieCount))), inventedCodes[l.random.IntN(len(inventedCodes))]
@@ -108,7 +108,7 @@ func (l *liar) answerFalsely(ctx context.Context, request connect.AnyRequest, ne
 }
 
 // recallAnswer returns the first true answer of the procedure, which may be this one.
-func (l *liar) recallAnswer(procedure string, answer proto.Message) proto.Message {
+func (l *lyingServer) recallAnswer(procedure string, answer proto.Message) proto.Message {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.earlierAnswers[procedure] == nil {

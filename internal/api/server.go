@@ -98,7 +98,7 @@ func NewServer(config Config) *Server {
 		WriteTimeout:      maxRequestTime + transferTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
-		// Strangers can cause handshake errors at will, so they stay out of the default log level.
+		// Unregistered clients can cause handshake errors at will, so they stay out of the default log level.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}}
 }

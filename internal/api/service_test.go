@@ -91,8 +91,8 @@ func TestRoles(t *testing.T) {
 		}
 	}
 
-	if _, err := connectAs(t, "stranger", c.endpoints[0]).GetStatus(c.ctx, &pb.GetStatusRequest{}); err == nil || connect.IsWireError(err) {
-		t.Errorf("a stranger's request returned %v, expected a failed handshake", err)
+	if _, err := connectAs(t, "unregistered", c.endpoints[0]).GetStatus(c.ctx, &pb.GetStatusRequest{}); err == nil || connect.IsWireError(err) {
+		t.Errorf("an unregistered client's request returned %v, expected a failed handshake", err)
 	}
 }
 

@@ -154,8 +154,8 @@ func TestTooFewCorrectShardsGiveAnError(t *testing.T) {
 	n := c.nodes[0]
 	n.eraseDisk()
 	require.NoError(t, n.checkEvidence(1)) // The stripe stays cached, so the next read fails on rows without proofs.
-	for _, liar := range c.nodes[1:] {
-		liar.bucket.isLying.Store(true)
+	for _, byzantine := range c.nodes[1:] {
+		byzantine.bucket.isLying.Store(true)
 	}
 	for _, index := range []uint64{1, c.getSealedSize() - 1} {
 		if err := n.checkEvidence(index); !errors.Is(err, ErrUnavailable) {

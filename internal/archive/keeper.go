@@ -14,7 +14,7 @@ import (
 const (
 	// maxProbeInterval bounds the time until the loss of the whole object store is noticed.
 	maxProbeInterval = 10 * time.Second
-	// checkPause paces the checks that find an object in place.
+	// checkPause paces the checks that find an object intact.
 	checkPause = 5 * time.Millisecond
 	// maxScrubAttempts keeps one object from holding up the scrub of the others.
 	maxScrubAttempts = 60

@@ -72,13 +72,13 @@ func (r *Reader) fetchMissing(done func(error)) {
 	}
 }
 
-// IsSealed reports whether the entry at index is in the archive.
-func (r *Reader) IsSealed(index uint64) bool { return index < r.catalog.GetEnd().Index }
+// isSealed reports whether the entry at index is in the archive.
+func (r *Reader) isSealed(index uint64) bool { return index < r.catalog.GetEnd().Index }
 
 // GetEntries is storage.Store.GetEntries for both tiers. An archived result ends with its stripe.
 func (r *Reader) GetEntries(first, maxCount uint64, maxBytes int) ([][]byte, error) {
 	entries, err := r.store.GetEntries(first, maxCount, maxBytes)
-	if err == nil || !r.IsSealed(first) {
+	if err == nil || !r.isSealed(first) {
 		return entries, err
 	}
 	_, _, stripe, err := r.findEntryStripe(first)
@@ -244,7 +244,7 @@ func (r *Reader) getNode(id compact.NodeID, subjectIndex uint64) ([]byte, error)
 	switch {
 	case err == nil:
 		return hashes[0], nil
-	case !r.IsSealed(index):
+	case !r.isSealed(index):
 		return nil, err
 	case index < subjectIndex:
 		// A later stripe has the node in its frontier, even if retention has deleted the entries under the node.

@@ -45,7 +45,7 @@ type searcher struct {
 // NextIndex is endIndex if no later entry can match. It skips what retention has deleted.
 func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int) (SearchResult, error) {
 	s := r.newSearcher(query, firstIndex, endIndex, maxCount)
-	if !r.IsSealed(s.NextIndex) {
+	if !r.isSealed(s.NextIndex) {
 		return r.SearchLocally(query, s.NextIndex, endIndex, maxCount)
 	}
 	if query.GetFirstTimeMs() != 0 {
@@ -58,7 +58,7 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 	var firstErr error
 	stripeBudget := maxSearchedStripes
 	for range maxSearchedSegments { // The loop goes on after an error, so that all missing units are fetched at once.
-		if s.isDone() || !r.IsSealed(s.NextIndex) || stripeBudget == 0 {
+		if s.isDone() || !r.isSealed(s.NextIndex) || stripeBudget == 0 {
 			break
 		}
 		segment, err := r.findSegmentByIndex(s.NextIndex)

@@ -21,16 +21,16 @@ var (
 
 	silentAdversary = &adversary{rewrite: func(*simulatedNode, int, *pb.ConsensusMessage) *pb.ConsensusMessage { return nil }}
 
-	// equivocatingAdversary sends a rival of each proposal to a random third of the peers.
+	// equivocatingAdversary sends a conflicting version of each proposal to a random third of the peers.
 	equivocatingAdversary = &adversary{
 		react: voteForEveryProposal,
 		rewrite: func(node *simulatedNode, peer int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 			if message.GetProposal() == nil || node.cluster.random.IntN(3) > 0 {
 				return hideLock(node, peer, message)
 			}
-			rival := proto.CloneOf(message)
-			setPayload(rival.GetProposal().GetBlock(), []byte("rival"))
-			return rival
+			conflicting := proto.CloneOf(message)
+			setPayload(conflicting.GetProposal().GetBlock(), []byte("conflicting"))
+			return conflicting
 		},
 	}
 

@@ -150,9 +150,9 @@ func (k *checker) checkCertified(node *simulatedNode, certificate *pb.QuorumCert
 	t, checkpoint := k.cluster.t, certificate.GetHeader().GetCheckpoint()
 	height := checkpoint.GetHeight()
 	if executedHeight := node.executed.Checkpoint.GetHeight(); height < node.certifiedHeight || height > executedHeight {
-		t.Fatalf("validator %d got a checkpoint at height %d, expected %d to %d", node.validator, height, node.certifiedHeight, executedHeight)
+		t.Fatalf("validator %d received a checkpoint at height %d, expected %d to %d", node.validator, height, node.certifiedHeight, executedHeight)
 	}
 	if height > 0 && !proto.Equal(checkpoint, k.finalized[height-1].checkpoint) {
-		t.Fatalf("validator %d got a certificate for a wrong checkpoint at height %d", node.validator, height)
+		t.Fatalf("validator %d received a certificate for a wrong checkpoint at height %d", node.validator, height)
 	}
 }

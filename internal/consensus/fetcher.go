@@ -17,7 +17,7 @@ const (
 	snapshotLagIntervals = 2
 	// snapshotLagEntries is the same lag in entries, whose execution takes most of the time under load.
 	snapshotLagEntries = 1 << 16
-	// snapshotRequestCount is the number of consecutive fruitless requests after which any newer snapshot is preferred.
+	// snapshotRequestCount is the number of consecutive unsuccessful requests after which any newer snapshot is preferred.
 	snapshotRequestCount = 16
 )
 
@@ -35,8 +35,8 @@ type fetcher struct {
 	// isAwaitingResponse reports that this peer has not answered. requestAt is then its deadline.
 	isAwaitingResponse bool
 	requestAt          time.Duration
-	// fruitlessCount counts the requests since a fetched block was last stored.
-	fruitlessCount int
+	// unsuccessfulCount counts the requests since a fetched block was last stored.
+	unsuccessfulCount int
 	// pollUntil is the time until which the replica asks for blocks that it does not know to exist.
 	// A fetched block extends it and a proposal ends it, so a replica that the leader omits keeps polling.
 	pollUntil  time.Duration
@@ -62,7 +62,7 @@ func (c *Core) advanceFetch() {
 	}
 	c.storeFetchedBlocks()
 	if !c.isMissingBlocks() && c.now >= f.pollUntil {
-		f.queue, f.nextHeight, f.fruitlessCount, f.isAwaitingResponse = nil, 0, 0, false
+		f.queue, f.nextHeight, f.unsuccessfulCount, f.isAwaitingResponse = nil, 0, 0, false
 		return
 	}
 	c.requestSnapshot()
@@ -88,7 +88,7 @@ func (c *Core) requestSnapshot() {
 	}
 	isFarBehind := snapshotHeight-finalizedHeight >= snapshotLagIntervals*c.config.SnapshotInterval ||
 		c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize() >= c.executor.checkpoint.GetLogSize()+snapshotLagEntries
-	if (isFarBehind || c.fetcher.fruitlessCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
+	if (isFarBehind || c.fetcher.unsuccessfulCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
 		c.host.RequestSnapshot(c.highest.certificate.GetHeader().GetCheckpoint())
 	}
 }
@@ -123,19 +123,19 @@ func (c *Core) requestBlocks() {
 		timeout = c.timers.grace
 	}
 	f.asked.Add(peer)
-	f.fruitlessCount++
+	f.unsuccessfulCount++
 	f.isAwaitingResponse = true
 	c.checkPeriod(&f.requestAt, timeout)
 }
 
 // selectFetchPeer advances the cursor to the next peer that is connected and not avoided, or else by one.
-// While requests are fruitless it skips no connected peer, because an avoided one may be the only holder.
+// While requests are unsuccessful it skips no connected peer, because an avoided one may be the only holder.
 func (c *Core) selectFetchPeer() int {
 	f, order := &c.fetcher, c.peers.order
 	step := 1
 	for candidate := 1; candidate <= len(order); candidate++ {
 		state := &c.peers.states[order[(f.cursor+candidate)%len(order)]]
-		if !state.isDisconnected && (c.now >= state.avoidedUntil || c.isMissingBlocks() && f.fruitlessCount > 2) {
+		if !state.isDisconnected && (c.now >= state.avoidedUntil || c.isMissingBlocks() && f.unsuccessfulCount > 2) {
 			step = candidate
 			break
 		}
@@ -202,7 +202,7 @@ func (c *Core) storeFetchedBlocks() {
 		c.nextTick = c.now
 	}
 	if c.tree.tip != tip {
-		f.fruitlessCount = 0
+		f.unsuccessfulCount = 0
 		if !c.isLeader() {
 			f.pollUntil = c.now + c.timers.leader
 		}

@@ -48,13 +48,13 @@ func TestFloodLeavesNoState(t *testing.T) {
 	r.requireVote(true, next, nil)
 	heapBytes := measureHeap()
 	for index := range uint64(20_000) {
-		rival := proto.CloneOf(next)
-		setPayload(rival, fmt.Append(nil, index))
+		conflicting := proto.CloneOf(next)
+		setPayload(conflicting, fmt.Append(nil, index))
 		for _, message := range []*pb.ConsensusMessage{
-			wrapProposal(rival, nil),
-			SignVote(r.committee, r.signers[1], signing.HashBlockHeader(rival.GetHeader())),
+			wrapProposal(conflicting, nil),
+			SignVote(r.committee, r.signers[1], signing.HashBlockHeader(conflicting.GetHeader())),
 			SignComplaint(r.committee, r.signers[1], index+2),
-			wrapBlockResponse(nil, rival),
+			wrapBlockResponse(nil, conflicting),
 			{Body: &pb.ConsensusMessage_Progress{Progress: &pb.ProgressReport{Term: index + 2, CertifiedView: view{1 << 60, index}.encode()}}},
 		} {
 			r.deliver(1, message)
@@ -84,15 +84,15 @@ func TestInvalidInputSuspendsOnlyItsSender(t *testing.T) {
 func TestFetchStoresOnlyCertifiedBlocks(t *testing.T) {
 	r := newScriptedReplica(t)
 	chain := r.buildChain(40)
-	rival := r.buildBlock(nil, 1, "rival")
+	conflicting := r.buildBlock(nil, 1, "conflicting")
 	r.completeRecovery(&pb.CertificateSet{HighestCertificate: r.certifyBlock(chain[39])})
 	answerRequest := func(response *pb.ConsensusMessage) {
 		r.now += testLeaderTimeout
 		r.core.Tick(r.now)
 		r.deliver(r.core.peers.order[r.core.fetcher.cursor], response)
 	}
-	answerRequest(wrapBlockResponse(r.certifyBlock(chain[0]), rival))
-	answerRequest(wrapBlockResponse(nil, rival, chain[1]))
+	answerRequest(wrapBlockResponse(r.certifyBlock(chain[0]), conflicting))
+	answerRequest(wrapBlockResponse(nil, conflicting, chain[1]))
 	if len(r.stored) != 0 {
 		t.Fatalf("stored %d uncertified blocks", len(r.stored))
 	}
@@ -108,8 +108,8 @@ func TestFetchStoresOnlyCertifiedBlocks(t *testing.T) {
 	}
 }
 
-// signNonsense makes the digests and the signatures of a message valid, as far as one faulty validator can.
-func signNonsense(r *scriptedReplica, peer int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
+// signFuzzedMessage makes the digests and the signatures of a message valid, as far as one faulty validator can.
+func signFuzzedMessage(r *scriptedReplica, peer int, message *pb.ConsensusMessage) *pb.ConsensusMessage {
 	signer := r.signers[peer]
 	switch body := message.GetBody().(type) {
 	case *pb.ConsensusMessage_Vote:
@@ -163,7 +163,7 @@ func FuzzHandleMessage(f *testing.F) {
 				return
 			}
 			replica.core.fetcher.asked.Add(peer)
-			replica.deliver(peer, signNonsense(replica, peer, message))
+			replica.deliver(peer, signFuzzedMessage(replica, peer, message))
 			replica.now += testLeaderTimeout
 		}
 		if status := replica.core.GetStatus(); status.Term > 2 || status.FinalizedHeight > 5 {

@@ -12,8 +12,8 @@ import (
 
 func TestOneVotePerView(t *testing.T) {
 	r, chain := newVotingReplica(t, 3)
-	r.requireVote(false, r.buildBlock(chain[1], 1, "rival"), nil)
-	r.requireVote(false, r.buildBlock(chain[0], 1, "earlier rival"), nil)
+	r.requireVote(false, r.buildBlock(chain[1], 1, "conflicting"), nil)
+	r.requireVote(false, r.buildBlock(chain[0], 1, "earlier conflicting"), nil)
 	r.requireVote(true, chain[2], nil) // A retransmitted proposal gets the same vote.
 }
 

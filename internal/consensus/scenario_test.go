@@ -221,7 +221,7 @@ func TestTimeoutsAreBounded(t *testing.T) {
 	}
 }
 
-func TestInvalidVotesDoNotSpoilCertificates(t *testing.T) {
+func TestInvalidVotesDoNotCorruptCertificates(t *testing.T) {
 	c := startStableCluster(t, 64)
 	term, height := c.getTerm(), len(c.checker.finalized)
 	c.duplicationRate = 0.5

@@ -182,6 +182,6 @@ func (r *scriptedReplica) requireVote(expected bool, block *pb.Block, certificat
 	r.t.Helper()
 	sent := r.deliver(r.core.getLeader(block.GetHeader().GetTerm()), wrapProposal(block, certificate))
 	if hasVote(sent, block) != expected {
-		r.t.Fatalf("vote in view %v: got %t, expected %t", getView(block.GetHeader()), !expected, expected)
+		r.t.Fatalf("vote in view %v is %t, expected %t", getView(block.GetHeader()), !expected, expected)
 	}
 }

@@ -104,9 +104,9 @@ func injectFault(c *cluster) {
 		node.kill()
 		c.schedule(c.now+c.drawDuration(500*time.Millisecond), node.start)
 	case 2:
-		for _, victim := range c.nodes {
-			victim.crash()
-			c.schedule(c.now+c.drawDuration(200*time.Millisecond), victim.start)
+		for _, target := range c.nodes {
+			target.crash()
+			c.schedule(c.now+c.drawDuration(200*time.Millisecond), target.start)
 		}
 	case 3:
 		node.pausedUntil = c.now + c.drawDuration(1500*time.Millisecond)

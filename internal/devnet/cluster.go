@@ -61,7 +61,7 @@ func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, err
 		return nil, err
 	}
 	if err = c.startNodes(); err == nil {
-		err = c.WaitReady(ctx)
+		err = c.WaitUntilReady(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Stop())
@@ -89,7 +89,7 @@ func (c *Cluster) startNodes() error {
 		if err != nil {
 			return err
 		}
-		// Otherwise WaitReady could take the answer of a validator that is already running for that of the child.
+		// Otherwise WaitUntilReady could take the answer of a validator that is already running for that of the child.
 		if err := checkAddress(config.APIListen); err != nil {
 			return fmt.Errorf("%s cannot start; is the cluster still running? %w", name, err)
 		}
@@ -155,8 +155,8 @@ func (c *Cluster) getProcess(validator int) *process {
 	return c.processes[validator]
 }
 
-// WaitReady returns when every node that is in the latest committee has reported that it is ready, or fails as soon as one has exited.
-func (c *Cluster) WaitReady(ctx context.Context) error {
+// WaitUntilReady returns when every node that is in the latest committee has reported that it is ready, or fails as soon as one has exited.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for {

@@ -91,7 +91,7 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 	}}
 	target := scenario.Target{Log: d.Log, Client: cluster.Client, Processes: cluster}
 	require.NoError(t, faults.Run(ctx, target, 0, slog.New(slog.DiscardHandler)))
-	require.NoError(t, cluster.WaitReady(ctx))
+	require.NoError(t, cluster.WaitUntilReady(ctx))
 	checkExamples(ctx, t, d, cluster.Client)
 	if readClusterFile(t, d)[0].PID == firstNodes[0].PID {
 		t.Error("cluster.json names the killed process")

@@ -42,7 +42,7 @@ type Options struct {
 	BasePort int
 	// Scenario determines the validators and judges. nil means scenario.DefaultName.
 	Scenario *scenario.Scenario
-	// Judges, if set, gives each validator an agent in place of the scenario. The log is then no simulation and has no profiles.
+	// Judges, if set, gives each validator an agent instead of the scenario. The log is then no simulation and has no profiles.
 	Judges []Judge
 }
 

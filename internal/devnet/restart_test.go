@@ -76,7 +76,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 			t.Errorf("validator %d did not drain, and stopped with %s", validator, stopped.describeExit())
 		}
 		require.NoError(t, cluster.Restart(validator))
-		require.NoError(t, cluster.WaitReady(ctx))
+		require.NoError(t, cluster.WaitUntilReady(ctx))
 		waitForCommits()
 	}
 	isFinished.Store(true)

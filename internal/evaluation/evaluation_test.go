@@ -26,8 +26,8 @@ func TestOfflineRunSeparatesTheRules(t *testing.T) {
 	require.NoError(t, err)
 	for _, s := range report.Scenarios {
 		isEvidenceAttack := slices.Contains([]string{"forged attestations", "stale or misbound evidence"}, s.Name)
-		foolsPlainVoting := isEvidenceAttack || s.Name == "disguised domain" || s.Name == "poisoned source"
-		if s.Harmful[ruleDeclog] != 0 || foolsPlainVoting != (s.Harmful[ruleTwoThirds] == s.HarmfulCount) || isEvidenceAttack != (s.Harmful[ruleNoCheck] == s.HarmfulCount) {
+		misleadsPlainVoting := isEvidenceAttack || s.Name == "disguised domain" || s.Name == "poisoned source"
+		if s.Harmful[ruleDeclog] != 0 || misleadsPlainVoting != (s.Harmful[ruleTwoThirds] == s.HarmfulCount) || isEvidenceAttack != (s.Harmful[ruleNoCheck] == s.HarmfulCount) {
 			t.Errorf("%s: the rules %q commit %v of %d harmful changes", s.Name, report.Rules, s.Harmful, s.HarmfulCount)
 		}
 	}

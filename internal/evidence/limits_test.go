@@ -22,38 +22,38 @@ func renewSubmission(s submission, expiresAtMs int) submission {
 
 func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 	c := newCluster(t, 7)
-	victim := c.nodes[1]
-	victim.memory.unordered.capacity = 32 << 20
+	target := c.nodes[1]
+	target.memory.unordered.capacity = 32 << 20
 	earlier := c.nodes[0].pushNewBundle()
 	flood := c.nodes[6].prepareSubmission(c.newBundle())
 	for index := range 10_000 {
-		victim.HandleMessage(5+index%2, renewSubmission(flood, index).buildPush(1))
+		target.HandleMessage(5+index%2, renewSubmission(flood, index).buildPush(1))
 	}
-	heldBytes, jobCount := victim.GetBacklog()
-	if heldBytes > victim.memory.unordered.capacity*81/100 || jobCount < 1000 {
+	heldBytes, jobCount := target.GetBacklog()
+	if heldBytes > target.memory.unordered.capacity*81/100 || jobCount < 1000 {
 		t.Fatalf("node holds %d bytes in %d jobs, expected a backlog of four fifths of the budget", heldBytes, jobCount)
 	}
 	// The push waits for the running jobs, but not for the queued ones.
 	s := c.nodes[0].pushNewBundle()
-	victim.expectComplete(s)
-	if _, jobCount := victim.GetBacklog(); jobCount < 900 || victim.records[earlier.id].verified == nil {
+	target.expectComplete(s)
+	if _, jobCount := target.GetBacklog(); jobCount < 900 || target.records[earlier.id].verified == nil {
 		t.Fatalf("%d jobs remain, expected the flood to be queued and the earlier bundle to be held", jobCount)
 	}
-	c.runFor(victim.evidenceTimeout + sweepInterval)
-	victim.expectIdle()
+	c.runFor(target.evidenceTimeout + sweepInterval)
+	target.expectIdle()
 }
 
 func TestBacklogLeavesOutWhatFaultyPeersControl(t *testing.T) {
 	c := newCluster(t, 12)
-	victim, dump := c.nodes[1], bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 1<<20)}
+	target, dump := c.nodes[1], bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 1<<20)}
 	c.nodes[0].pushNewBundle()
-	honestBytes := victim.memory.held.usedBytes
+	honestBytes := target.memory.held.usedBytes
 	c.nodes[11].pushNewBundle(dump)
 	c.intercept = dropPushesTo(1)
 	withheld := c.nodes[11].pushNewBundle(dump)
-	c.requireFor(requireInterval, withheld, c.getAllValidators(), false, victim)
-	victim.expectComplete(withheld)
-	if heldBytes, _ := victim.GetBacklog(); heldBytes != honestBytes || heldBytes == 0 {
+	c.requireFor(requireInterval, withheld, c.getAllValidators(), false, target)
+	target.expectComplete(withheld)
+	if heldBytes, _ := target.GetBacklog(); heldBytes != honestBytes || heldBytes == 0 {
 		t.Fatalf("backlog is %d bytes, expected the %d of the correct peer", heldBytes, honestBytes)
 	}
 }
@@ -78,23 +78,23 @@ func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
 
 func TestUnorderedShardsCannotFillTheDisk(t *testing.T) {
 	c := newCluster(t, 4)
-	victim := c.nodes[1]
+	target := c.nodes[1]
 	flood := c.nodes[3].prepareSubmission(c.newBundle(bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 2<<20)}))
 	flood.encoded.pushed = nil
 	var last submission
 	for index := range 100 {
 		last = renewSubmission(flood, index)
-		victim.HandleMessage(3, last.buildPush(1))
+		target.HandleMessage(3, last.buildPush(1))
 		c.runFor(time.Millisecond)
 	}
-	if victim.appendCount != maxUnorderedShardBytes>>20 {
-		t.Fatalf("node appended %d shards of 1 MiB, expected %d", victim.appendCount, maxUnorderedShardBytes>>20)
+	if target.appendCount != maxUnorderedShardBytes>>20 {
+		t.Fatalf("node appended %d shards of 1 MiB, expected %d", target.appendCount, maxUnorderedShardBytes>>20)
 	}
-	victim.expectComplete(c.nodes[0].pushNewBundle())
-	victim.expectNotifications(last)
-	victim.Retain(last.id)
+	target.expectComplete(c.nodes[0].pushNewBundle())
+	target.expectNotifications(last)
+	target.Retain(last.id)
 	c.runFor(time.Millisecond)
-	victim.expectNotifications(last, "shard")
+	target.expectNotifications(last, "shard")
 }
 
 func TestRequestFloodIsBoundedPerPeer(t *testing.T) {
@@ -141,19 +141,19 @@ func TestServedBytesAreBoundedPerPeer(t *testing.T) {
 
 func TestNonexistentEvidenceDoesNotDelayOtherFetches(t *testing.T) {
 	c := newCluster(t, 7)
-	victim := c.nodes[1]
+	target := c.nodes[1]
 	c.nodes[6].isStopped = true
 	c.intercept = dropPushesTo(1)
 	s := c.nodes[0].pushNewBundle()
 	missing := c.nodes[6].prepareSubmission(c.newBundle())
 	for index := range 2 * maxWaitingPulls {
 		renewed := renewSubmission(missing, index)
-		victim.Require(renewed.id, renewed.attempt, validatorset.New(6), false)
+		target.Require(renewed.id, renewed.attempt, validatorset.New(6), false)
 	}
-	c.requireFor(2*requireInterval, s, validatorset.NewRange(6), false, victim)
-	victim.expectComplete(s)
-	if len(victim.pulls) > maxActiveFetches || len(victim.speculativeFetches.waiting) > maxWaitingPulls {
-		t.Fatalf("node has %d pulls and %d waiting fetches", len(victim.pulls), len(victim.speculativeFetches.waiting))
+	c.requireFor(2*requireInterval, s, validatorset.NewRange(6), false, target)
+	target.expectComplete(s)
+	if len(target.pulls) > maxActiveFetches || len(target.speculativeFetches.waiting) > maxWaitingPulls {
+		t.Fatalf("node has %d pulls and %d waiting fetches", len(target.pulls), len(target.speculativeFetches.waiting))
 	}
 }
 
@@ -200,15 +200,15 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		c := newClusterOf(t, seedCluster.fixture)
 		c.nodes[3].isStopped = true
-		victim := c.nodes[1]
+		target := c.nodes[1]
 		for range 3 { // The message meets a bundle pull and a shard pull.
-			c.requireFor(600*time.Millisecond, s, c.getAllValidators(), false, victim)
-			victim.HandleMessage(3, message)
+			c.requireFor(600*time.Millisecond, s, c.getAllValidators(), false, target)
+			target.HandleMessage(3, message)
 		}
 		c.nodes[0].pushSubmission(s)
-		victim.expectComplete(s)
-		victim.Release(s.id)
-		c.runFor(victim.evidenceTimeout + sweepInterval)
-		victim.expectIdle()
+		target.expectComplete(s)
+		target.Release(s.id)
+		c.runFor(target.evidenceTimeout + sweepInterval)
+		target.expectIdle()
 	})
 }

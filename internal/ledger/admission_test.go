@@ -35,7 +35,7 @@ func TestMalformedAttemptsAreIgnored(t *testing.T) {
 	}
 	for name, edit := range map[string]func(*pb.Proposal){
 		"version":               func(p *pb.Proposal) { p.Version = 2 },
-		"unknown client":        func(p *pb.Proposal) { p.Client = "stranger" },
+		"unknown client":        func(p *pb.Proposal) { p.Client = "unregistered" },
 		"non-canonical content": func(p *pb.Proposal) { p.Change.Content = "{ }" },
 	} {
 		t.Log(name)
@@ -94,7 +94,7 @@ func TestPendingAttemptsAreLimitedPerIngress(t *testing.T) {
 
 	h.queueVote(everyone, first, newEndorsement(""))
 	h.executeBlock(0)
-	requireEqual(t, "attempt count", h.ledger.CountAttempts(0), 1)
+	requireEqual(t, "attempt count", int(h.ledger.attemptsByIngress[0]), 1)
 	h.admitProposal("d", "d")
 }
 
@@ -140,7 +140,7 @@ func TestAttemptOrderedAgainGetsAliasPosition(t *testing.T) {
 	h.queueVote(newSpan(0, 32), id, newEndorsement(""))
 	h.admitAttempt(0, attempt)
 	requireEqual(t, "position", h.requirePending(id).Position, position)
-	requireEqual(t, "attempt count", h.ledger.CountAttempts(0), 1)
+	requireEqual(t, "attempt count", int(h.ledger.attemptsByIngress[0]), 1)
 	h.queueVote(newSpan(32, 64), id, newEndorsement(""))
 	h.queueEvidence(id)
 	h.requireDecision(h.executeBlock(0), committed, 0)

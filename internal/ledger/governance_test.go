@@ -282,7 +282,7 @@ func (r *randomLoad) drawAction(calibrated map[string]*pb.SignedAction) *pb.Sign
 	return r.draftResolution(uint64(len(r.entries)-1-r.random.IntN(min(len(r.entries), 5))), r.random.IntN(2) == 0)
 }
 
-// TestRandomHistoriesWithGovernance orders actions late, repeatedly and in rival pairs. The harness compares each block
+// TestRandomHistoriesWithGovernance orders actions late, repeatedly and in conflicting pairs. The harness compares each block
 // with a restored ledger and verifies each entry.
 func TestRandomHistoriesWithGovernance(t *testing.T) {
 	fixture := newFixture(16, editParameters(setShortTimeouts))

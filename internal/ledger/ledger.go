@@ -219,9 +219,6 @@ func (l *Ledger) IsAvailable(proposalID signing.Digest) bool {
 // CountPending returns the number of pending proposals.
 func (l *Ledger) CountPending() int { return len(l.pending) }
 
-// CountAttempts returns the number of pending attempts that count against the ingress's max_pending_per_ingress.
-func (l *Ledger) CountAttempts(ingress int) int { return int(l.attemptsByIngress[ingress]) }
-
 // GetTimeMs returns ledger time, which is 0 until more than t validators have had a ballot ordered.
 func (l *Ledger) GetTimeMs() int64 { return l.timeMs }
 

@@ -92,10 +92,10 @@ func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {
 
 func TestSlowLineageIsHeardInBothStages(t *testing.T) {
 	h := newPanelHarness(t)
-	careful := validatorset.New(slices.Collect(h.members.Intersect(firstLineage).All())[:2]...)
-	h.queueVote(h.members.Subtract(careful), h.id, newEndorsement(""))
+	dissenters := validatorset.New(slices.Collect(h.members.Intersect(firstLineage).All())[:2]...)
+	h.queueVote(h.members.Subtract(dissenters), h.id, newEndorsement(""))
 	h.requireWidened(h.runFor(9_000), false)
-	h.queueVote(careful, h.id, newRejection("L1"))
+	h.queueVote(dissenters, h.id, newRejection("L1"))
 	h.requireWidened(h.executeBlock(20), true)
 	h.queueVote(everyone.Subtract(firstLineage), h.id, newEndorsement(""))
 	h.runFor(9_000)

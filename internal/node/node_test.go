@@ -127,10 +127,10 @@ func TestInvalidConfigurationEndsWithItsCause(t *testing.T) {
 		"is not the key of a validator": func(config *node.Config) {
 			config.KeyFile = filepath.Join(deployment.Directory, "clients", "admin.key")
 		},
-		`peers.validator-02 is "x"`: func(config *node.Config) { config.Peers = map[string]string{"validator-02": "x"} },
-		`peers lists "stranger"`:    func(config *node.Config) { config.Peers = map[string]string{"stranger": "127.0.0.1:1"} },
-		"peer_listen: ":             func(config *node.Config) { config.PeerListen = config.APIListen },
-		"open data_directory":       func(config *node.Config) { config.DataDirectory = productionPath },
+		`peers.validator-02 is "x"`:  func(config *node.Config) { config.Peers = map[string]string{"validator-02": "x"} },
+		`peers lists "unregistered"`: func(config *node.Config) { config.Peers = map[string]string{"unregistered": "127.0.0.1:1"} },
+		"peer_listen: ":              func(config *node.Config) { config.PeerListen = config.APIListen },
+		"open data_directory":        func(config *node.Config) { config.DataDirectory = productionPath },
 	} {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(0))
 		require.NoError(t, err)

@@ -17,7 +17,7 @@ import (
 // These tests bound what a behavior costs. TestByzantineLeader and the random runs check that it breaks no promise.
 
 func TestHarmfulLeaderIsReplaced(t *testing.T) {
-	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader, adversary.CensoringLeader, adversary.JunkLeader} {
+	for _, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader, adversary.CensoringLeader, adversary.ForgingLeader} {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 12, byzantineCount: 1})
@@ -68,7 +68,7 @@ func TestCensoringLeadersCannotHideADissent(t *testing.T) {
 				if attack.tenure > 0 {
 					s.startSteadyLoad(200 * time.Millisecond) // Frequent ballots let the steady clock keep up with real time.
 				}
-				victim := s.log.Validators[len(s.log.Validators)-1].GetLineage()
+				target := s.log.Validators[len(s.log.Validators)-1].GetLineage()
 				for offset := range attack.censorCount {
 					leader := s.getLeader(term + offset)
 					leader.setBehaviors(adversary.CensoringLeader)
@@ -81,7 +81,7 @@ func TestCensoringLeadersCannotHideADissent(t *testing.T) {
 				}
 				injection := &simulated.ErrorInjection{}
 				for _, validator := range s.log.Validators {
-					if validator.GetLineage() != victim {
+					if validator.GetLineage() != target {
 						injection.Validators = append(injection.Validators, validator.GetName())
 					}
 				}
@@ -139,7 +139,7 @@ func TestCatchUpDespiteLyingSources(t *testing.T) {
 		s.runFor(2 * time.Second)
 		// A validator asks its successors first.
 		for _, n := range s.nodes[11:13] {
-			n.setBehaviors(adversary.FalseHeights, adversary.JunkTransfer)
+			n.setBehaviors(adversary.FalseHeights, adversary.CorruptTransfer)
 		}
 		s.nodes[10].eraseDisk()
 		s.nodes[10].start()

@@ -123,19 +123,19 @@ func TestLossOfDisksAndObjectStores(t *testing.T) {
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilEvicted(s.nodes)
 		stopLoad()
-		for victims := range slices.Chunk(s.nodes, 2) {
-			survivor, original := s.listOthers(victims)[0], victims[0].readObjects()
-			survivor.runUntilRedundancy(4)
-			restart := applyFault(victims, func(n *node) { n.eraseDisk(); n.eraseBucket() }, (*node).start)
-			survivor.runUntilRedundancy(int32(4 - len(victims)))
+		for targets := range slices.Chunk(s.nodes, 2) {
+			intactNode, original := s.listOthers(targets)[0], targets[0].readObjects()
+			intactNode.runUntilRedundancy(4)
+			restart := applyFault(targets, func(n *node) { n.eraseDisk(); n.eraseBucket() }, (*node).start)
+			intactNode.runUntilRedundancy(int32(4 - len(targets)))
 			restart()
-			for _, n := range victims {
+			for _, n := range targets {
 				n.runUntilRepaired()
 			}
-			restored := victims[0].readObjects()
+			restored := targets[0].readObjects()
 			for _, name := range slices.Sorted(maps.Keys(original)) {
 				if restored[name] != original[name] {
-					s.failf("%v restored %s with other content", victims[0], name)
+					s.failf("%v restored %s with other content", targets[0], name)
 				}
 			}
 		}

@@ -92,7 +92,7 @@ func (s *simulation) stopBuckets(nodes []*node) (restart func()) {
 	return s.trackFault(applyFault(nodes, func(n *node) { n.bucket.isDown = true }, func(n *node) { n.bucket.isDown = false }))
 }
 
-func (f faultInjector) failBuckets() func() { return f.stopBuckets(f.drawVictims()) }
+func (f faultInjector) failBuckets() func() { return f.stopBuckets(f.drawTargets()) }
 
 func (f faultInjector) damageBuckets() func() {
 	return applyFault(f.drawExpendable(), drawElement(f.simulation, []func(*node){(*node).eraseBucket, (*node).corruptObject}), func(*node) {})

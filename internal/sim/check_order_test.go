@@ -168,7 +168,7 @@ func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
 	}
 	store, _ := c.recoverDurableState(p)
 	for _, record := range records {
-		// Rival blocks can have different attempts at one position.
+		// Conflicting blocks can have different attempts at one position.
 		isDurable := slices.ContainsFunc(c.blocksByHeight[record.Position.Height], func(block *proposedBlock) bool {
 			attempts := ledger.DecodeBatch(block.GetPayload()).Attempts
 			if int(record.Position.Offset) >= len(attempts) {

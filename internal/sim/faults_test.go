@@ -159,8 +159,8 @@ func (f faultInjector) startFlood() func() {
 	return end
 }
 
-// drawVictims returns the leader, one node, or any proper subset.
-func (f faultInjector) drawVictims() []*node {
+// drawTargets returns the leader, one node, or any proper subset.
+func (f faultInjector) drawTargets() []*node {
 	switch f.random.IntN(3) {
 	case 0:
 		return []*node{f.getLeader(f.getTerm())}
@@ -209,18 +209,18 @@ func (f faultInjector) delayMessages() func() {
 	return f.setRate("delay", &f.network.delayRate)
 }
 
-func (f faultInjector) splitNetwork() func() { return f.partition(f.drawVictims()) }
+func (f faultInjector) splitNetwork() func() { return f.partition(f.drawTargets()) }
 
-func (f faultInjector) blockOneWay() func() { return f.blockLinks(f.drawVictims(), f.drawVictims()) }
+func (f faultInjector) blockOneWay() func() { return f.blockLinks(f.drawTargets(), f.drawTargets()) }
 
 func (f faultInjector) resetConnections() func() {
-	source := f.drawVictims()[0]
+	source := f.drawTargets()[0]
 	f.tracef("%v: reset connections", source)
-	return applyFault(f.drawVictims(), source.resetConnection, source.resetConnection)
+	return applyFault(f.drawTargets(), source.resetConnection, source.resetConnection)
 }
 
 func (f faultInjector) pauseNodes() func() {
-	return applyFault(f.drawVictims(), func(n *node) { n.setPaused(true) }, func(n *node) { n.setPaused(false) })
+	return applyFault(f.drawTargets(), func(n *node) { n.setPaused(true) }, func(n *node) { n.setPaused(false) })
 }
 
 func (f faultInjector) drawCrash() func(*node) {
@@ -228,7 +228,7 @@ func (f faultInjector) drawCrash() func(*node) {
 }
 
 func (f faultInjector) crashNodes() func() {
-	return applyFault(f.drawVictims(), f.drawCrash(), (*node).start)
+	return applyFault(f.drawTargets(), f.drawCrash(), (*node).start)
 }
 
 func (f faultInjector) cutAllPower() func() {
@@ -237,7 +237,7 @@ func (f faultInjector) cutAllPower() func() {
 
 // crashDuringWrite crashes between two file operations, in half of the cases during recovery from another crash.
 func (f faultInjector) crashDuringWrite() func() {
-	return applyFault(f.drawVictims(), func(n *node) {
+	return applyFault(f.drawTargets(), func(n *node) {
 		crash, restartsFirst := f.drawCrash(), f.drawChance(0.5)
 		if restartsFirst {
 			f.drawCrash()(n)
@@ -259,29 +259,29 @@ func (n *node) fillDisk()   { n.setDiskErrors(syscall.ENOSPC, nil, 1) }
 func (n *node) repairDisk() { n.setDiskErrors(nil, nil, 0) }
 
 func (f faultInjector) fillDisks() func() {
-	return applyFault(drawElement(f.simulation, [][]*node{f.nodes, f.drawVictims()}), (*node).fillDisk, (*node).repairDisk)
+	return applyFault(drawElement(f.simulation, [][]*node{f.nodes, f.drawTargets()}), (*node).fillDisk, (*node).repairDisk)
 }
 
 func (f faultInjector) failDisk() func() {
 	errs := drawElement(f.simulation, [][2]error{{syscall.EIO, nil}, {nil, syscall.EIO}, {syscall.EIO, syscall.EIO}})
 	rate := drawElement(f.simulation, []float64{0.01, 0.05, 0.5})
-	return applyFault(f.drawVictims(), func(n *node) { n.setDiskErrors(errs[0], errs[1], rate) }, (*node).repairDisk)
+	return applyFault(f.drawTargets(), func(n *node) { n.setDiskErrors(errs[0], errs[1], rate) }, (*node).repairDisk)
 }
 
 func (f faultInjector) slowDisk() func() {
 	maximum := drawElement(f.simulation, []time.Duration{50 * time.Millisecond, time.Second})
-	return f.setDelay(f.drawVictims(), "disk latency", maximum, func(n *node) *time.Duration { return &n.diskLatency })
+	return f.setDelay(f.drawTargets(), "disk latency", maximum, func(n *node) *time.Duration { return &n.diskLatency })
 }
 
 // slowJudges can exceed the judge timeout, but not the decision deadline.
 func (f faultInjector) slowJudges() func() {
 	maximum := drawElement(f.simulation, []time.Duration{time.Second, 3 * time.Second, 15 * time.Second})
-	return f.setDelay(f.drawVictims(), "judge latency", maximum, func(n *node) *time.Duration { return &n.judgeLatency })
+	return f.setDelay(f.drawTargets(), "judge latency", maximum, func(n *node) *time.Duration { return &n.judgeLatency })
 }
 
 func (f faultInjector) slowEvidence() func() {
 	maximum := drawElement(f.simulation, []time.Duration{time.Second, 12 * time.Second})
-	return f.setDelay(f.drawVictims(), "evidence delay", maximum, func(n *node) *time.Duration { return &n.evidenceDelay })
+	return f.setDelay(f.drawTargets(), "evidence delay", maximum, func(n *node) *time.Duration { return &n.evidenceDelay })
 }
 
 func (n *node) stepClock(maximum time.Duration) {
@@ -292,7 +292,7 @@ func (n *node) stepClock(maximum time.Duration) {
 // skewClocks leaves the clocks of any nodes a few seconds apart, also after the heal.
 func (f faultInjector) skewClocks() func() {
 	stepClock := func(n *node) { n.stepClock(2 * time.Second) }
-	return applyFault(f.drawVictims(), stepClock, stepClock)
+	return applyFault(f.drawTargets(), stepClock, stepClock)
 }
 
 // jumpClock leaves one clock wrong by up to a year, also after the heal.

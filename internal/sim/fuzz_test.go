@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	nonsenseInterval = 3 * time.Millisecond
-	nonsenseDuration = 3 * time.Second
+	fuzzInterval = 3 * time.Millisecond
+	fuzzDuration = 3 * time.Second
 	// The limits cover all replicas and their simulated disks.
 	maxAllocatedBytes = 2 << 30
 	maxRetainedBytes  = 128 << 20
@@ -39,7 +39,7 @@ func FuzzReplica(f *testing.F) {
 		runtime.GC()
 		runtime.ReadMemStats(&before)
 		s := newTracedSimulation(seed)
-		if err := s.run(func(s *simulation) { sendNonsense(s, material) }); err != nil {
+		if err := s.run(func(s *simulation) { sendFuzzedMessages(s, material) }); err != nil {
 			t.Fatal(err)
 		}
 		runtime.GC()
@@ -51,22 +51,22 @@ func FuzzReplica(f *testing.F) {
 	})
 }
 
-func sendNonsense(s *simulation, material []byte) {
+func sendFuzzedMessages(s *simulation, material []byte) {
 	s.startCluster(committee{validatorCount: 12, byzantineCount: 1})
 	term := s.getTerm()
 	m := &mutator{node: s.getLeader(term + s.random.Uint64N(2)), material: material, latest: map[string]*pb.PeerMessage{}}
 	m.isByzantine = true
 	// A validator that returns with an empty disk makes the cluster use the messages of state transfer.
 	restored := s.getLeader(term + 2)
-	s.runFor(nonsenseDuration)
+	s.runFor(fuzzDuration)
 	restored.eraseDisk()
 	restored.start()
 	for _, n := range s.nodes {
 		n.process.adversary.Attach(recordingHandler{Handler: n.process.replica, mutator: m})
 	}
-	s.startLoad(8, nonsenseDuration)
-	for range nonsenseDuration / nonsenseInterval {
-		s.runFor(nonsenseInterval)
+	s.startLoad(8, fuzzDuration)
+	for range fuzzDuration / fuzzInterval {
+		s.runFor(fuzzInterval)
 		m.sendMutation()
 	}
 	s.getLeader(term + 3).kill()

@@ -45,16 +45,16 @@ func TestCatchUpUnderLoad(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 4})
 				s.startSteadyLoad(20 * time.Millisecond)
-				victim := s.getLeader(s.getTerm())
-				loseData(victim)
+				target := s.getLeader(s.getTerm())
+				loseData(target)
 				missedCount := len(s.checker.entries)
-				victim.blockDelay = 100 * time.Millisecond
-				victim.start()
-				victim.runUntilRepaired()
+				target.blockDelay = 100 * time.Millisecond
+				target.start()
+				target.runUntilRepaired()
 				for _, decision := range s.checker.entries[:missedCount] {
-					isSealed := decision.Index < victim.getArchiveStatus().GetSealedLogSize()
-					if !isSealed && !victim.process.hasShard(victim.process.store, victim.process.epoch.GetEpoch(), decision.Entry.GetDecision().GetEncoding()) {
-						s.failf("%v reports a complete history without the shard of entry %d", victim, decision.Index)
+					isSealed := decision.Index < target.getArchiveStatus().GetSealedLogSize()
+					if !isSealed && !target.process.hasShard(target.process.store, target.process.epoch.GetEpoch(), decision.Entry.GetDecision().GetEncoding()) {
+						s.failf("%v reports a complete history without the shard of entry %d", target, decision.Index)
 					}
 				}
 			})
@@ -105,16 +105,16 @@ func (s *simulation) startWithCorruptNode() *node {
 	s.runFor(time.Second)
 	stopLoad()
 	s.runUntilAnswered()
-	victim := s.nodes[0]
+	target := s.nodes[0]
 	for range 10 {
-		victim.corruptFile()
+		target.corruptFile()
 	}
-	for _, name := range listFiles(victim.disk.files, dataDirectory+"/log") {
+	for _, name := range listFiles(target.disk.files, dataDirectory+"/log") {
 		for range 20 {
-			victim.invertBits(name, 1)
+			target.invertBits(name, 1)
 		}
 	}
-	return victim
+	return target
 }
 
 func TestCorruptRecordsAreNeverServed(t *testing.T) {
@@ -127,11 +127,11 @@ func TestCorruptRecordsAreNeverServed(t *testing.T) {
 // TestScrubRepairsWithoutAReader reads entries and shards only after the scrub has had time for a cycle.
 func TestScrubRepairsWithoutAReader(t *testing.T) {
 	runScenario(t, func(s *simulation) {
-		victim := s.startWithCorruptNode()
+		target := s.startWithCorruptNode()
 		height := uint64(len(s.checker.finalizedIDs))
 		s.runFor(time.Minute)
-		if err := victim.findMissingHistory(len(s.checker.entries), height); err != nil {
-			s.failf("%v has not repaired itself: %v", victim, err)
+		if err := target.findMissingHistory(len(s.checker.entries), height); err != nil {
+			s.failf("%v has not repaired itself: %v", target, err)
 		}
 	})
 }
@@ -159,12 +159,12 @@ func TestPowerLossAtEachWrite(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4})
 		for writeCount := range 80 {
-			victim := s.nodes[writeCount%len(s.nodes)]
+			target := s.nodes[writeCount%len(s.nodes)]
 			s.submit(requestOptions{})
-			victim.disk.writesUntilCrash, victim.disk.crash = writeCount, func() {
+			target.disk.writesUntilCrash, target.disk.crash = writeCount, func() {
 				s.runAfter(0, applyFault(s.nodes, (*node).cutPower, (*node).start))
 			}
-			for victim.disk.crash != nil {
+			for target.disk.crash != nil {
 				s.runFor(10 * time.Millisecond)
 			}
 			s.runUntilAnswered()
@@ -180,11 +180,11 @@ func TestExecutionDuringSnapshotInstallation(t *testing.T) {
 		stopLoad := s.startSteadyLoad(40 * time.Millisecond)
 		s.runFor(3 * time.Second)
 		stopLoad()
-		victim := s.nodes[0] // It saves each snapshot without a delay.
-		victim.diskLatency = 20 * time.Millisecond
-		for victim.blockDelay = 0; victim.blockDelay < 60*time.Millisecond; victim.blockDelay += 2 * time.Millisecond {
-			victim.eraseDisk()
-			victim.start()
+		target := s.nodes[0] // It saves each snapshot without a delay.
+		target.diskLatency = 20 * time.Millisecond
+		for target.blockDelay = 0; target.blockDelay < 60*time.Millisecond; target.blockDelay += 2 * time.Millisecond {
+			target.eraseDisk()
+			target.start()
 			s.runFor(300 * time.Millisecond)
 		}
 	})

@@ -175,14 +175,14 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 		first := s.requests[0]
 		s.runLongOutage(6*time.Minute, 2)
 		s.runFor(10 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
-		victim := s.nodes[0]
+		target := s.nodes[0]
 		// The delay shifts the end of the catch-up against the period of the repair.
-		for victim.blockDelay = 200 * time.Millisecond; victim.blockDelay < 400*time.Millisecond; victim.blockDelay += 50 * time.Millisecond {
-			victim.eraseDisk()
-			victim.start()
+		for target.blockDelay = 200 * time.Millisecond; target.blockDelay < 400*time.Millisecond; target.blockDelay += 50 * time.Millisecond {
+			target.eraseDisk()
+			target.start()
 			for range 40 {
 				first.sendAttempt()
-				s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: victim})
+				s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: target})
 				s.runFor(30 * time.Millisecond)
 			}
 		}

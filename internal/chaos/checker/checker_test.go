@@ -109,7 +109,7 @@ func TestEscalationsInAnOutageAreBoundedByTheProfile(t *testing.T) {
 	}
 }
 
-func TestDoctoredHistoriesAreViolations(t *testing.T) {
+func TestTamperedHistoriesAreViolations(t *testing.T) {
 	addSubmission := func(h *history.History, result history.Result) {
 		h.Submissions = append(h.Submissions, &history.Submission{Key: "new", ProposalID: history.Digest{1}, Result: result})
 	}

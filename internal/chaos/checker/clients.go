@@ -30,10 +30,10 @@ func (c *checker) checkSubmissions() {
 			c.assertTrue(NothingLost, isDecided && decidedID == submission.ProposalID, "proposal %s was confirmed as stored, and has no entry", submission.ProposalID)
 		case history.KeyConflict:
 			c.assertTrue(OneDecisionPerKey, reusedKeys[key] || (isDecided && decidedID != submission.ProposalID),
-				"key %q of client %s got a conflict, and no other proposal has it", key.key, key.client)
+				"key %q of client %s received a conflict, and no other proposal has it", key.key, key.client)
 		case history.TimedOut:
 		default:
-			c.assertTrue(CommitsResume, false, "proposal %s got an error that is not retryable: %s", submission.ProposalID, submission.Error)
+			c.assertTrue(CommitsResume, false, "proposal %s received an error that is not retryable: %s", submission.ProposalID, submission.Error)
 		}
 	}
 }
@@ -42,7 +42,7 @@ func (c *checker) checkDecidedSubmission(submission *history.Submission) {
 	receipt := submission.Receipt
 	if c.assertTrue(Certified, receipt != nil, "proposal %s was decided without a receipt", submission.ProposalID) && c.checkReceipt(receipt) {
 		c.assertTrue(Certified, c.log[receipt.Index].proposalID == submission.ProposalID,
-			"proposal %s got the receipt of entry %d, which decides another proposal", submission.ProposalID, receipt.Index)
+			"proposal %s received the receipt of entry %d, which decides another proposal", submission.ProposalID, receipt.Index)
 	}
 }
 

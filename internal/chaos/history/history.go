@@ -49,9 +49,9 @@ const (
 	Stored Result = "stored"
 	// KeyConflict means that the cluster knows another proposal with the idempotency key.
 	KeyConflict Result = "key-conflict"
-	// TimedOut submissions got only retryable errors, or no answer. They may still be decided.
+	// TimedOut submissions received only retryable errors, or no answer. They may still be decided.
 	TimedOut Result = "timed-out"
-	// Failed submissions got any other final error.
+	// Failed submissions received any other final error.
 	Failed Result = "failed"
 )
 
