@@ -61,6 +61,17 @@ func (f *clusterFlags) callCluster(command *cobra.Command, call func(context.Con
 	return err
 }
 
+// newEntryRunner returns the RunE of a command whose only argument is INDEX|ID.
+func (f *clusterFlags) newEntryRunner(call func(context.Context, *client.Client, entrySelector) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		selector, err := parseEntrySelector(arguments[0])
+		if err != nil {
+			return err
+		}
+		return f.callCluster(command, func(ctx context.Context, cluster *client.Client) error { return call(ctx, cluster, selector) })
+	}
+}
+
 // fetchConfiguration returns the configuration in force, or fails after the timeout.
 func (f *clusterFlags) fetchConfiguration(ctx context.Context, cluster *client.Client) (*genesis.Log, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)

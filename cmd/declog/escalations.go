@@ -105,15 +105,9 @@ func newShowEscalationCommand(app *application) *cobra.Command {
 		Use:   "show INDEX|ID --config C",
 		Short: "Show who dissented, what they cited, and the resolution",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			selector, err := parseEntrySelector(arguments[0])
-			if err != nil {
-				return err
-			}
-			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				return app.showEscalation(ctx, cluster, selector, omitsEvidence)
-			})
-		},
+		RunE: flags.newEntryRunner(func(ctx context.Context, cluster *client.Client, selector entrySelector) error {
+			return app.showEscalation(ctx, cluster, selector, omitsEvidence)
+		}),
 	}
 	flags.addFlags(command, defaultReadTimeout)
 	command.Flags().BoolVar(&omitsEvidence, "no-evidence", false, "do not fetch the evidence, and print no excerpts")

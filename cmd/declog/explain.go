@@ -22,15 +22,9 @@ func newExplainCommand(app *application) *cobra.Command {
 		Use:   "explain INDEX|ID --config C",
 		Short: "Explain a decision: its votes, the evidence that they cite, and the rules of that time",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			selector, err := parseEntrySelector(arguments[0])
-			if err != nil {
-				return err
-			}
-			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				return app.explainEntry(ctx, cluster, selector, omitsEvidence)
-			})
-		},
+		RunE: flags.newEntryRunner(func(ctx context.Context, cluster *client.Client, selector entrySelector) error {
+			return app.explainEntry(ctx, cluster, selector, omitsEvidence)
+		}),
 	}
 	flags.addFlags(command, defaultReadTimeout)
 	command.Flags().BoolVar(&omitsEvidence, "no-evidence", false, "do not fetch the evidence, and print no excerpts")

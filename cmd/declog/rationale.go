@@ -31,15 +31,7 @@ func newRationaleCommand(app *application) *cobra.Command {
 		Short: "Print the free text that judges gave with their votes",
 		Long:  "Print the free text that judges gave with their votes. It is verified against the signed ballots, but never decides anything.",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			selector, err := parseEntrySelector(arguments[0])
-			if err != nil {
-				return err
-			}
-			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				return app.printRationales(ctx, cluster, selector)
-			})
-		},
+		RunE:  flags.newEntryRunner(app.printRationales),
 	}
 	flags.addFlags(command, defaultReadTimeout)
 	return command
