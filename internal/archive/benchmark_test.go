@@ -105,9 +105,6 @@ func BenchmarkHistory(b *testing.B) {
 		start := getProcessTime(b)
 		c.appendBlocks(measuredBlocks, maxLagBlocks)
 		appendTime := (getProcessTime(b) - start) / (measuredBlocks * attemptsPerBlock)
-		for _, running := range c.nodes { // The earlier stops have filled the cache with their reads.
-			running.service.caches.headers.Purge()
-		}
 		heap := measureHeap()
 		restartTimes := []time.Duration{n.restart(), n.restart(), n.restart()}
 		slices.Sort(restartTimes)
