@@ -38,15 +38,15 @@ func RunChecks(ctx context.Context, config node.Config, peerTimeout time.Duratio
 	if err != nil {
 		return []Result{newResult("configuration", StatusFail, "%v", err)}
 	}
-	ports, closePorts := openPorts(config, identity)
-	defer closePorts()
-	return slices.Concat(
+	local := slices.Concat(
 		[]Result{describeIdentity(identity), checkKeyFile(config.KeyFile)},
 		checkDisk(config, identity.Log.Parameters),
 		checkJudge(ctx, config, identity),
-		ports,
-		checkPeers(ctx, identity, peerTimeout),
 	)
+	// The ports open only now, because a peer stops listening soon after all hosts have answered it.
+	ports, closePorts := openPorts(config, identity)
+	defer closePorts()
+	return slices.Concat(local, ports, checkPeers(ctx, identity, peerTimeout))
 }
 
 func describeIdentity(identity *node.Identity) Result {
