@@ -14,6 +14,7 @@ var (
 	ErrResolution   = errors.New("operators approved the change, not the validators")
 	ErrSimulation   = errors.New("log is a simulation")
 	ErrExpired      = errors.New("execute-by time has passed")
+	ErrRetiredEpoch = errors.New("checkpoint is signed by a retired committee")
 )
 
 // GateOptions widen what authorizes a change. The zero value accepts only a commit in a log with real judges.
@@ -33,6 +34,10 @@ func (v *Verifier) AuthorizeChange(certificate *pb.Certificate, change *pb.Chang
 	}
 	if err := decision.CheckChange(change); err != nil {
 		return nil, err
+	}
+	// Retired keys can sign any entry with any ledger time.
+	if epoch, latest := certificate.GetCheckpoint().GetHeader().GetEpoch(), v.GetLatestEpoch().GetEpoch(); epoch < latest {
+		return decision, fmt.Errorf("%w: its epoch is %d, expected %d; fetch the certificate again", ErrRetiredEpoch, epoch, latest)
 	}
 	return decision, decision.CheckExecutable(options, now)
 }

@@ -64,3 +64,22 @@ func TestGateAcceptsResolutionsAndSimulationsOnlyByChoice(t *testing.T) {
 		}
 	}
 }
+
+// The forged checkpoint is small enough to be a prefix of its epoch, so VerifyCertificate cannot refute it.
+func TestGateRefusesACheckpointOfRetiredKeys(t *testing.T) {
+	first := genesistest.New(4, signing.Ed25519Verifier{})
+	second, _ := first.ReplaceValidator(0, 4, 1000)
+	forger, verifier := newBuilder(t, first, workload.Valid), New(second.Log)
+	receipt := forger.buildReceipt()
+	authorize := func() error {
+		_, err := verifier.AuthorizeChange(receipt, forger.labelled.Change, GateOptions{AllowSimulation: true}, time.UnixMilli(testTimeMs))
+		return err
+	}
+	if err := authorize(); !errors.Is(err, ErrRetiredEpoch) {
+		t.Errorf("error is %v, expected %v", err, ErrRetiredEpoch)
+	}
+	receipt = recertify(receipt, second)
+	if err := authorize(); err != nil {
+		t.Errorf("the same entry under a checkpoint of the current epoch gives %v", err)
+	}
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,9 +16,9 @@ import (
 )
 
 type gateCommand struct {
-	genesisPath, proposalPath string
-	plan                      planFlags
-	options                   verify.GateOptions
+	genesisPath, trustedPath, proposalPath string
+	plan                                   planFlags
+	options                                verify.GateOptions
 }
 
 func newGateCommand(app *application) *cobra.Command {
@@ -35,6 +36,7 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 	gate.plan.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&gate.genesisPath, "genesis", "", "genesis `FILE` of the log")
+	flags.StringVar(&gate.trustedPath, "trusted-receipt", "", "any receipt `FILE` from after the latest membership change; retired keys then authorize nothing")
 	flags.StringVar(&gate.proposalPath, "proposal", "", "proposal `FILE` with the change to be applied; its evidence is not read")
 	flags.BoolVar(&gate.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that the operators approved")
 	flags.BoolVar(&gate.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
@@ -45,11 +47,10 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 }
 
 func (g *gateCommand) run(app *application, arguments []string) error {
-	log, err := genesis.ReadFile(g.genesisPath)
+	verifier, err := g.loadVerifier()
 	if err != nil {
 		return err
 	}
-	verifier := verify.New(log)
 	var reports []changeReport
 	var failures []error
 	if g.plan.path == "" {
@@ -70,6 +71,26 @@ func (g *gateCommand) run(app *application, arguments []string) error {
 		}
 	}
 	return app.finishReport(reports, failures, "passed")
+}
+
+// loadVerifier returns a verifier that knows the epochs of the trusted receipt.
+func (g *gateCommand) loadVerifier() (*verify.Verifier, error) {
+	log, err := genesis.ReadFile(g.genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	verifier := verify.New(log)
+	if g.trustedPath == "" {
+		return verifier, nil
+	}
+	receipt, err := verify.ReadCertificateFile(g.trustedPath)
+	if err == nil {
+		_, err = verifier.VerifyCertificate(receipt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--trusted-receipt %s: %w", g.trustedPath, err)
+	}
+	return verifier, nil
 }
 
 // checkChange completes report, and returns nil if the certificate at path authorizes change.
