@@ -8,6 +8,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -22,6 +23,8 @@ type Client struct {
 	log      *genesis.Log
 	verifier *verify.Verifier
 	pool     *pool
+	// knownLogSize covers every entry that the client has verified.
+	knownLogSize *atomic.Uint64
 }
 
 // Counters count events since New, for a client and those that WithIdentity derived from it.
@@ -65,7 +68,7 @@ func New(log *genesis.Log, name string, key signing.PrivateKey, endpoints []stri
 	if err != nil {
 		return nil, err
 	}
-	return &Client{name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool}, nil
+	return &Client{name: name, key: key, log: log.GetRoot(), verifier: verifier, pool: pool, knownLogSize: new(atomic.Uint64)}, nil
 }
 
 // WithIdentity returns a client that signs proposals as another registered client. It shares the connections of c,

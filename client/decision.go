@@ -21,13 +21,15 @@ const (
 
 // GetByIndex returns the decision at index, or ErrNotFound if the log is shorter.
 func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision, error) {
-	return c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}}, baseHedgeDelay)
+	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: index}, KnownLogSize: c.knownLogSize.Load()}
+	return c.fetchDecision(ctx, request, baseHedgeDelay)
 }
 
 // GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
 // For a proposal outside the hot window it searches the archive, in a time proportional to history.
 func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
-	decision, err := c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID)}, baseHedgeDelay)
+	request := &pb.GetDecisionRequest{Selector: selectProposal(proposalID), KnownLogSize: c.knownLogSize.Load()}
+	decision, err := c.fetchDecision(ctx, request, baseHedgeDelay)
 	if errors.Is(err, ErrNotFound) {
 		for decision, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0) {
 			return decision, err
@@ -115,7 +117,14 @@ func (c *Client) verifyCertificate(certificate *pb.Certificate) (*verify.Decisio
 	if err != nil {
 		return nil, newVerificationError("%w", err)
 	}
+	c.raiseKnownLogSize(decision.Index + 1)
 	return decision, nil
+}
+
+func (c *Client) raiseKnownLogSize(logSize uint64) {
+	for known := c.knownLogSize.Load(); known < logSize && !c.knownLogSize.CompareAndSwap(known, logSize); {
+		known = c.knownLogSize.Load()
+	}
 }
 
 func (c *Client) verifyProposalCertificate(certificate *pb.Certificate, proposalID signing.Digest) (*verify.Decision, error) {

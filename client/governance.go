@@ -61,8 +61,9 @@ func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*ve
 
 // GetResolution returns the entry that resolves the escalation at the given index, or ErrNotFound.
 func (c *Client) GetResolution(ctx context.Context, escalationIndex uint64) (*verify.Decision, error) {
+	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ResolutionOf{ResolutionOf: escalationIndex}, KnownLogSize: c.knownLogSize.Load()}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.service.GetDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ResolutionOf{ResolutionOf: escalationIndex}})
+		response, err := target.service.GetDecision(ctx, request)
 		if err != nil {
 			return nil, err
 		}

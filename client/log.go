@@ -196,6 +196,9 @@ func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, e
 		if err != nil {
 			return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
 		}
+		if len(decisions) > 0 {
+			c.raiseKnownLogSize(position.nextIndex + uint64(len(decisions)))
+		}
 		return logPage{source: target, checkpoint: response.GetCheckpoint().GetHeader().GetCheckpoint(), decisions: decisions}, nil
 	}
 	return execute(ctx, c.pool, operation[logPage]{send: send, hedgeDelay: pollTime + baseHedgeDelay, first: request.source, avoided: request.avoided})

@@ -140,6 +140,8 @@ func (l *mockLog) GetDecision(_ context.Context, request *pb.GetDecisionRequest)
 	switch {
 	case index >= 0 && index < size:
 		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_DECIDED, Certificate: l.buildReceipt(uint64(index))}, nil
+	case uint64(size) < request.GetKnownLogSize():
+		return nil, newMockError(connect.CodeUnavailable)
 	case state != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED:
 		return &pb.GetDecisionResponse{State: state}, nil
 	default:

@@ -64,6 +64,23 @@ func TestGetBindsTheCertificateToTheRequest(t *testing.T) {
 	}
 }
 
+func TestGetFindsASubmittedDecisionDespiteStaleValidators(t *testing.T) {
+	t.Parallel()
+	ctx, staleLog := newContext(t, testTimeout), newMockLog()
+	answerFromStaleLog := func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+		if read, isRead := request.(*pb.GetDecisionRequest); isRead {
+			return staleLog.GetDecision(ctx, read)
+		}
+		return nil, newMockError(connect.CodeUnavailable)
+	}
+	c, _ := startCluster(t, newMockLog(), answerFromStaleLog, answerFromStaleLog, answerFromStaleLog, answerHonestly)
+	decision := require.Value(c.Submit(ctx, newRequest("a")))
+	_, err := c.GetByIndex(ctx, decision.Index)
+	require.NoError(t, err)
+	_, err = c.GetByID(ctx, decision.ProposalID)
+	require.NoError(t, err)
+}
+
 func TestGetDistinguishesPendingFromUnknown(t *testing.T) {
 	t.Parallel()
 	ctx, shared := newContext(t, testTimeout), newMockLog()

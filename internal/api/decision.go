@@ -15,7 +15,28 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// maxLagWaitMs is how long a validator waits for its log to reach known_log_size. It is below the client's hedge delay.
+const maxLagWaitMs = 500
+
 func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	knownLogSize := request.GetKnownLogSize()
+	_, view, err := getView(s.config)
+	isLagging := err == nil && getLogSize(view) < knownLogSize
+	response, err := s.findDecision(ctx, request)
+	isAbsent := connect.CodeOf(err) == connect.CodeNotFound || err == nil && response.GetCertificate() == nil
+	if !isLagging || !isAbsent {
+		return response, err
+	}
+	if _, view, err = waitForLogSize(ctx, s.config, knownLogSize, maxLagWaitMs); err != nil {
+		return nil, err
+	}
+	if getLogSize(view) < knownLogSize {
+		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its log has %d entries, known_log_size is %d", getLogSize(view), knownLogSize)
+	}
+	return s.findDecision(ctx, request)
+}
+
+func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
 	client := getCaller(ctx).client
 	isReader := client.HasRole(pb.Role_ROLE_READER)
 	if request.GetFull() && !isReader {

@@ -181,6 +181,30 @@ func TestPendingProposalIsDecidedWithoutItsClient(t *testing.T) {
 	}
 }
 
+func TestValidatorBehindTheReaderClaimsNoAbsence(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	decision := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	service := connectAs(t, "reader", c.endpoints[0])
+	for _, test := range []struct {
+		index, knownLogSize uint64
+		expected            connect.Code // 0 for a certificate
+	}{
+		{decision.Index, 1, 0},
+		{decision.Index, 2, 0},
+		{1, 1, connect.CodeNotFound},
+		{1, 2, connect.CodeUnavailable},
+	} {
+		request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: test.index}, KnownLogSize: test.knownLogSize}
+		if test.expected == 0 {
+			request.WaitMs = 30_000
+		}
+		if _, err := service.GetDecision(c.ctx, request); (err == nil) != (test.expected == 0) || err != nil && connect.CodeOf(err) != test.expected {
+			t.Errorf("request %v returned %v, expected code %v", request, err, test.expected)
+		}
+	}
+}
+
 func TestOverloadIsRetryable(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

@@ -378,7 +378,10 @@ type GetDecisionRequest struct {
 	// Add the signed ballots and the evidence to the receipt.
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	// How long to wait for the entry if it does not exist yet; at most 30,000.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A log size that the caller has verified. A validator with a shorter log answers unavailable instead of
+	// pending or not found, so a caller never misses an entry that it has seen.
+	KnownLogSize  uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +460,13 @@ func (x *GetDecisionRequest) GetFull() bool {
 func (x *GetDecisionRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *GetDecisionRequest) GetKnownLogSize() uint64 {
+	if x != nil {
+		return x.KnownLogSize
 	}
 	return 0
 }
@@ -1668,14 +1678,15 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
-	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xaf\x01\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xd5\x01\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
 	"proposalId\x12%\n" +
 	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12$\n" +
+	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSizeB\n" +
 	"\n" +
 	"\bselector\"\x7f\n" +
 	"\x13GetDecisionResponse\x12.\n" +
