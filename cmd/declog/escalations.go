@@ -19,7 +19,7 @@ import (
 )
 
 func newEscalationsCommand(app *application) *cobra.Command {
-	return newCommandGroup("escalations", "List, inspect and resolve escalated proposals",
+	return newParentCommand("escalations", "List, inspect and resolve escalated proposals",
 		"A resolution is an entry of its own that m of the n operators sign. The escalated entry stays escalated.",
 		newListEscalationsCommand(app), newShowEscalationCommand(app), newResolveCommand(app))
 }

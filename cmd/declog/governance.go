@@ -14,21 +14,11 @@ import (
 )
 
 func newGovernanceCommand(app *application) *cobra.Command {
-	return newCommandGroup("governance", "Change profiles, policies and keys, or suspend a domain",
+	return newParentCommand("governance", "Change profiles, policies and keys, or suspend a domain",
 		`Each governance action is a log entry that m of the n operators sign; one operator can suspend.
 With the keys at hand, use apply. Otherwise use draft, pass the file to each operator for show and sign, then submit.`,
 		newGovernanceStatusCommand(app), newChangeCommand(app, "apply"), newChangeCommand(app, "draft"),
 		newShowDraftCommand(app), newSignDraftCommand(app), newSubmitDraftCommand(app), newSuspendCommand(app))
-}
-
-// newCommandGroup returns a command for which a missing or unknown subcommand is a usage error.
-func newCommandGroup(name, summary, description string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: summary, Long: description, Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return newUsageError("expected a subcommand") },
-	}
-	group.AddCommand(subcommands...)
-	return group
 }
 
 // actionFlags are the flags of the commands that make an action, and either submit it or write it as a draft.
@@ -55,7 +45,11 @@ func (f *actionFlags) addFlags(command *cobra.Command, canSubmit, canDraft bool)
 		targets = append(targets, "output")
 		flags.StringVar(&f.draftPath, "output", "", "write a draft to `FILE` for the operators to sign, and submit nothing")
 	}
-	command.MarkFlagsOneRequired(targets...)
+	if len(targets) == 1 {
+		cobra.CheckErr(command.MarkFlagRequired(targets[0]))
+	} else {
+		command.MarkFlagsOneRequired(targets...)
+	}
 }
 
 // runAction drafts an action for the state in force, signs it with the keys, and submits it or writes the draft.

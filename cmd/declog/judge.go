@@ -16,14 +16,8 @@ import (
 )
 
 func newJudgeCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "judge",
-		Short: "Test an agent, or collect the votes of a cluster's judges for calibration",
-		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return newUsageError("expected the subcommand check or collect") },
-	}
-	command.AddCommand(newJudgeCheckCommand(app), newJudgeCollectCommand(app))
-	return command
+	return newParentCommand("judge", "Test an agent, or collect the votes of a cluster's judges for calibration", "",
+		newJudgeCheckCommand(app), newJudgeCollectCommand(app))
 }
 
 func newJudgeCheckCommand(app *application) *cobra.Command {

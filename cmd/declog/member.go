@@ -22,7 +22,7 @@ const (
 )
 
 func newMemberCommand(app *application) *cobra.Command {
-	return newCommandGroup("member", "Add, replace or remove validators, or rotate their keys",
+	return newParentCommand("member", "Add, replace or remove validators, or rotate their keys",
 		`The owner of a new key runs prepare. Operators pass the file to 'declog governance' with --member, and name
 departing validators with --remove-member. Keep those running until handover succeeds.`,
 		newPrepareMemberCommand(app), newHandoverCommand(app), newSimulateMemberCommand(app))

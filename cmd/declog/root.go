@@ -50,53 +50,6 @@ type application struct {
 	stderr     io.Writer
 }
 
-func newRootCommand(app *application) *cobra.Command {
-	root := &cobra.Command{
-		Use:           "declog",
-		Short:         "A replicated decision log for infrastructure changes that AI validators approve",
-		SilenceErrors: true,
-		SilenceUsage:  true,
-	}
-	root.PersistentFlags().BoolVar(&app.jsonOutput, "json", false, "print JSON")
-	root.AddCommand(
-		newPlanCommand(app),
-		newSubmitCommand(app),
-		newGetCommand(app),
-		newLogCommand(app),
-		newSearchCommand(app),
-		newExplainCommand(app),
-		newRecountCommand(app),
-		newAuditCommand(app),
-		newEvidenceCommand(app),
-		newRationaleCommand(app),
-		newStatusCommand(app),
-		newUICommand(app),
-		newVerifyCommand(app),
-		newGateCommand(app),
-		newAttestCommand(app),
-		newGovernanceCommand(app),
-		newEscalationsCommand(app),
-		newCanaryCommand(app),
-		newLabelCommand(app),
-		newKeygenCommand(app),
-		newMemberCommand(app),
-		newCapacityCommand(app),
-		newBenchCommand(app),
-		newChaosCommand(app),
-		newEvaluateCommand(app),
-		newCalibrateCommand(app),
-		newJudgeCommand(app),
-		newDemoCommand(app),
-		newDevCommand(app),
-		newInitCommand(app),
-		newGenesisCommand(app),
-		newPreflightCommand(app),
-		newNodeCommand(app),
-		newVersionCommand(app),
-	)
-	return root
-}
-
 // run executes one command line and returns its exit code. ctx is cancelled by SIGINT and SIGTERM.
 func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	app := &application{stdout: stdout, stderr: stderr}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -38,7 +39,8 @@ func ReadMessage(path string, message proto.Message) error {
 		unmarshal = prototext.Unmarshal
 	}
 	if err := unmarshal(content, message); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
+		// The library puts a no-break space into its errors in some builds.
+		return fmt.Errorf("parse %s: %s", path, strings.ReplaceAll(err.Error(), "\u00a0", " "))
 	}
 	return nil
 }
