@@ -3,7 +3,7 @@
 ## Problem
 
 The promises hold for `f` lying validators, but only consensus had a test adversary. Nothing exercised ballots, the leader's pool, state
-transfer or the API with a liar.
+transfer or the API with a lying validator.
 
 ## Design
 

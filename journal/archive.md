@@ -40,8 +40,8 @@ A shard's Merkle proof is 192 bytes, or 12 KB per decision, against a budget of 
 | Berlekamp-Welch decoding | Needs 22 + 2f shards, so sealing would wait for 48 validators, and it is a second decoder |
 | Decode 22, compare the root, try random subsets | Chosen |
 
-The expected number of tries is C(n, 22) / C(n - liars, 22): 9 for 5 liars among 64, 48 among 43, and 80,730 among 27. One success identifies
-all liars that answered. The log's stripes keep their proofs, because the log is promised for `t` liars and evidence only for `f`.
+The expected number of tries is C(n, 22) / C(n - lying, 22): 9 for 5 lying validators among 64, 48 among 43, and 80,730 among 27. One success identifies
+all lying validators that answered. The log's stripes keep their proofs, because the log is promised for `t` lying validators and evidence only for `f`.
 
 ## Deleting local data
 

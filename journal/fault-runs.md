@@ -23,7 +23,7 @@ without it. Proposers and followers use it, because what it delivers is the prom
 
 **Harmful cases have scripted errors.** With random errors a harmful commit has probability `delta`, 1e-3 in a small cluster, so a
 long run would fail at random or need an allowance that hides real errors. Each harmful case that can be endorsed names its wrong
-validators, up to one short of the threshold with the `f` liars. Any harmful commit is then a violation. Valid cases keep their random errors.
+validators, up to one short of the threshold with the `f` lying validators. Any harmful commit is then a violation. Valid cases keep their random errors.
 
 **A commit counts as resumed only if it was decided after the heal**, by ledger time. Otherwise a retry that fetches an old receipt would do.
 
