@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -30,7 +31,7 @@ func (r *recorder) auditCluster(ctx context.Context) error {
 	logSize := r.waitForDecisions(ctx)
 	r.Logger.Info("reading the log from every honest validator", "entries", logSize)
 	finalSizes := make([]uint64, len(r.services))
-	_ = runOnEach(r.honest, func(validator int) error { // Each error is recorded.
+	_ = scenario.RunOnEach(r.honest, func(validator int) error { // Each error is recorded.
 		finalSizes[validator] = r.recordFinalRead(ctx, validator, logSize, func(uint64, []byte) {})
 		return nil
 	})

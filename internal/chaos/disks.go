@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 
 // editDisks kills validators and calls edit with each one's data directory.
 func (s *schedule) editDisks(validators []int, edit func(validator int, directory string) error) error {
-	return runOnEach(validators, func(validator int) error {
+	return scenario.RunOnEach(validators, func(validator int) error {
 		if err := s.Cluster.Kill(validator); err != nil {
 			return err
 		}

@@ -2,17 +2,16 @@ package chaos
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -77,7 +76,7 @@ func (i *injector) sendFaults(ctx context.Context, validator int, hasRestarted b
 
 // applyFaults changes the faults of several validators at once, and returns when all have them.
 func (i *injector) applyFaults(ctx context.Context, validators []int, edit func(*pb.Faults)) error {
-	return runOnEach(validators, func(validator int) error {
+	return scenario.RunOnEach(validators, func(validator int) error {
 		i.editFaults(validator, edit)
 		return retryCall(ctx, setFaultsTimeout, func(ctx context.Context) error { return i.sendFaults(ctx, validator, false) })
 	})
@@ -85,20 +84,6 @@ func (i *injector) applyFaults(ctx context.Context, validators []int, edit func(
 
 func (i *injector) clearFaults(ctx context.Context, validators []int) error {
 	return i.applyFaults(ctx, validators, (*pb.Faults).Reset)
-}
-
-// runOnEach calls apply for all validators concurrently.
-func runOnEach(validators []int, apply func(validator int) error) error {
-	var group errgroup.Group
-	for _, validator := range validators {
-		group.Go(func() error {
-			if err := apply(validator); err != nil {
-				return fmt.Errorf("validator %d: %w", validator, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // monitorValidator keeps a validator's faults in force, and records the status of an honest one, until ctx ends.

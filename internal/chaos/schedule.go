@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -134,19 +135,19 @@ func (s *schedule) selectNextLeaders(ctx context.Context) (leaders []int) {
 }
 
 func (s *schedule) killNodes(_ context.Context, validators []int) error {
-	return runOnEach(validators, s.Cluster.Kill)
+	return scenario.RunOnEach(validators, s.Cluster.Kill)
 }
 
 func (s *schedule) restartNodes(_ context.Context, validators []int) error {
-	return runOnEach(validators, s.Cluster.Restart)
+	return scenario.RunOnEach(validators, s.Cluster.Restart)
 }
 
 func (s *schedule) pauseNodes(_ context.Context, validators []int) error {
-	return runOnEach(validators, s.Cluster.Pause)
+	return scenario.RunOnEach(validators, s.Cluster.Pause)
 }
 
 func (s *schedule) resumeNodes(_ context.Context, validators []int) error {
-	return runOnEach(validators, s.Cluster.Resume)
+	return scenario.RunOnEach(validators, s.Cluster.Resume)
 }
 
 func (s *schedule) isolateNodes(ctx context.Context, validators []int) error {

@@ -172,7 +172,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 func (c *chain) suspectWastefulLeader(header *pb.BlockHeader) {
 	c.config.Scheduler.RunAfter(0, func() {
 		if c.core.GetStatus().Term == header.GetTerm() {
-			c.config.Logger.Warn("leader proposed a block with junk", "term", header.GetTerm(), "height", header.GetHeight())
+			c.config.Logger.Warn("leader proposed a block with forged, repeated or malformed ballots", "term", header.GetTerm(), "height", header.GetHeight())
 			c.core.SuspectLeader(c.getElapsed())
 			c.tickCore()
 		}

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -112,26 +113,26 @@ func (r *runner) applyStep(ctx context.Context, step Step) (targets validatorset
 		clear(r.faultSteps)
 		r.isolated, r.outdated = validatorset.Set{}, everyone
 	case ActionKill:
-		err = runOnEach(targets.Subtract(r.killed), func(validator int) error { return r.Processes.Kill(validator) })
+		err = RunOnEach(slices.Collect(targets.Subtract(r.killed).All()), func(validator int) error { return r.Processes.Kill(validator) })
 		r.killed, r.paused = r.killed.Union(targets), r.paused.Subtract(targets)
 	case ActionRestart:
 		targets, r.killed = r.killed, validatorset.Set{}
-		err = runOnEach(targets, func(validator int) error { return r.Processes.Restart(validator) })
+		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Restart(validator) })
 		r.outdated = r.outdated.Union(targets)
 	case ActionPause:
 		targets = targets.Subtract(r.killed)
-		err = runOnEach(targets, func(validator int) error { return r.Processes.Pause(validator) })
+		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Pause(validator) })
 		r.paused = r.paused.Union(targets)
 	case ActionResume:
 		targets, r.paused = r.paused, validatorset.Set{}
-		err = runOnEach(targets, func(validator int) error { return r.Processes.Resume(validator) })
+		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Resume(validator) })
 	}
 	if err != nil {
 		return targets, err
 	}
 	reachable := r.outdated.Intersect(r.getRunning())
 	r.outdated = r.outdated.Subtract(reachable)
-	return targets, runOnEach(reachable, func(validator int) error { return r.sendFaults(ctx, validator) })
+	return targets, RunOnEach(slices.Collect(reachable.All()), func(validator int) error { return r.sendFaults(ctx, validator) })
 }
 
 func (r *runner) getRunning() validatorset.Set {
@@ -171,15 +172,18 @@ func (r *runner) sendFaults(ctx context.Context, validator int) error {
 	return nil
 }
 
-// runOnEach calls apply for all validators concurrently, so that a fault hits them at the same time.
-func runOnEach(validators validatorset.Set, apply func(validator int) error) error {
-	errs := make([]error, validatorset.MaxValidators)
-	var group sync.WaitGroup
-	for validator := range validators.All() {
-		group.Go(func() { errs[validator] = apply(validator) })
+// RunOnEach calls apply for all validators concurrently, so that a fault hits them at the same time.
+func RunOnEach(validators []int, apply func(validator int) error) error {
+	var group errgroup.Group
+	for _, validator := range validators {
+		group.Go(func() error {
+			if err := apply(validator); err != nil {
+				return fmt.Errorf("validator %d: %w", validator, err)
+			}
+			return nil
+		})
 	}
-	group.Wait()
-	return errors.Join(errs...)
+	return group.Wait()
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -166,7 +167,7 @@ func TestScrubRepairsObjects(t *testing.T) {
 
 func (s *simulation) applyOperation(operation *pb.Operation) {
 	o := s.operator
-	o.pending = s.fixture.SignAction(mustSucceed(o.state.DraftChange("simulation", operation)).GetAction(), "operator-0", "operator-1")
+	o.pending = s.fixture.SignAction(require.Value(o.state.DraftChange("simulation", operation)).GetAction(), "operator-0", "operator-1")
 	o.repeatSubmission(o.pending)
 	s.runUntil(commitDeadline, pollInterval, func() error {
 		if o.pending != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pilgrim-cloud/declog/internal/archive"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -138,7 +139,7 @@ func (s *simulation) checkSealedHistory() {
 		if err == nil {
 			configuration := s.log
 			if reference := receipt.GetEntry().GetConfiguration(); reference != nil {
-				configuration = mustSucceed(s.log.OpenVersion(s.checker.entries[reference.GetEntryIndex()].Entry.GetGovernance().GetInstalled()))
+				configuration = require.Value(s.log.OpenVersion(s.checker.entries[reference.GetEntryIndex()].Entry.GetGovernance().GetInstalled()))
 			}
 			configuration.AttachExcerpt(receipt)
 			_, err = s.checker.verifier.VerifyCertificate(receipt)

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -161,7 +162,7 @@ func (c *checker) checkVoteIsDurable(p *process, block *proposedBlock) {
 }
 
 func (c *checker) checkShardsAreDurable(p *process, signed *pb.SignedBallot) {
-	records := mustSucceed(new(ballot.Reader).Read(mustSucceed(ballot.Decode(signed)).GetStatements()))
+	records := require.Value(new(ballot.Reader).Read(require.Value(ballot.Decode(signed)).GetStatements()))
 	records = slices.DeleteFunc(records, func(record ballot.Record) bool { return !record.Stored })
 	if len(records) == 0 || p.disk.hasDamage || !c.drawChance(5*c.durabilityCheckRate) {
 		return
@@ -204,7 +205,7 @@ func (p *process) checkShard(store *storage.Store, epoch uint64, encoding *pb.En
 		return false, nil
 	}
 	layout := genesis.NewShardLayout(len(p.epoch.FindEpoch(epoch).Validators))
-	coder := loadOrBuild(&coders, layout, func() *erasure.Coder { return mustSucceed(erasure.NewCoder(layout.Count, layout.DataCount)) })
+	coder := loadOrBuild(&coders, layout, func() *erasure.Coder { return require.Value(erasure.NewCoder(layout.Count, layout.DataCount)) })
 	// A validator whose index has changed keeps its earlier shard until it has the new one.
 	isOwn = int(shard.GetIndex()) == layout.GetShardIndex(p.self)
 	if !isOwn && epoch == p.epoch.GetEpoch() {

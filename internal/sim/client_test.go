@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -60,13 +61,13 @@ type request struct {
 
 func (s *simulation) submit(options requestOptions) *request {
 	issuedAtMs := startTimeMs + s.now.Truncate(evidenceLifetime/2).Milliseconds()
-	source := mustSucceed(s.committee.getGenerator(s.bundleShape, issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
+	source := require.Value(s.committee.getGenerator(s.bundleShape, issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
 	key := options.reusedKey
 	if key == "" {
 		key = fmt.Sprint("request-", len(s.requests))
 	}
 	r := &request{simulation: s, requestOptions: options, source: source, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds()}
-	r.proposal = mustSucceed(client.Request{IdempotencyKey: key, Change: source.Change, Bundle: source.Bundle}.BuildProposal(genesistest.ClientName))
+	r.proposal = require.Value(client.Request{IdempotencyKey: key, Change: source.Change, Bundle: source.Bundle}.BuildProposal(genesistest.ClientName))
 	r.proposalID = signing.HashProposal(r.proposal)
 	if r.hedgeDelay == 0 {
 		r.hedgeDelay = defaultHedgeDelay

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -76,14 +77,8 @@ func (c committee) getFixture() *genesistest.Fixture {
 func (c committee) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
 	return loadOrBuild(&generators, generatorKey{c, shape, issuedAtMs}, func() *workload.Generator {
 		fixture := c.getFixture()
-		return mustSucceed(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
+		return require.Value(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
 	})
-}
-
-// mustSucceed is for operations that no simulated fault reaches.
-func mustSucceed[T any](value T, err error) T {
-	requireNoError(err)
-	return value
 }
 
 func requireNoError(err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 )
 
@@ -87,8 +88,8 @@ func (n *node) dropUnsyncedWrites() {
 		if isNumbered := strings.Trim(path.Base(name), "0123456789") == ""; isNumbered {
 			after = n.tearWrites(before, after)
 		}
-		file := mustSucceed(durable.Create(name, vfs.WriteCategoryUnspecified))
-		mustSucceed(file.Write(after))
+		file := require.Value(durable.Create(name, vfs.WriteCategoryUnspecified))
+		require.Value(file.Write(after))
 		requireNoError(file.Close())
 	}
 	n.disk.files = durable.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom(0)})
@@ -135,8 +136,8 @@ func (n *node) invertBits(name string, byteCount int) {
 		damaged[index] ^= 1 << n.random.IntN(8)
 	}
 	n.tracef("%v: corrupt %d bytes of %s at offset %d", n, len(damaged), name, offset)
-	file := mustSucceed(n.disk.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
-	mustSucceed(file.WriteAt(damaged, int64(offset)))
+	file := require.Value(n.disk.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+	require.Value(file.WriteAt(damaged, int64(offset)))
 	requireNoError(errors.Join(file.Sync(), file.Close()))
 }
 
@@ -146,7 +147,7 @@ func listFiles(files vfs.FS, directory string) []string {
 	names, _ := files.List(directory)
 	slices.Sort(names)
 	for _, name := range names {
-		if name = path.Join(directory, name); mustSucceed(files.Stat(name)).IsDir() {
+		if name = path.Join(directory, name); require.Value(files.Stat(name)).IsDir() {
 			paths = append(paths, listFiles(files, name)...)
 		} else {
 			paths = append(paths, name)
@@ -162,5 +163,5 @@ func readFile(files vfs.FS, name string) []byte {
 		return nil
 	}
 	defer file.Close()
-	return mustSucceed(io.ReadAll(file))
+	return require.Value(io.ReadAll(file))
 }

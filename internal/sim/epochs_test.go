@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -17,7 +18,7 @@ const epochPollInterval = 200 * time.Millisecond
 
 // getMemberNumber returns the node.validator of the nodes that act as validator.
 func getMemberNumber(validator *pb.Validator) int {
-	return mustSucceed(strconv.Atoi(strings.TrimPrefix(validator.GetName(), "validator-")))
+	return require.Value(strconv.Atoi(strings.TrimPrefix(validator.GetName(), "validator-")))
 }
 
 func (n *node) getRunning() *process { return cmp.Or(n.process, n.standby) }
@@ -37,7 +38,7 @@ func (p *process) isConnectedTo(target *process) bool {
 
 // loadEpoch makes p the node's process or its standby, as the proofs on the disk say.
 func (p *process) loadEpoch() {
-	p.epoch = mustSucceed(p.log.OpenEpochs(mustSucceed(storage.ReadEpochs(p.disk.files, dataDirectory))...))
+	p.epoch = require.Value(p.log.OpenEpochs(require.Value(storage.ReadEpochs(p.disk.files, dataDirectory))...))
 	p.peers = p.epoch.ListPeers()
 	if p.self = p.findPeerIndex(p.peers); p.self >= 0 && p.self < len(p.epoch.Validators) {
 		p.process = p
@@ -50,7 +51,7 @@ func (p *process) loadEpoch() {
 }
 
 func (p *process) handleEpochProof(proof *pb.EpochProof) {
-	p.enterEpoch(mustSucceed(p.epoch.OpenEpochs(proof)))
+	p.enterEpoch(require.Value(p.epoch.OpenEpochs(proof)))
 }
 
 // pollEpochs asks a random node, unless the replica admits proposals.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -41,9 +42,9 @@ func (o *operator) changeMembership(entering, departing []*node) {
 	for _, n := range departing {
 		names = append(names, fmt.Sprint("validator-", n.validator))
 	}
-	change := mustSucceed(governance.EditMembership(o.state.Log, members, names))
+	change := require.Value(governance.EditMembership(o.state.Log, members, names))
 	o.tracef("membership change: %v enter, %v depart", entering, departing)
-	o.submitChange(mustSucceed(o.state.DraftChange("simulation", genesistest.ListMembershipOperations(o.state.Log, change)...)))
+	o.submitChange(require.Value(o.state.DraftChange("simulation", genesistest.ListMembershipOperations(o.state.Log, change)...)))
 }
 
 func (s *simulation) runUntilChanged() {
@@ -94,7 +95,7 @@ func TestFirstEntryVerifiesAfterEveryValidatorIsReplaced(t *testing.T) {
 			s.failf("a receipt of epoch 5 verifies from genesis without the proofs of the epochs")
 		}
 		first.receipt.Epochs = spares[0].process.epoch.ListEpochProofs()
-		mustSucceed(verify.New(s.log).VerifyCertificate(first.receipt))
+		require.Value(verify.New(s.log).VerifyCertificate(first.receipt))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/internal/transport"
@@ -108,7 +109,7 @@ func (n *node) start() {
 		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
 		return
 	}
-	p.adversary = mustSucceed(adversary.New(adversary.Config{
+	p.adversary = require.Value(adversary.New(adversary.Config{
 		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: p.newJudgeFunc(), Seed: n.random.Uint64(),
 	}))
 	p.replica, err = replica.Start(replica.Config{

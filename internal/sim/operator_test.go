@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -39,7 +40,7 @@ func (o *operator) changeConfiguration() {
 	}
 	name := fmt.Sprint("reader-", o.state.Log.Sequence)
 	added := &pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_READER}}
-	o.submitChange(mustSucceed(o.state.DraftChange("simulation", &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: added}})))
+	o.submitChange(require.Value(o.state.DraftChange("simulation", &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: added}})))
 }
 
 func (o *operator) submitChange(draft *pb.SignedAction) {
@@ -92,7 +93,7 @@ func (o *operator) loadConfiguration(p *process, reference *pb.ConfigurationRefe
 		if err != nil {
 			return nil, err
 		}
-		o.configurations[reference.GetSequence()] = mustSucceed(o.log.OpenVersion(entry.GetGovernance().GetInstalled()))
+		o.configurations[reference.GetSequence()] = require.Value(o.log.OpenVersion(entry.GetGovernance().GetInstalled()))
 	}
 	return o.configurations[reference.GetSequence()], nil
 }
