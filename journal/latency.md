@@ -1,0 +1,79 @@
+# Latency on separate machines
+
+## Problem
+
+On 64 VMs of 4 cores, 2,000 typical proposals/s had a p99 near 270 ms against a target of 150 ms. A temporary patch logged a
+timestamp at each step of each round and proposal, on all validators.
+
+| Step, mean in ms | 2,000/s | 4,800/s |
+|---|---|---|
+| The leader executes the finalized block | 3.7 | 33 |
+| It builds and queues the next one | 1.4 | 6 |
+| A follower verifies the certificate | 1.1 | 1.4 |
+| It executes the same block, and decodes the new one | 3.3 | 30 |
+| Its fsync | 5.2 | 12 |
+| Network, queues and the check of the votes: the remainder | 10.5 | 44 |
+| Round | 25.2 | 126 |
+| Blocks from an attempt to its decision; the design expects 1 | 1.8 | 2.1 |
+| Ballots in a block | 65 | 181 |
+
+So the 20 ms block interval was not the limit. Execution was in each round twice, most decisions took an extra round, and slow
+rounds had three ballots per validator.
+
+## Changes
+
+Runs of 8 to 12 s at 2,000/s, four generators of which the table has the worse of two, one run each. All 64 validators judged.
+The hosts are shared, and the same configuration varied by 20% within minutes, so small differences mean nothing. The step times are steadier than the p99.
+
+| Configuration | Round, ms | Blocks to decision | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before | 25.2 | 1.8 | about 165 | about 320 |
+| Only the interval cut to 5 ms | 24.9 | 1.5 | 160 | 281 |
+| A, B and C; wait for late voters at most 1/4 of the quorum's time | 22.2 | 1.2 | 130 | 215 |
+| The same with an interval of 10 ms | 23.2 | 1.5 | 151 | 224 |
+| And a disk whose fsync takes 1.9 ms instead of 4.2 ms (not a code change) | 19.4 | 1.5 | 135 | 201 |
+| And 2 evidence workers instead of 4 | 16.8 | 1.5 | 118 | 180 |
+| And a wait of at most 1/2 | 14.6 | 1.1 | 96 | 147 |
+| The same without A | 15.3 | 1.1 | 100 | 226 |
+| With A, and a wait of at most the quorum's time (chosen) | 14.0 | 1.1 | 92 | 141 |
+
+The first row's latencies are from admission to the receipt, inside the ingress. The others are the client's, about 10 ms more.
+
+- **A. The certificate goes ahead of the next proposal.** Followers verify it and execute while the leader does, so their work between a proposal and its
+  fsync fell from 4.4 to 0.6 ms. By itself it saves 0.7 ms of a round and 5 ms of a commit at 2,000/s, less than that suggests, because the
+  leader now has 63 more sends. It is skipped below 8 KiB of payload, which also keeps an idle round at `2(N-1)` messages.
+- **B. A block is decoded during its fsync**, not before. Not measured alone; decoding takes about 0.7 ms at 2,000/s.
+- **C. No ballot on a timer while blocks flow.** With a short interval, the timer had raised the ballots of a block from 64 to 89 and doubled the fsyncs.
+- **Waiting for late voters.** The leader built a block as soon as it had 43 votes, with 43 to 50 ballots, and a decision needs about 50 endorsements.
+  A wait of 1 to 2 ms saves 0.4 rounds. With panels, waiting for 95% or for all instead of 90% gave 1.2 and 1.1 blocks instead of 1.5, but rounds of 14.4 and
+  16.0 ms instead of 12.2 (medians), and a p50 of 89 and 93 ms instead of 84.
+- **Half of the cores for evidence.** With a worker on every core, ordering waited behind bundles. With panels at 5,000/s, 2, 3 and 4 workers (the last with
+  `GOMAXPROCS=8`) gave a p50 of 162, 173 and 201 ms.
+- **The interval** is 10 ms only where each validator has its own host. A round costs each validator about 107 signature checks whatever it holds,
+  which 64 processes on one machine cannot afford. As the default everywhere it also doubled what a flooding validator may put in blocks,
+  because quotas are repaid per block.
+
+A, B, C, the wait and the workers together, with panels, turned a round of 126 ms at 4,800/s into one of 22.5 ms at 5,000/s. At 7,000/s the machines' CPUs are full.
+
+## Recovery
+
+Partitions of 15 to 20 s under 2,000/s with five Byzantine validators, one run each.
+
+| Finding | Change | Gain |
+|---|---|---|
+| A validator that was cut off had an overdue ballot, sent no other, and repeated it only every 1.4 s | It repeats it to the leader every 200 ms | In the simulator, heal to responsive fell from 155 to 1,285 ms to 105 to 230 ms |
+| An outage shrank the client's window to 32, and it regrew by a quarter per round trip | It doubles per round trip, up to its size before the outage | First commit to 1,500 commits/s: about 1 s instead of 3 s |
+| Two flooding validators made blocks of 2.2 MB before their quota applied. Rounds took 600 ms, the term ended, and that reset the quota: 3 s without commits, with two leader changes | Each author has a share of one block; larger ballots take turns | No unforced leader change in the next run |
+
+## What failed
+
+- A lower priority for the evidence threads, with `GOMAXPROCS=8`. At 2,000/s it gave a p99 of 135 ms for 13% more CPU time. At 5,000/s it gave 1,047 ms instead of 365 ms:
+  judging is on the critical path too, and starved.
+- Proposing at once for the heartbeat of an unresponsive validator. Heal to responsive did not change, because such a validator has statements to send anyway.
+- A wait of a quarter of the quorum's time. The leader's own execution takes that long, so it was no wait at all.
+- [Relayed blocks](block-dissemination.md).
+
+## Not tried
+
+- Executing a block when it is certified would let the next header carry its checkpoint, and save one of five rounds. The ledger would need a rollback.
+- A separate ballot for each new attempt would save about 5 ms, for up to 64 more signatures in each block. The shards need that time to arrive.
