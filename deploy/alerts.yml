@@ -1,5 +1,5 @@
 # Prometheus alert rules for validators that are scraped with job="declog". docs/monitoring.md has a runbook for each.
-# Every validator reports the state of the whole log. The rules take the median, so a lagging or lying one changes nothing.
+# Every validator reports the state of the whole log. Rules on those gauges take the median, which ignores an outlier.
 groups:
   - name: declog
     rules:
@@ -39,14 +39,14 @@ groups:
           summary: "{{ $labels.instance }} is down or not ready"
           runbook: "docs/monitoring.md#declogvalidatordown"
       - alert: DeclogDomainMarginLow
-        expr: quantile by (job, domain) (0.5, declog_domain_margin_ratio) < (1 - max by (job, domain) (declog_domain_threshold_ratio)) / 2
+        expr: quantile by (job, domain) (0.5, declog_domain_margin_ratio) < (1 - quantile by (job, domain) (0.5, declog_domain_threshold_ratio)) / 2
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Domain {{ $labels.domain }} has used over half of its margin"
           runbook: "docs/monitoring.md#declogdomainmarginlow"
       - alert: DeclogProfileExpiring
-        expr: max by (job, domain) (declog_domain_profile_expiry_timestamp_seconds) - time() < 14 * 86400
+        expr: quantile by (job, domain) (0.5, declog_domain_profile_expiry_timestamp_seconds) - time() < 14 * 86400
         for: 10m
         labels: {severity: ticket}
         annotations:

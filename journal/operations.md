@@ -48,7 +48,7 @@ up, calibration from labelled cases, a rolling restart and a commit. The unit pa
 Gauges come from one status call per scrape, so the loop does nothing for them in between. Only decisions and votes are counted on
 the loop: 0.55 us for 64 validators, without allocation, against a budget of about 150 us per decision.
 
-Every validator exports the state of the whole log. Alerts take the median over instances. With `min` or `max`, one lagging or lying
+Every validator exports the state of the whole log. Alerts on those gauges take the median over instances. With `min` or `max`, one lagging or lying
 validator could raise an alert or suppress it.
 
 ## The web page
