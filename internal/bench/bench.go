@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
@@ -63,7 +64,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	progressContext, stopProgress := context.WithCancel(groupContext)
 	group.Go(func() error {
-		for next := results.start.Add(options.ProgressInterval); sleepUntil(progressContext, next); next = next.Add(options.ProgressInterval) {
+		for next := results.start.Add(options.ProgressInterval); clock.Sleep(progressContext, time.Until(next)); next = next.Add(options.ProgressInterval) {
 			options.OnProgress(results.takeProgress())
 		}
 		return nil

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
 const (
@@ -22,12 +24,12 @@ func Drive(ctx context.Context, start time.Time, arrivals iter.Seq[Arrival], sub
 	group.SetLimit(maxOutstanding)
 	for arrival := range arrivals {
 		scheduled := start.Add(arrival.Offset)
-		if !sleepUntil(groupContext, scheduled.Add(-buildLeadTime)) {
+		if !clock.Sleep(groupContext, time.Until(scheduled.Add(-buildLeadTime))) {
 			break
 		}
 		group.Go(func() error {
 			proposal, err := arrival.Build()
-			if err == nil && sleepUntil(groupContext, scheduled) {
+			if err == nil && clock.Sleep(groupContext, time.Until(scheduled)) {
 				submit(groupContext, arrival, proposal)
 			}
 			return err
@@ -37,14 +39,4 @@ func Drive(ctx context.Context, start time.Time, arrivals iter.Seq[Arrival], sub
 		return err
 	}
 	return ctx.Err()
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
 // randomReadInterval is the time between two reads of one random reader.
@@ -61,7 +62,7 @@ func (l *readLoad) followLog(ctx context.Context, reader *client.Client) {
 }
 
 func (l *readLoad) readRandomEntries(ctx context.Context, reader *client.Client) {
-	for scheduled := time.Now().Add(rand.N(randomReadInterval)); sleepUntil(ctx, scheduled); scheduled = scheduled.Add(randomReadInterval) {
+	for scheduled := time.Now().Add(rand.N(randomReadInterval)); clock.Sleep(ctx, time.Until(scheduled)); scheduled = scheduled.Add(randomReadInterval) {
 		logSize := l.logSize.Load()
 		if logSize == 0 {
 			continue

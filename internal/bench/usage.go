@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -53,7 +54,7 @@ func (m *usageMonitor) sample(ctx context.Context, period time.Duration) {
 	start := time.Now()
 	for endpoint := range m.previous {
 		group.Go(func() {
-			if !sleepUntil(ctx, start.Add(period*time.Duration(endpoint+1)/time.Duration(len(m.previous)))) {
+			if !clock.Sleep(ctx, time.Until(start.Add(period*time.Duration(endpoint+1)/time.Duration(len(m.previous))))) {
 				return
 			}
 			statusContext, cancel := context.WithTimeout(ctx, statusTimeout)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -59,7 +60,7 @@ func (r *recorder) waitForDecisions(ctx context.Context) uint64 {
 	timeout := time.Duration(r.log.Parameters.GetEvidenceTimeoutMs()+r.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
 	// Several idle samples in a row give the last entries time to get their checkpoint.
 	const minIdleCount = 5
-	for start := time.Now(); idleCount < minIdleCount && time.Since(start) < timeout && sleepFor(ctx, retryInterval); requestCount++ {
+	for start := time.Now(); idleCount < minIdleCount && time.Since(start) < timeout && clock.Sleep(ctx, retryInterval); requestCount++ {
 		status, err := r.fetchStatus(ctx, r.honest[requestCount%len(r.honest)])
 		switch {
 		case err != nil || !status.GetReady() || status.GetLogSize() < logSize:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -88,7 +89,7 @@ func (i *injector) clearFaults(ctx context.Context, validators []int) error {
 
 // monitorValidator keeps a validator's faults in force, and records the status of an honest one, until ctx ends.
 func (r *recorder) monitorValidator(ctx context.Context, validator int) {
-	for cpuSeconds := 0.0; ctx.Err() == nil; sleepFor(ctx, statusInterval) {
+	for cpuSeconds := 0.0; ctx.Err() == nil; clock.Sleep(ctx, statusInterval) {
 		status, err := r.fetchStatus(ctx, validator)
 		if err != nil {
 			continue
@@ -116,7 +117,7 @@ func (r *recorder) fetchStatus(ctx context.Context, validator int) (*pb.GetStatu
 // driveByzantine changes the Byzantine validators' behaviors until ctx ends. The last ones stay in force.
 func (r *recorder) driveByzantine(ctx context.Context) {
 	known := adversary.ListBehaviors()
-	for random := rand.New(rand.NewPCG(r.Seed, streamBehaviors)); ctx.Err() == nil; sleepFor(ctx, behaviorInterval) {
+	for random := rand.New(rand.NewPCG(r.Seed, streamBehaviors)); ctx.Err() == nil; clock.Sleep(ctx, behaviorInterval) {
 		for _, validator := range r.Byzantine {
 			behaviors := r.Behaviors
 			if len(behaviors) == 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/bench"
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -142,7 +143,7 @@ func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal 
 				request, _ = l.buildRequest(request.IdempotencyKey, random.Uint64(), workload.Options{Kind: workload.Valid})
 				repeatLabel = history.Valid
 			}
-			if sleepFor(ctx, delay) {
+			if clock.Sleep(ctx, delay) {
 				l.submitRequest(ctx, proposer, arrival.Client.Name, request, repeatLabel, time.Now(), false)
 			}
 		})

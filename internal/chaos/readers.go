@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -28,7 +29,7 @@ func (r *recorder) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	}
 	for _, validator := range r.honest {
 		group.Go(func() {
-			for random := rand.New(rand.NewPCG(r.Seed, streamReaders+uint64(validator))); sleepFor(ctx, randomReadInterval); {
+			for random := rand.New(rand.NewPCG(r.Seed, streamReaders+uint64(validator))); clock.Sleep(ctx, randomReadInterval); {
 				r.readEntry(ctx, validator, random.Uint64N(r.confirmedSize.Load()+1))
 			}
 		})

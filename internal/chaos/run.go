@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -165,16 +166,6 @@ func (r *recorder) recordCertificate(certificate *pb.Certificate, index uint64) 
 	}
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 const retryInterval = 100 * time.Millisecond
 
 // retryCall repeats call until it succeeds or timeout passes, and returns its last error.
@@ -189,7 +180,7 @@ func retryCall(ctx context.Context, timeout time.Duration, call func(context.Con
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
-		if !sleepFor(ctx, retryInterval) {
+		if !clock.Sleep(ctx, retryInterval) {
 			return lastErr
 		}
 	}

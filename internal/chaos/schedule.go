@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -59,7 +60,7 @@ func (r *recorder) runSchedule(ctx context.Context, end time.Time) error {
 	s.unreliableDisks = s.drawValidators(r.honest, r.log.Committee.GetFaultTolerance()-len(r.Byzantine))
 	for {
 		for _, position := range s.random.Perm(len(faultKinds)) {
-			if !sleepFor(ctx, faultInterval) || time.Now().After(end) {
+			if !clock.Sleep(ctx, faultInterval) || time.Now().After(end) {
 				return ctx.Err()
 			}
 			if err := s.injectFault(ctx, faultKinds[position]); err != nil {
@@ -77,7 +78,7 @@ func (s *schedule) injectFault(ctx context.Context, kind faultKind) error {
 	if err := kind.start(s, ctx, fault.Validators); err != nil {
 		return err
 	}
-	if !sleepFor(ctx, length) {
+	if !clock.Sleep(ctx, length) {
 		return ctx.Err()
 	}
 	if err := kind.heal(s, ctx, fault.Validators); err != nil {
@@ -87,7 +88,7 @@ func (s *schedule) injectFault(ctx context.Context, kind faultKind) error {
 	fault.HealMs = healedAt.UnixMilli()
 	s.writer.WriteRecord(history.Record{Fault: fault})
 	for s.lastCommitMs.Load() < fault.HealMs && time.Since(healedAt) <= checker.ResumeDeadline && ctx.Err() == nil {
-		sleepFor(ctx, retryInterval)
+		clock.Sleep(ctx, retryInterval)
 	}
 	return ctx.Err()
 }

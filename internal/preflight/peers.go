@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
 )
@@ -47,7 +48,7 @@ func checkPeers(ctx context.Context, self *node.Identity, timeout time.Duration)
 		group.Go(func() {
 			for {
 				probes[index] = probePeer(ctx, self, index)
-				if err := probes[index].err; err == nil || errors.Is(err, errOtherLog) || time.Now().After(deadline) || !sleep(ctx, retryInterval) {
+				if err := probes[index].err; err == nil || errors.Is(err, errOtherLog) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
 					return
 				}
 			}
@@ -55,18 +56,8 @@ func checkPeers(ctx context.Context, self *node.Identity, timeout time.Duration)
 	}
 	group.Wait()
 	// A peer that has just answered may have yet to repeat its own probe.
-	sleep(ctx, min(time.Until(deadline), probeTimeout+retryInterval))
+	clock.Sleep(ctx, min(time.Until(deadline), probeTimeout+retryInterval))
 	return summarizeProbes(slices.DeleteFunc(probes, func(p probe) bool { return p.name == "" }), timeout > 0)
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // probePeer connects to the peer port, and makes a request to the API, which must have the validator's key.

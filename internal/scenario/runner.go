@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -63,8 +64,8 @@ func (s *Scenario) Run(ctx context.Context, target Target, duration time.Duratio
 	r := &runner{Target: target, faultSteps: map[int]Step{}}
 	startTime := time.Now()
 	for index, step := range s.Steps {
-		if err := sleep(ctx, time.Duration(step.At*float64(duration))-time.Since(startTime)); err != nil {
-			return err
+		if !clock.Sleep(ctx, time.Duration(step.At*float64(duration))-time.Since(startTime)) {
+			return ctx.Err()
 		}
 		targets, err := r.applyStep(ctx, step)
 		if err != nil {
@@ -162,7 +163,7 @@ func (r *runner) sendFaults(ctx context.Context, validator int) error {
 	}
 	// A restarted validator may not be listening yet. Once it answers, an error from SetFaults is final.
 	for {
-		if _, err := r.Client.GetStatus(ctx, validator); err == nil || sleep(ctx, retryInterval) != nil {
+		if _, err := r.Client.GetStatus(ctx, validator); err == nil || !clock.Sleep(ctx, retryInterval) {
 			break
 		}
 	}
@@ -184,13 +185,4 @@ func RunOnEach(validators []int, apply func(validator int) error) error {
 		})
 	}
 	return group.Wait()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

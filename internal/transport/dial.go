@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 )
 
@@ -34,7 +35,7 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 		}
 		isFailureLogged = err != nil
 		// A peer that accepts and closes at once must not cause a busy loop.
-		if !sleep(ctx, maxDialInterval-time.Since(connectedAt)) {
+		if !clock.Sleep(ctx, maxDialInterval-time.Since(connectedAt)) {
 			return
 		}
 	}
@@ -92,7 +93,7 @@ func (t *Transport) acceptConnections(ctx context.Context, listener *net.TCPList
 		}
 		if err != nil {
 			t.config.Logger.Warn("accepting a peer connection failed", "error", err)
-			sleep(ctx, maxDialInterval)
+			clock.Sleep(ctx, maxDialInterval)
 			continue
 		}
 		handshakeSlots <- struct{}{}

@@ -8,10 +8,10 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -150,7 +150,7 @@ func (t *Transport) checkFrameSize(lane runloop.Lane, f frame) bool {
 }
 
 func (t *Transport) checkConnections(ctx context.Context) {
-	for sleep(ctx, tickInterval) {
+	for clock.Sleep(ctx, tickInterval) {
 		now := t.config.Loop.GetElapsed()
 		for peer := range t.connections {
 			for lane := range laneCount {
@@ -189,15 +189,5 @@ func (t *Transport) serveConnection(ctx context.Context, c *connection) {
 		"peer", t.config.Peers[c.peer].Name, "lane", laneNames[c.lane], "cause", context.Cause(c.ctx))
 	if isCurrent && c.lane == runloop.LaneOrdering {
 		c.loop.Post(c.lane, func() { t.handler.HandleDisconnect(c.peer) })
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
