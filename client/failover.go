@@ -204,7 +204,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		e.pool.overloadCount.Add(1)
 		floor = minOverloadBackoff
 		if e.window != nil {
-			e.window.signalCongestion(target, time.Now())
+			e.window.signalCongestion(target, target, time.Now())
 			shouldYield = len(e.inFlight) == 0 && e.window.isExceeded()
 		}
 	default:

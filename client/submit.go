@@ -190,9 +190,8 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	pool := s.client.pool
 	for _, ingress := range silent {
 		pool.markSuspect(ingress)
+		pool.window.signalCongestion(ingress, target, time.Now())
 	}
-	// The signal counts for target, because one that lags or lies would otherwise implicate every ingress.
-	pool.window.signalCongestion(target, time.Now())
 	evidenceTimeout := time.Duration(s.client.log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
 	if !pool.spendHedgeCredits() && time.Since(*s.startedAt.Load()) < evidenceTimeout {
 		return nil, errKeepWaiting

@@ -38,10 +38,11 @@ type window struct {
 	waiters       list.List
 	intervalStart time.Time
 	signalers     map[*endpoint]bool
+	reporters     map[*endpoint]bool
 }
 
 func newWindow(signalQuorum int) *window {
-	return &window{signalQuorum: signalQuorum, size: math.Inf(1), signalers: map[*endpoint]bool{}}
+	return &window{signalQuorum: signalQuorum, size: math.Inf(1), signalers: map[*endpoint]bool{}, reporters: map[*endpoint]bool{}}
 }
 
 // acquire waits for a slot. Unless it returns an error, the caller must call release.
@@ -89,17 +90,20 @@ func (w *window) grantSlots() {
 	}
 }
 
-// signalCongestion records that source refused a submission for now, or did not get it stored in time.
-func (w *window) signalCongestion(source *endpoint, now time.Time) {
+// signalCongestion records reporter's claim that source refused a submission for now, or did not get it stored in time.
+// Either may be the faulty one, so each counts once per interval.
+func (w *window) signalCongestion(source, reporter *endpoint, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.intervalStart) >= congestionInterval {
 		w.intervalStart = now
 		clear(w.signalers)
+		clear(w.reporters)
 	}
-	if w.signalers[source] {
+	if w.signalers[source] || w.reporters[reporter] {
 		return
 	}
+	w.reporters[reporter] = true
 	if w.signalers[source] = true; len(w.signalers) == w.signalQuorum {
 		w.size = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize)
 		if w.hasDecision {

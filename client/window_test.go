@@ -15,14 +15,14 @@ func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T
 		for range 100 {
 			require.NoError(t, w.acquire(t.Context()))
 		}
-		w.signalCongestion(first, time.Now())
-		w.signalCongestion(first, time.Now())
+		w.signalCongestion(first, first, time.Now())
+		w.signalCongestion(first, first, time.Now())
 		time.Sleep(congestionInterval)
-		w.signalCongestion(second, time.Now())
+		w.signalCongestion(second, second, time.Now())
 		if w.isExceeded() {
 			t.Fatal("window shrank without a quorum of signals in one interval")
 		}
-		w.signalCongestion(first, time.Now())
+		w.signalCongestion(first, first, time.Now())
 		if !w.isExceeded() {
 			t.Fatal("window did not shrink")
 		}
@@ -57,7 +57,7 @@ func TestWindowRecoversQuicklyOnlyFromDecreasesWithoutDecisions(t *testing.T) {
 	w.release(true)
 	for range 20 {
 		now = now.Add(congestionInterval)
-		w.signalCongestion(source, now)
+		w.signalCongestion(source, source, now)
 	}
 	if w.size != minWindowSize {
 		t.Fatalf("size is %v after an outage, expected %d", w.size, minWindowSize)
@@ -68,5 +68,17 @@ func TestWindowRecoversQuicklyOnlyFromDecreasesWithoutDecisions(t *testing.T) {
 	}
 	if expected := recoverySize + laterDecisionCount*windowIncrease; w.size != expected {
 		t.Errorf("size is %v after the recovery, expected %v", w.size, expected)
+	}
+}
+
+func TestOneSlowOrLyingEndpointDoesNotShrinkTheWindow(t *testing.T) {
+	w, faulty, now := newWindow(3), &endpoint{}, time.Now()
+	w.activeCount = 1000
+	for range 10 {
+		w.signalCongestion(faulty, &endpoint{}, now)
+		w.signalCongestion(&endpoint{}, faulty, now)
+	}
+	if w.isExceeded() {
+		t.Errorf("size is %v, expected no limit", w.size)
 	}
 }
