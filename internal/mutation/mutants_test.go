@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{
 		"first block of a term extends the lock",
 		[]patch{{"internal/consensus/voter.go", " && !getLockedView(candidate).isAfter(parentView)", ""}},
-		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "got true, expected false",
+		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "is true, expected false",
 	},
 	{
 		"finality needs two rounds of one term",
