@@ -18,6 +18,8 @@ const (
 	// hedge delays: then the oldest is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
+	// inProgressFactor lengthens the hedge delay once a validator has reported that the call makes progress.
+	inProgressFactor = 2
 
 	minBackoff         = 10 * time.Millisecond
 	minOverloadBackoff = 100 * time.Millisecond
@@ -77,6 +79,8 @@ type execution[T any] struct {
 	verdicts    map[*endpoint]error
 	backoff     time.Duration
 	lastFailure error
+	// isInProgress is set once a hedged request has ended with errKeepWaiting.
+	isInProgress bool
 }
 
 // execute returns the first verified answer to op. It gives up when ctx ends, when enough endpoints claim the same
@@ -119,7 +123,12 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				return received.value, nil
 			}
 			e.inFlight = slices.Delete(e.inFlight, position, position+1)
-			if ctx.Err() != nil || errors.Is(received.err, errKeepWaiting) {
+			if errors.Is(received.err, errKeepWaiting) {
+				e.isInProgress = true
+				timer.Reset(inProgressFactor * e.hedgeDelay)
+				continue
+			}
+			if ctx.Err() != nil {
 				continue
 			}
 			delay, err := e.recordFailure(received.request.target, received.err)
@@ -175,7 +184,13 @@ func (e *execution[T]) startRequest(ctx context.Context) {
 
 // recordSuccess suspects the endpoints that the winner overtook. A winner that needed a hedge is not cleared:
 // an ingress that drops evidence also answers once another validator has done its work.
+//
+// While slow judges work, a periodic query overtakes a healthy ingress by chance. Suspecting it would soon
+// leave few endpoints to carry the whole load.
 func (e *execution[T]) recordSuccess(position int) {
+	if e.isInProgress && position > 0 {
+		return
+	}
 	for _, overtaken := range e.inFlight[:position] {
 		e.pool.markSuspect(overtaken.target)
 	}
