@@ -107,6 +107,8 @@ type submission struct {
 	detach     bool
 	// startedAt is the time at which the submission last acquired a slot in the window.
 	startedAt atomic.Pointer[time.Time]
+	// hasSlot is set while the submission counts against the window.
+	hasSlot atomic.Bool
 	// isClaimedStored is set once a validator has answered a detached request without a decision.
 	isClaimedStored atomic.Bool
 
@@ -137,14 +139,21 @@ func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 			return nil, fmt.Errorf("%w; the cluster is overloaded", err)
 		}
 		s.startedAt.Store(new(time.Now()))
+		s.hasSlot.Store(true)
 		op := operation[*verify.Decision]{
 			send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), first: pool.selectIngress(), window: pool.window,
 		}
 		decision, err := execute(ctx, pool, op)
-		pool.window.release(err == nil || errors.Is(err, ErrPending))
+		s.releaseSlot(err == nil || errors.Is(err, ErrPending))
 		if !errors.Is(err, errYield) {
 			return decision, err
 		}
+	}
+}
+
+func (s *submission) releaseSlot(isAccepted bool) {
+	if s.hasSlot.Swap(false) {
+		s.client.pool.window.release(isAccepted)
 	}
 }
 
@@ -182,6 +191,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
+		s.releaseSlot(true) // Waiting for judges puts no load on the cluster.
 		return nil, errKeepWaiting
 	case len(silent) == 0:
 		return s.sendBundle(ctx, target)

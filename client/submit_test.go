@@ -274,3 +274,23 @@ func TestNewRefusesBadEndpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredSubmissionLeavesTheWindow(t *testing.T) {
+	t.Parallel()
+	shared, activeCounts := newMockLog(), make(chan int, 16)
+	var cluster atomic.Pointer[Client]
+	judgeSlowly := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		shared.setPending(request.(*pb.SubmitRequest), pb.ProposalState_PROPOSAL_STATE_STORED)
+		if before, after := <-activeCounts, <-activeCounts; before != 1 || after != 0 {
+			t.Errorf("active counts at the first two probes are %d and %d, expected 1 and 0", before, after)
+		}
+		return honest()
+	}
+	reportProbe := alterResponse(func(*pb.GetDecisionResponse) { activeCounts <- cluster.Load().pool.window.countActive() })
+	c, _ := startCluster(t, shared, judgeSlowly, reportProbe, reportProbe)
+	cluster.Store(c)
+	requireDecision(t, c, "a")
+	if count := c.pool.window.countActive(); count != 0 {
+		t.Errorf("active count is %d after the decision, expected 0", count)
+	}
+}
