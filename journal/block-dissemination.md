@@ -2,7 +2,7 @@
 
 ## Problem
 
-The leader sends each block 63 times. At 2,000 proposals/s a block has about 16 KB and a round takes 12 to 18 ms, so that is 55 to 85 MB/s
+The leader sends each block 63 times. At 2,000 proposals/s a block has about 16 KB and a round takes 12 to 18 ms, so that is 55 to 75 MB/s
 from one machine, against 13 MB/s for an average validator. The network and its queues were the largest part of a round.
 
 ## Options

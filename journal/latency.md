@@ -27,7 +27,7 @@ The hosts are shared, and the same configuration varied by 20% within minutes, s
 
 | Configuration | Round, ms | Blocks to decision | p50, ms | p99, ms |
 |---|---|---|---|---|
-| Before | 25.2 | 1.8 | about 165 | about 320 |
+| Before | 25.2 | 1.8 | 160 | 320 |
 | Only the interval cut to 5 ms | 24.9 | 1.5 | 160 | 281 |
 | A, B and C; wait for late voters at most 1/4 of the quorum's time | 22.2 | 1.2 | 130 | 215 |
 | The same with an interval of 10 ms | 23.2 | 1.5 | 151 | 224 |
@@ -44,7 +44,7 @@ The first row's latencies are from admission to the receipt, inside the ingress.
   leader now has 63 more sends. It is skipped below 8 KiB of payload, which also keeps an idle round at `2(N-1)` messages.
 - **B. A block is decoded during its fsync**, not before. Not measured alone; decoding takes about 0.7 ms at 2,000/s.
 - **C. No ballot on a timer while blocks flow.** With a short interval, the timer had raised the ballots of a block from 64 to 89 and doubled the fsyncs.
-- **Waiting for late voters.** The leader built a block as soon as it had 43 votes, with 43 to 50 ballots, and a decision needs about 50 endorsements.
+- **Waiting for late voters.** The leader built a block as soon as it had 43 votes, but a decision needs about 50 endorsements.
   A wait of 1 to 2 ms saves 0.4 rounds. With panels, waiting for 95% or for all instead of 90% gave 1.2 and 1.1 blocks instead of 1.5, but rounds of 14.4 and
   16.0 ms instead of 12.2 (medians), and a p50 of 89 and 93 ms instead of 84.
 - **Half of the cores for evidence.** With a worker on every core, ordering waited behind bundles. With panels at 5,000/s, 2, 3 and 4 workers (the last with
@@ -65,12 +65,30 @@ Partitions of 15 to 20 s under 2,000/s with five Byzantine validators, one run e
 | An outage shrank the client's window to 32, and it regrew by a quarter per round trip | It doubles per round trip, up to its size before the outage | First commit to 1,500 commits/s: about 1 s instead of 3 s |
 | Two flooding validators made blocks of 2.2 MB before their quota applied. Rounds took 600 ms, the term ended, and that reset the quota: 3 s without commits, with two leader changes | Each author has a share of one block; larger ballots take turns | No unforced leader change in the next run |
 
+After a 45/19 partition the first commit came 2.0 to 2.5 s after the start of the command that heals, and after an even one 1.0 to 1.5 s. That run had the second
+and third change; the first came later and was measured only in the simulator.
+
+## Slow judges
+
+With judges that take 1 to 5 s, 2,000/s failed although no validator refused anything: the client's window had shrunk. One run of 20 s each; the VMs changed after the
+first, and the last has four generators instead of one.
+
+| Client | Valid committed | Overhead p99 |
+|---|---|---|
+| A probe that finds no stored evidence counts against the ingress | 87.7% | 15.1 s |
+| It counts against the probed validator | 98.6% | 12.5 s |
+| It counts once for each of both, and a submission leaves the window when its evidence is stored | 99.98% | 1.2 s |
+
+The first guess was half right. One lagging validator implicates every ingress, but one slow ingress is likewise reported by every validator.
+
 ## What failed
 
 - A lower priority for the evidence threads, with `GOMAXPROCS=8`. At 2,000/s it gave a p99 of 135 ms for 13% more CPU time. At 5,000/s it gave 1,047 ms instead of 365 ms:
   judging is on the critical path too, and starved.
 - Proposing at once for the heartbeat of an unresponsive validator. Heal to responsive did not change, because such a validator has statements to send anyway.
 - A wait of a quarter of the quorum's time. The leader's own execution takes that long, so it was no wait at all.
+- Restarting a test cluster with empty disks while some old processes still ran. The new ones learned a certificate whose blocks nobody had, and never committed.
+  That is the loss of all disks, and it spoiled one series.
 - [Relayed blocks](block-dissemination.md).
 
 ## Not tried
