@@ -14,6 +14,10 @@ const (
 	maxDurationMs = int64(365 * 24 * time.Hour / time.Millisecond)
 )
 
+// DedicatedBlockIntervalMs suits validators that each have their own host. Validators that share one keep
+// the longer default, because every round costs each of them the same signature checks.
+const DedicatedBlockIntervalMs = 10
+
 // NewDefaultParameters returns the parameters for validators in one region with judges that answer within seconds.
 func NewDefaultParameters() *pb.Parameters {
 	return &pb.Parameters{

@@ -25,9 +25,6 @@ const (
 	maxLoadClients    = 10_000
 	operatorCount     = 3
 	operatorThreshold = 2
-	// dedicatedBlockIntervalMs applies if each validator has its own host. Validators that share one keep
-	// the longer default, because every round costs each of them the same signature checks.
-	dedicatedBlockIntervalMs = 10
 )
 
 // Options configures Create.
@@ -130,7 +127,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	}
 	parameters := configuration.Parameters
 	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {
-		parameters.BlockIntervalMs = dedicatedBlockIntervalMs
+		parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
 	}
 	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
 	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)
