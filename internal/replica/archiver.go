@@ -130,6 +130,11 @@ func (a *archiver) checkWindow() error {
 
 // RetrieveBundle restores the evidence of a decision from the shards in either tier, and runs done on the loop.
 func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	// A replica that lost its snapshots keeps its floor, and regains the catalog only as it catches up.
+	if index := entry.GetIndex(); index < r.config.Store.GetFloor().Index && index >= r.archiver.getSealedSize() {
+		r.config.Scheduler.RunAfter(maintenanceInterval, func() { r.RetrieveBundle(entry, done) })
+		return
+	}
 	decision := entry.GetDecision()
 	manifestDigest := decision.GetSignedProposal().GetProposal().GetManifestDigest()
 	first := func(done func(*bundle.Bundle, error)) {
