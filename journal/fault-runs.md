@@ -63,3 +63,37 @@ The causes below are from the logs and the source; none was profiled.
   passed each in about 120 ms, far below the leader timeout, presumably because none had reconnected. Byzantine leaders that stay connected and
   silent took 4.2 s, so that is the case to run.
 - The checker accepted a lost detached proposal whose ID was all zeros, the zero value of its map. A test with an incomplete record found it.
+
+## Second run, and a review of the checks
+
+Another model repeated the runs at commit `3e0f91e`, after panels, the archive, drift detection and membership changes. The figures above are from the first run.
+
+| Finding | First run | Second run |
+|---|---|---|
+| First commit after the power loss on all machines; after the 43/21 partition | 5.9 s; 2.3 s | 3.8 s; 1.6 s |
+| First commit after a partition, with 5 silent leaders in a row | 4.2 s | 5.3 s |
+| Commits/s with slow evidence at half of the validators | 160 | 230 to 840 |
+| A lineage that was down for 40 s is ready | Not within 24 s | Median 14 s, last 30 s |
+| Commit gap when a lineage is killed | 0.80 s | **5.0 s** |
+| Peak memory of an honest validator | 525 MiB | **1,225 MiB** |
+
+The two regressions in bold are open, and neither was profiled. The killed lineage included the leader this time. A panel has 3 or 4 members of each lineage, so
+it waits for them for the responsive window, which a new term extends to 4.5 s. The proposals of those seconds stay in memory, and the collector's limit is twice the live heap.
+During the 43/21 partition, three validators of the minority logged that their object store had lost data. They presumably lacked the latest segment and
+could not fetch it; that alarm is open too.
+
+Three checks were weaker than they looked.
+
+- **Stale evidence.** The simulator accepted any outcome once a request's evidence was stale. It now requires a refusal if every attempt is stale, and forbids an escalation. No run failed the stricter check.
+- **Memory.** A leak of 32 bytes per entry passed. More requests were not the whole answer: the open archive segment varied by 40 kB, and a test with rounds of
+  600 requests passed only by the order of those sizes. Without that segment, two rounds add 6 to 8 kB, the limit is 16 kB and the leak adds over 30 kB.
+- **Escalations in an outage** were excused without limit. A share of the whole run would hide a short outage, so the checker tests every range of blocks against
+  the profile's histogram. The second run had 2 among 450,306 valid proposals.
+
+Reading the new code and running its seeds found three defects.
+
+| Defect | Fix |
+|---|---|
+| A step of more than `t` clocks by three years, as from one bad time source, deleted the archive at the next seal | Retention must also pass by the steady clock |
+| A quorum of retired keys could pass the gate with a fresh commit under a small checkpoint, even at a verifier that knew the later epoch | Only the latest known committee's checkpoint authorizes, and `gate --trusted-receipt` supplies that epoch |
+| A replica that had lost both snapshots reported sealed evidence as not found while it replayed its log (1 of 1,000 archive seeds) | The retrieval waits for the catalog |
