@@ -52,3 +52,8 @@ to arrive during a sync. With evidence delayed past its block, 8 of 8 seeds dete
 When the archive was added, two more mutants began to survive while all tests passed: the late retry now fell outside the idempotency window, where the
 simulated client does not send it, and the corrupt blocks were below the store's floor by the time they were read. The retry now comes after 6 min, and
 `TestCorruptRecordsAreNeverServed` reads at once.
+
+## Sealed evidence during a replay
+
+Archive seed 905 failed in the run on 64 VMs: a replica that had lost its snapshots kept its floor, but knew no sealed segments until it had caught up,
+and so reported sealed evidence as not found. Retrieval now waits for the catalog. Seeds 0 to 999 passed after that. The case has no directed test.
