@@ -56,4 +56,4 @@ simulated client does not send it, and the corrupt blocks were below the store's
 ## Sealed evidence during a replay
 
 Archive seed 905 failed in the run on 64 VMs: a replica that had lost its snapshots kept its floor, but knew no sealed segments until it had caught up,
-and so reported sealed evidence as not found. Retrieval now waits for the catalog. Seeds 0 to 999 passed after that. The case has no directed test.
+and so reported sealed evidence as not found. Retrieval now waits for the catalog. Seed 905 and seeds 0 to 99 passed after that. The case has no directed test.
