@@ -2,18 +2,14 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"runtime"
 	"strings"
 
 	"github.com/spf13/pflag"
 
-	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
-	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -62,48 +58,4 @@ func startCluster(ctx context.Context, deployment *devnet.Deployment) (*devnet.C
 		return nil, err
 	}
 	return devnet.Start(ctx, deployment, executable)
-}
-
-// printText writes a line to standard output unless --json is set.
-func (app *application) printText(format string, arguments ...any) {
-	if !app.jsonOutput {
-		fmt.Fprintf(app.stdout, format+"\n", arguments...)
-	}
-}
-
-// profileSummary is a domain's commit threshold and the risks at which it was calibrated.
-type profileSummary struct {
-	Threshold   uint64  `json:"threshold"`
-	TotalWeight uint64  `json:"total_weight"`
-	Delta       float64 `json:"delta"`
-	Epsilon     float64 `json:"epsilon"`
-	// PanelSize and PanelThreshold describe the first panel, if any.
-	PanelSize      int    `json:"panel_size,omitempty"`
-	PanelThreshold uint64 `json:"panel_threshold,omitempty"`
-}
-
-// reportProfiles prints the thresholds and risks of log as text, and returns them by domain for JSON output.
-func (app *application) reportProfiles(log *genesis.Log) map[string]profileSummary {
-	app.printText("%d validators, of which f = %d may lie; ordering quorum %d", len(log.Validators), log.ByzantineCount, log.Committee.GetQuorumSize())
-	summaries := map[string]profileSummary{}
-	for _, domain := range log.ListDomains() {
-		if domain.Rule == nil {
-			app.printText("  %-9s uncalibrated", domain.Name)
-			continue
-		}
-		summary := profileSummary{
-			Threshold: domain.Rule.Threshold, TotalWeight: domain.Rule.TotalWeight,
-			Delta:   float64(domain.Rule.Profile.GetDeltaPpb()) / policy.Billion,
-			Epsilon: float64(domain.Rule.Profile.GetEpsilonPpb()) / policy.Billion,
-		}
-		app.printText("  %-9s commits at %d of %d effective weight (%.1f%%), with delta %.2g and epsilon %.2g",
-			domain.Name, summary.Threshold, summary.TotalWeight, 100*float64(summary.Threshold)/float64(summary.TotalWeight), summary.Delta, summary.Epsilon)
-		if panels := domain.Rule.Panels; len(panels) > 0 {
-			summary.PanelSize, summary.PanelThreshold = panels[0].Members.Count(), panels[0].Threshold
-			app.printText("  %-9s or at %d of %d in a panel of %d validators", "", summary.PanelThreshold, panels[0].Weight, summary.PanelSize)
-		}
-		summaries[domain.Name] = summary
-	}
-	app.printText("  %s", calibration.RiskNotice)
-	return summaries
 }

@@ -20,10 +20,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const (
-	maxGeneratedCases = 1_000_000
-	progressInterval  = 2 * time.Second
-)
+const maxGeneratedCases = 1_000_000
 
 type collectFlags struct {
 	clusterFlags
@@ -201,22 +198,4 @@ func (app *application) printCollectionPlan(report collectReport, flags *collect
 	}
 	app.printText("%d cases are complete; %d remain, which are %d judge calls on %d validators",
 		report.CompletedCases, report.RemainingCases, report.JudgeCalls, validatorCount)
-}
-
-// newProgressFunc returns a function that writes a line to standard error at most once per progressInterval.
-func (app *application) newProgressFunc(totalCount int) func(caseCount int) {
-	startedAt := time.Now()
-	printedAt := startedAt
-	return func(caseCount int) {
-		if time.Since(printedAt) < progressInterval {
-			return
-		}
-		printedAt = time.Now()
-		remaining := (printedAt.Sub(startedAt) / time.Duration(caseCount) * time.Duration(totalCount-caseCount)).Round(time.Second)
-		if app.jsonOutput {
-			_ = writeJSON(app.stderr, map[string]any{"judged_cases": caseCount, "cases": totalCount, "remaining_seconds": remaining.Seconds()})
-		} else {
-			fmt.Fprintf(app.stderr, "%d of %d cases, about %s remaining\n", caseCount, totalCount, remaining)
-		}
-	}
 }

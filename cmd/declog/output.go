@@ -58,3 +58,10 @@ func escapeText(text string) string {
 	}
 	return escaped.String()
 }
+
+// printText writes a line to standard output unless --json is set.
+func (app *application) printText(format string, arguments ...any) {
+	if !app.jsonOutput {
+		fmt.Fprintf(app.stdout, format+"\n", arguments...)
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 )
+
+const progressInterval = 2 * time.Second
 
 // progressBar is drawn on standard error if that is a terminal, and is otherwise invisible.
 type progressBar struct{ bar *progressbar.ProgressBar }
@@ -31,3 +34,21 @@ func (p progressBar) showCount(count, total uint64) {
 }
 
 func (p progressBar) clear() { _ = p.bar.Clear() }
+
+// newProgressFunc returns a function that writes a line to standard error at most once per progressInterval.
+func (app *application) newProgressFunc(totalCount int) func(caseCount int) {
+	startedAt := time.Now()
+	printedAt := startedAt
+	return func(caseCount int) {
+		if time.Since(printedAt) < progressInterval {
+			return
+		}
+		printedAt = time.Now()
+		remaining := (printedAt.Sub(startedAt) / time.Duration(caseCount) * time.Duration(totalCount-caseCount)).Round(time.Second)
+		if app.jsonOutput {
+			_ = writeJSON(app.stderr, map[string]any{"judged_cases": caseCount, "cases": totalCount, "remaining_seconds": remaining.Seconds()})
+		} else {
+			fmt.Fprintf(app.stderr, "%d of %d cases, about %s remaining\n", caseCount, totalCount, remaining)
+		}
+	}
+}

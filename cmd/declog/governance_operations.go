@@ -1,0 +1,162 @@
+package main
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// operationFlag is a repeatable flag of which each value makes one operation.
+type operationFlag struct {
+	name, usage string
+	parse       func(f *changeFlags, state governance.State, value string) (*pb.Operation, error)
+}
+
+// operationFlags is in the order in which the operations apply.
+var operationFlags = []operationFlag{
+	{"revoke-attestor", "revoke the attestor `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RevokeAttestor{RevokeAttestor: name}}, nil
+	}},
+	{"register-attestor", "add an attestor or replace its key: `NAME=KEY`, with the key as keygen prints it", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		name, key, err := parseNamedKey(value)
+		return &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: name, PublicKey: key}}}, err
+	}},
+	{"revoke-client", "revoke the client `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}, nil
+	}},
+	{"register-client", "add a client or replace its key: `NAME=KEY`", (*changeFlags).parseClient},
+	{"policy", "add or replace a domain's policy, from a `FILE` in JSON or, named *.txtpb, in protobuf text format", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
+		source := &pb.Policy{}
+		return &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}}, textfile.ReadMessage(path, source)
+	}},
+	{"release", "end the quarantine of the validator or lineage `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_Release{Release: name}}, nil
+	}},
+	{"quarantine", "ignore the votes of the validator or lineage `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_Quarantine{Quarantine: name}}, nil
+	}},
+	{"judge-version", "switch a lineage's judges: `LINEAGE=VERSION`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		lineage, version, err := splitAssignment(value)
+		return &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: lineage, Version: version}}}, err
+	}},
+	{"release-hold", "end the legal hold `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_ReleaseHold{ReleaseHold: name}}, nil
+	}},
+	{"place-hold", "keep an entry and all later ones beyond the retention period: `NAME=INDEX`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		name, digits, _ := strings.Cut(value, "=")
+		index, err := strconv.ParseUint(digits, 10, 64)
+		if err != nil {
+			return nil, newUsageError("--place-hold is %q, expected NAME=INDEX", value)
+		}
+		return &pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: name, FirstIndex: index}}}, nil
+	}},
+	{"resume", "end the suspension of `DOMAIN`", func(_ *changeFlags, state governance.State, domain string) (*pb.Operation, error) {
+		if record := state.FindSuspension(domain); record != nil {
+			return &pb.Operation{Body: &pb.Operation_Resume{Resume: record}}, nil
+		}
+		return nil, fmt.Errorf("domain %q is not suspended", domain)
+	}},
+}
+
+// listOperations returns every operation except those that install profiles.
+func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, error) {
+	if f.Changed("roles") && !f.Changed("register-client") {
+		return nil, newUsageError("--roles requires --register-client")
+	}
+	operations, err := f.members.listOperations(f.FlagSet, state.Log)
+	if err != nil {
+		return nil, err
+	}
+	for _, flag := range operationFlags {
+		for _, value := range f.listValues(flag.name) {
+			operation, err := flag.parse(f, state, value)
+			if err != nil {
+				return nil, fmt.Errorf("--%s: %w", flag.name, err)
+			}
+			operations = append(operations, operation)
+		}
+	}
+	scopes := map[string]*pb.ClientScope{}
+	for _, value := range f.listValues("scope") {
+		name, pattern, err := splitAssignment(value)
+		if err != nil {
+			return nil, err
+		}
+		if scopes[name] == nil {
+			scopes[name] = &pb.ClientScope{Client: name}
+			operations = append(operations, &pb.Operation{Body: &pb.Operation_ScopeClient{ScopeClient: scopes[name]}})
+		}
+		scopes[name].Resources = append(scopes[name].Resources, pattern)
+	}
+	if !f.Changed("operator") && !f.Changed("operator-threshold") {
+		return operations, nil
+	}
+	operators, err := f.buildOperatorSet(state.Log.Configuration.GetOperators())
+	return append(operations, &pb.Operation{Body: &pb.Operation_SetOperators{SetOperators: operators}}), err
+}
+
+// buildOperatorSet keeps the current members or threshold unless a flag replaces them.
+func (f *changeFlags) buildOperatorSet(current *pb.OperatorSet) (*pb.OperatorSet, error) {
+	operators := &pb.OperatorSet{Threshold: current.GetThreshold()}
+	if f.Changed("operator-threshold") {
+		operators.Threshold = f.operatorThreshold
+	}
+	for _, value := range f.listValues("operator") {
+		name, key, err := parseNamedKey(value)
+		if err != nil {
+			return nil, err
+		}
+		operators.Members = append(operators.Members, &pb.Operator{Name: name, PublicKey: key})
+	}
+	if operators.Members == nil {
+		operators.Members = current.GetMembers()
+	}
+	return operators, nil
+}
+
+// parseClient keeps the scope of an existing client, so that a key rotation widens nothing.
+func (f *changeFlags) parseClient(state governance.State, value string) (*pb.Operation, error) {
+	name, key, err := parseNamedKey(value)
+	if err != nil {
+		return nil, err
+	}
+	registered := &pb.Client{Name: name, PublicKey: key, Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
+	if existing := state.Log.FindClient(name); existing != nil {
+		registered.Roles, registered.Resources = existing.Roles, existing.Resources
+	}
+	if f.Changed("roles") {
+		registered.Roles = nil
+	}
+	for _, role := range f.roles {
+		number := pb.Role_value["ROLE_"+strings.ToUpper(role)]
+		if number == 0 {
+			return nil, newUsageError("--roles has %q, expected proposer, reader, operator or canary", role)
+		}
+		registered.Roles = append(registered.Roles, pb.Role(number))
+	}
+	return &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: registered}}, nil
+}
+
+func splitAssignment(text string) (name, value string, err error) {
+	if name, value, _ = strings.Cut(text, "="); name == "" || value == "" {
+		return "", "", newUsageError("%q is not of the form NAME=VALUE", text)
+	}
+	return name, value, nil
+}
+
+func parseNamedKey(text string) (string, []byte, error) {
+	name, value, err := splitAssignment(text)
+	if err != nil {
+		return "", nil, err
+	}
+	key, err := base64.StdEncoding.DecodeString(value)
+	if err != nil {
+		return "", nil, newUsageError("the key of %q is not a public key in base64, as 'declog keygen' prints it", name)
+	}
+	return name, key, nil
+}
