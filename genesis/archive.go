@@ -18,9 +18,11 @@ const (
 	maxSegmentBytes = 64 << 20
 )
 
-// defaultArchiveParameters are part of the format, because a genesis may leave them out.
-var defaultArchiveParameters = &pb.ArchiveParameters{
-	SegmentBytes: 16 << 20, IdempotencyWindowMs: time.Hour.Milliseconds(), RetentionMs: minRetentionMs,
+var defaultArchiveParameters = NewDefaultArchiveParameters()
+
+// NewDefaultArchiveParameters returns the parameters of a genesis that leaves them out. They are part of the format.
+func NewDefaultArchiveParameters() *pb.ArchiveParameters {
+	return &pb.ArchiveParameters{SegmentBytes: 16 << 20, IdempotencyWindowMs: time.Hour.Milliseconds(), RetentionMs: minRetentionMs}
 }
 
 // GetArchiveParameters returns the parameters of genesis, or the default ones. The caller must not modify them.

@@ -127,20 +127,25 @@ func (app *application) waitForHandover(ctx context.Context, cluster *client.Cli
 func newSimulateMemberCommand(app *application) *cobra.Command {
 	var directory string
 	var isForced bool
+	var memberPaths []string
 	var edit devnet.MembershipEdit
 	command := &cobra.Command{
-		Use:   "simulate --dir D [--add N] [--remove NAME] [--rotate NAME]",
-		Short: "Make a whole membership change in a running 'declog dev' cluster",
+		Use:   "simulate --dir D [--add N] [--member FILE] [--remove NAME] [--rotate NAME]",
+		Short: "Make a whole membership change in a running cluster with simulated judges",
 		Long: `Create the added nodes, which 'declog dev' starts, and the next keys. Calibrate the simulated judges, sign with the
-directory's operator keys, submit, and wait for the handover.`,
+directory's operator keys, submit, and wait for the handover. For a cluster from 'declog init', start
+the nodes yourself and use --member instead of --add and --rotate.`,
 		Example: "  declog member simulate --dir D --add 1 --remove validator-00",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if edit.AddedCount < 0 || edit.AddedCount > maxAddedValidators {
 				return newUsageError("--add is %d, expected 0 to %d", edit.AddedCount, maxAddedValidators)
 			}
-			deployment, err := devnet.Load(directory)
+			deployment, err := devnet.LoadAny(directory)
 			if err != nil {
+				return err
+			}
+			if edit.Members, err = readMemberFiles(memberPaths); err != nil {
 				return err
 			}
 			flags := clusterFlags{configPath: deployment.GetClientConfigPath(), timeout: defaultHandoverTimeout}
@@ -150,13 +155,14 @@ directory's operator keys, submit, and wait for the handover.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&directory, "dir", "", "`DIRECTORY` of 'declog dev'")
+	flags.StringVar(&directory, "dir", "", "`DIRECTORY` of 'declog dev' or 'declog init'")
+	flags.StringArrayVar(&memberPaths, "member", nil, memberFlagUsage)
 	flags.IntVar(&edit.AddedCount, "add", 0, "`NUMBER` of validators to add")
 	flags.StringArrayVar(&edit.Removed, "remove", nil, "remove the validator `NAME`")
 	flags.StringArrayVar(&edit.Rotated, "rotate", nil, "give the validator `NAME` a new key")
 	addForceFlag(command, &isForced)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
-	command.MarkFlagsOneRequired("add", "remove", "rotate")
+	command.MarkFlagsOneRequired("add", "member", "remove", "rotate")
 	return command
 }
 

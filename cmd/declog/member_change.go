@@ -15,6 +15,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+const memberFlagUsage = "add or update the validator in this `FILE` of 'declog member prepare'"
+
 // memberFlags are the flags of a configuration change that ends the epoch.
 type memberFlags struct {
 	paths, departing []string
@@ -22,7 +24,7 @@ type memberFlags struct {
 }
 
 func (f *memberFlags) addFlags(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&f.paths, "member", nil, "add or update the validator in this `FILE` of 'declog member prepare'")
+	flags.StringArrayVar(&f.paths, "member", nil, memberFlagUsage)
 	flags.StringArrayVar(&f.departing, "remove-member", nil, "remove the validator `NAME`; an added one takes over its shards")
 	flags.Uint32Var(&f.byzantineCount, "byzantine", 0, "number `f` of validators that may lie from then on (default: as before)")
 }
@@ -32,12 +34,9 @@ func (f *memberFlags) listOperations(flags *pflag.FlagSet, current *genesis.Log)
 	if len(f.paths)+len(f.departing) == 0 && !flags.Changed("byzantine") {
 		return nil, nil
 	}
-	members := make([]*pb.Member, len(f.paths))
-	for index, path := range f.paths {
-		members[index] = &pb.Member{}
-		if err := textfile.ReadMessage(path, members[index]); err != nil {
-			return nil, fmt.Errorf("--member: %w", err)
-		}
+	members, err := readMemberFiles(f.paths)
+	if err != nil {
+		return nil, err
 	}
 	change, err := governance.EditMembership(current, members, f.departing)
 	if err != nil {
@@ -47,6 +46,17 @@ func (f *memberFlags) listOperations(flags *pflag.FlagSet, current *genesis.Log)
 		change.ByzantineCount = f.byzantineCount
 	}
 	return []*pb.Operation{{Body: &pb.Operation_SetMembership{SetMembership: change}}}, nil
+}
+
+func readMemberFiles(paths []string) ([]*pb.Member, error) {
+	members := make([]*pb.Member, len(paths))
+	for index, path := range paths {
+		members[index] = &pb.Member{}
+		if err := textfile.ReadMessage(path, members[index]); err != nil {
+			return nil, fmt.Errorf("--member: %w", err)
+		}
+	}
+	return members, nil
 }
 
 func addForceFlag(command *cobra.Command, isForced *bool) {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/identity"
@@ -59,7 +61,7 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 	}
 	d := &Deployment{Directory: directory, ClientDirectory: directory}
 	if len(options.Hosts) > 0 {
-		d.ClientDirectory, options.ValidatorCount = filepath.Join(directory, "client"), len(options.Hosts)
+		d.ClientDirectory, options.ValidatorCount = filepath.Join(directory, clientDirectoryName), len(options.Hosts)
 	}
 	for _, path := range []string{d.GetGenesisPath(), filepath.Join(directory, nodesDirectory)} {
 		if _, err := os.Stat(path); err == nil {
@@ -131,6 +133,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	}
 	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
 	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)
+	applyArchiveParameters(parameters, options.Scenario.Archive)
 	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}, operators: map[string]signing.PrivateKey{}}
 	for _, validator := range validators {
 		key := signing.GenerateKey()
@@ -162,12 +165,24 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	}, keys, nil
 }
 
+func applyArchiveParameters(parameters *pb.Parameters, archive scenario.Archive) {
+	overrides := &pb.ArchiveParameters{SegmentBytes: archive.SegmentBytes, IdempotencyWindowMs: archive.IdempotencyWindowMs, RetentionMs: archive.RetentionMs}
+	if proto.Size(overrides) == 0 {
+		return
+	}
+	parameters.Archive = genesis.NewDefaultArchiveParameters()
+	proto.Merge(parameters.Archive, overrides)
+	parameters.MaxProposalLifetimeMs = min(parameters.MaxProposalLifetimeMs, parameters.Archive.IdempotencyWindowMs)
+}
+
 // writeNodeFiles gives each validator a self-contained directory with no secret but its own.
 func (d *Deployment) writeNodeFiles(keys *secrets, addresses []nodeAddresses, options Options) error {
+	archive := options.Scenario.Archive
 	for index, key := range keys.validators {
 		config := node.Config{
 			Genesis: genesisFile, KeyFile: nodeKeyFile, DataDirectory: dataDirectory,
 			PeerListen: addresses[index].peerListen, APIListen: addresses[index].apiListen, NextKeyFile: nodeNextKeyFile,
+			Archive: node.ArchiveConfig{HotWindowBytes: archive.HotWindowBytes, ScrubIntervalSeconds: archive.ScrubIntervalSeconds},
 		}
 		if len(options.Judges) > 0 {
 			config.Agents = []remote.Config{options.Judges[index].Config}

@@ -41,6 +41,8 @@ const (
 	operatorsDirectory = "operators"
 	examplesDirectory  = "examples"
 	loadClientPrefix   = "load-"
+	// clientDirectoryName holds the client files of a deployment for separate machines.
+	clientDirectoryName = "client"
 )
 
 // Deployment is a directory that Create wrote.
@@ -53,16 +55,26 @@ type Deployment struct {
 }
 
 // Load opens a deployment on loopback. The error wraps fs.ErrNotExist if directory holds none.
-func Load(directory string) (*Deployment, error) {
+func Load(directory string) (*Deployment, error) { return loadLayout(directory, "") }
+
+// LoadAny also opens a deployment for separate machines.
+func LoadAny(directory string) (*Deployment, error) {
+	if d, err := loadLayout(directory, clientDirectoryName); !errors.Is(err, fs.ErrNotExist) {
+		return d, err
+	}
+	return Load(directory)
+}
+
+func loadLayout(directory, clientSubdirectory string) (*Deployment, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	log, err := genesis.ReadFile(filepath.Join(directory, genesisFile))
-	if err != nil {
+	d := &Deployment{Directory: directory, ClientDirectory: filepath.Join(directory, clientSubdirectory)}
+	if d.Log, err = genesis.ReadFile(d.GetGenesisPath()); err != nil {
 		return nil, err
 	}
-	return &Deployment{Directory: directory, ClientDirectory: directory, Log: log}, nil
+	return d, nil
 }
 
 // GetGenesisPath returns the path of the clients' genesis.json.

@@ -23,18 +23,23 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// MembershipEdit describes a membership change of a deployment on loopback.
+// MembershipEdit describes a membership change. On separate machines it has only Members and Removed.
 type MembershipEdit struct {
 	// AddedCount validators join. They take the lineages and sources of the removed ones, then those of the first ones.
 	AddedCount int
 	Removed    []string
 	// Rotated validators get a new key.
 	Rotated []string
+	// Members are added or updated validators whose nodes the caller runs.
+	Members []*pb.Member
 }
 
 // PrepareMembershipChange returns the operations of the change, with new profiles if the judges change. It writes the
 // next keys of the rotated validators and, once check has accepted the next committee, the directories of the added ones.
 func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genesis.Log, edit MembershipEdit, check func(next *genesis.Log) error) ([]*pb.Operation, error) {
+	if d.ClientDirectory != d.Directory && edit.AddedCount+len(edit.Rotated) > 0 {
+		return nil, fmt.Errorf("the validators of %s run on separate machines; create their keys there and pass member files", d.Directory)
+	}
 	var named []*pb.Validator
 	for _, name := range slices.Concat(edit.Removed, edit.Rotated) {
 		index, isFound := current.FindValidatorByName(name)
@@ -54,7 +59,7 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 		}
 		members = append(members, member)
 	}
-	change, err := governance.EditMembership(current, members, edit.Removed)
+	change, err := governance.EditMembership(current, slices.Concat(members, edit.Members), edit.Removed)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +68,7 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 	if err == nil {
 		err = check(next.Log)
 	}
-	if err != nil || edit.AddedCount+len(edit.Removed) == 0 {
+	if err != nil || policy.HashCommittee(next.Log.Validators) == policy.HashCommittee(current.Validators) {
 		return operations, err
 	}
 	config, err := d.readAnyNodeConfig()
@@ -110,6 +115,9 @@ func (d *Deployment) readAnyNodeConfig() (config node.Config, err error) {
 
 // generateMembers returns validators like the templates, with new keys, unused names and free ports.
 func (d *Deployment) generateMembers(current *genesis.Log, count int, templates []*pb.Validator) (members []*pb.Member, keys []signing.PrivateKey, err error) {
+	if count == 0 {
+		return nil, nil, nil
+	}
 	addresses, err := assignAddresses(Options{ValidatorCount: count})
 	if err != nil {
 		return nil, nil, err

@@ -28,9 +28,21 @@ type Scenario struct {
 	Name        string           `toml:"-"`
 	Description string           `toml:"description"`
 	Cluster     Shape            `toml:"cluster"`
+	Archive     Archive          `toml:"archive"`
 	Judge       simulated.Config `toml:"judge"`
 	Load        LoadMix          `toml:"load"`
 	Steps       []Step           `toml:"steps"`
+}
+
+// Archive shortens the archive's time scales, so that a short run seals, evicts and prunes. A zero field keeps its default.
+type Archive struct {
+	// These are genesis parameters. An idempotency window below max_proposal_lifetime_ms lowers that too.
+	SegmentBytes        uint64 `toml:"segment_bytes"`
+	IdempotencyWindowMs int64  `toml:"idempotency_window_ms"`
+	RetentionMs         int64  `toml:"retention_ms"`
+	// These are keys of each node.toml.
+	HotWindowBytes       uint64 `toml:"hot_window_bytes"`
+	ScrubIntervalSeconds uint32 `toml:"scrub_interval_seconds"`
 }
 
 // LoadMix tells a load generator which harmful cases to send.
