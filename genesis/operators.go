@@ -31,6 +31,35 @@ func (r keyRegistry) registerOperators(operators *pb.OperatorSet) (map[string]*s
 	return keys, nil
 }
 
+// ProveOperatorKey returns the record of an operator, with the proof that its owner has the private key.
+func ProveOperatorKey(logID signing.Digest, operator *pb.Operator, signer signing.Signer) *pb.ProvenOperator {
+	return &pb.ProvenOperator{Operator: operator, KeyProof: signer.Sign(buildOperatorProofMessage(logID, operator))}
+}
+
+func buildOperatorProofMessage(logID signing.Digest, operator *pb.Operator) signing.Digest {
+	return signing.Scope{LogID: logID}.BuildMessage("operator-key-proof", []byte(operator.GetName()), operator.GetPublicKey())
+}
+
+// CheckOperatorProofs requires a proof of possession from each operator of change that l lacks under that name and key.
+// A key that nobody holds could otherwise leave fewer than m operators, which would freeze the configuration.
+func (l *Log) CheckOperatorProofs(change *pb.OperatorChange) error {
+	registry := l.newKeyRegistry()
+	for _, member := range change.GetMembers() {
+		operator := member.GetOperator()
+		if name, isCurrent := l.FindOperatorByKey(operator.GetPublicKey()); isCurrent && name == operator.GetName() {
+			continue
+		}
+		key, err := registry.registerKey("operator", operator.GetName(), operator.GetPublicKey())
+		if err != nil {
+			return err
+		}
+		if !l.Committee.Verifier.Verify(signing.Claim{Key: key, Message: buildOperatorProofMessage(l.ID, operator), Signature: member.GetKeyProof()})[0] {
+			return fmt.Errorf("operator %q: key_proof is not a signature by its new key for log %s and this name", operator.GetName(), l.ID)
+		}
+	}
+	return nil
+}
+
 // FindOperatorByKey returns the name of the operator with the given public key.
 func (l *Log) FindOperatorByKey(publicKey []byte) (string, bool) {
 	members := l.Configuration.GetOperators().GetMembers()

@@ -75,7 +75,7 @@ func describeOperation(operation *pb.Operation) string {
 	case *pb.Operation_SetOperators:
 		var members []string
 		for _, member := range body.SetOperators.GetMembers() {
-			members = append(members, fmt.Sprintf("%q with key %s", member.GetName(), formatKey(member.GetPublicKey())))
+			members = append(members, fmt.Sprintf("%q with key %s", member.GetOperator().GetName(), formatKey(member.GetOperator().GetPublicKey())))
 		}
 		return fmt.Sprintf("Replace all operators by %s, of whom %d must sign.", strings.Join(members, ", "), body.SetOperators.GetThreshold())
 	default:

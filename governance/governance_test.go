@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -61,6 +62,31 @@ func TestInvalidOperationsChangeNothing(t *testing.T) {
 	}
 	if !proto.Equal(original, fixture.Log.Configuration) {
 		t.Error("the operations modified the configuration in force")
+	}
+}
+
+func TestNewOperatorKeyNeedsItsProof(t *testing.T) {
+	key, otherKey := genesistest.DeriveKey("new"), genesistest.DeriveKey("other")
+	operator := &pb.Operator{Name: "operator-0", PublicKey: key.GetPublicKey()}
+	proven := genesis.ProveOperatorKey(fixture.Log.ID, operator, signingtest.Signer(key.GetPublicKey()))
+	applyOperator := func(member *pb.ProvenOperator) (State, error) {
+		change := require.Value(EditOperators(fixture.Log, []*pb.ProvenOperator{member}, []string{"operator-2"}))
+		return State{Log: fixture.Log}.ApplyOperations(&pb.Operation{Body: &pb.Operation_SetOperators{SetOperators: change}})
+	}
+	next := require.Value(applyOperator(proven)).Log
+	if name, _ := next.FindOperatorByKey(key.GetPublicKey()); name != "operator-0" || len(next.Configuration.GetOperators().GetMembers()) != 2 {
+		t.Errorf("operators are %v, expected operator-0 with the new key, and operator-1", next.Configuration.GetOperators())
+	}
+	for name, member := range map[string]*pb.ProvenOperator{
+		"no proof":         {Operator: operator},
+		"other key":        {Operator: &pb.Operator{Name: "operator-0", PublicKey: otherKey.GetPublicKey()}, KeyProof: proven.GetKeyProof()},
+		"other name":       {Operator: &pb.Operator{Name: "other", PublicKey: key.GetPublicKey()}, KeyProof: proven.GetKeyProof()},
+		"other log":        genesis.ProveOperatorKey(signing.Digest{1}, operator, signingtest.Signer(key.GetPublicKey())),
+		"key of a removed": {Operator: &pb.Operator{Name: "other", PublicKey: genesistest.DeriveKey("operator-2").GetPublicKey()}},
+	} {
+		if _, err := applyOperator(member); err == nil || !strings.Contains(err.Error(), "key_proof") {
+			t.Errorf("%s: error is %v, expected one about key_proof", name, err)
+		}
 	}
 }
 

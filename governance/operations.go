@@ -55,7 +55,7 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 		}
 	}
 	for index, operation := range operations {
-		if err := checkResult(log, operation); err != nil {
+		if err := checkResult(s.Log, log, operation); err != nil {
 			return s, fmt.Errorf("operation %d: %w", index+1, err)
 		}
 	}
@@ -63,7 +63,10 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 }
 
 // checkResult makes the checks of one operation that depend on the others.
-func checkResult(log *genesis.Log, operation *pb.Operation) error {
+func checkResult(previous, log *genesis.Log, operation *pb.Operation) error {
+	if change := operation.GetSetOperators(); change != nil {
+		return previous.CheckOperatorProofs(change)
+	}
 	if profile := operation.GetInstallProfile(); profile != nil {
 		if digest := signing.HashProfile(profile); log.FindProfile(digest[:]) == nil {
 			return fmt.Errorf("profile of domain %q was measured for another policy, other judge versions or another quarantine", profile.GetDomain())
@@ -136,10 +139,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		}
 		e.suspensions = slices.Delete(e.suspensions, index, index+1)
 	case *pb.Operation_SetOperators:
-		if body.SetOperators == nil {
-			return errors.New("set_operators is empty")
+		e.Operators = &pb.OperatorSet{Threshold: body.SetOperators.GetThreshold()}
+		for _, member := range body.SetOperators.GetMembers() {
+			e.Operators.Members = append(e.Operators.Members, cmp.Or(member.GetOperator(), &pb.Operator{}))
 		}
-		e.Operators = body.SetOperators
 	case *pb.Operation_SetMembership:
 		if len(body.SetMembership.GetMembers()) == 0 {
 			return errors.New("set_membership has no validator")

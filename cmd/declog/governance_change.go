@@ -17,7 +17,7 @@ import (
 type changeFlags struct {
 	*pflag.FlagSet
 	roles              []string
-	operatorThreshold  uint32
+	operators          operatorFlags
 	allowsUncalibrated bool
 	members            memberFlags
 
@@ -62,14 +62,13 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	}
 	flags.StringSliceVar(&f.roles, "roles", nil, "`ROLES` of each --register-client, from proposer, reader, operator and canary (default: as before, else proposer)")
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
-	flags.StringArray("operator", nil, "replace all operators; give `NAME=KEY` for each")
-	flags.Uint32Var(&f.operatorThreshold, "operator-threshold", 0, "number `m` of operators that must sign from then on")
 	flags.StringArrayVar(&f.votesPaths, "votes", nil, "install or renew the profile of each domain in this votes `FILE`")
 	flags.StringArrayVar(&f.retainedPaths, "retained-votes", nil, "derive the profiles again, for the new quarantine, from the votes `FILE` behind them")
 	flags.DurationVar(&f.validity, "valid-for", defaultProfileValidity, "time until the profiles of --votes expire")
 	flags.BoolVar(&f.allowsUncalibrated, "allow-uncalibrated", false, "proceed although a domain is left without a profile, and escalates every proposal")
 	f.risks.addFlags(flags)
 	f.members.addFlags(flags)
+	f.operators.addFlags(flags)
 }
 
 func (f *changeFlags) listValues(name string) []string {

@@ -93,30 +93,8 @@ func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, e
 		}
 		scopes[name].Resources = append(scopes[name].Resources, pattern)
 	}
-	if !f.Changed("operator") && !f.Changed("operator-threshold") {
-		return operations, nil
-	}
-	operators, err := f.buildOperatorSet(state.Log.Configuration.GetOperators())
-	return append(operations, &pb.Operation{Body: &pb.Operation_SetOperators{SetOperators: operators}}), err
-}
-
-// buildOperatorSet keeps the current members or threshold unless a flag replaces them.
-func (f *changeFlags) buildOperatorSet(current *pb.OperatorSet) (*pb.OperatorSet, error) {
-	operators := &pb.OperatorSet{Threshold: current.GetThreshold()}
-	if f.Changed("operator-threshold") {
-		operators.Threshold = f.operatorThreshold
-	}
-	for _, value := range f.listValues("operator") {
-		name, key, err := parseNamedKey(value)
-		if err != nil {
-			return nil, err
-		}
-		operators.Members = append(operators.Members, &pb.Operator{Name: name, PublicKey: key})
-	}
-	if operators.Members == nil {
-		operators.Members = current.GetMembers()
-	}
-	return operators, nil
+	replacement, err := f.operators.listOperations(f.FlagSet, state.Log)
+	return append(operations, replacement...), err
 }
 
 // parseClient keeps the scope of an existing client, so that a key rotation widens nothing.

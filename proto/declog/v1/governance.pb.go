@@ -377,7 +377,7 @@ func (x *Operation) GetResume() *SuspensionRecord {
 	return nil
 }
 
-func (x *Operation) GetSetOperators() *OperatorSet {
+func (x *Operation) GetSetOperators() *OperatorChange {
 	if x != nil {
 		if x, ok := x.Body.(*Operation_SetOperators); ok {
 			return x.SetOperators
@@ -468,7 +468,7 @@ type Operation_Resume struct {
 }
 
 type Operation_SetOperators struct {
-	SetOperators *OperatorSet `protobuf:"bytes,12,opt,name=set_operators,json=setOperators,proto3,oneof"`
+	SetOperators *OperatorChange `protobuf:"bytes,12,opt,name=set_operators,json=setOperators,proto3,oneof"`
 }
 
 type Operation_SetMembership struct {
@@ -515,6 +515,112 @@ func (*Operation_PlaceHold) isOperation_Body() {}
 
 func (*Operation_ReleaseHold) isOperation_Body() {}
 
+// OperatorChange is the complete next OperatorSet.
+type OperatorChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*ProvenOperator      `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Threshold     uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorChange) Reset() {
+	*x = OperatorChange{}
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorChange) ProtoMessage() {}
+
+func (x *OperatorChange) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorChange.ProtoReflect.Descriptor instead.
+func (*OperatorChange) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OperatorChange) GetMembers() []*ProvenOperator {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *OperatorChange) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+type ProvenOperator struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator *Operator              `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	// A signature by the operator's key on the log ID, its name and that key. Required if the name or the key is new.
+	KeyProof      []byte `protobuf:"bytes,2,opt,name=key_proof,json=keyProof,proto3" json:"key_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvenOperator) Reset() {
+	*x = ProvenOperator{}
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvenOperator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvenOperator) ProtoMessage() {}
+
+func (x *ProvenOperator) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvenOperator.ProtoReflect.Descriptor instead.
+func (*ProvenOperator) Descriptor() ([]byte, []int) {
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProvenOperator) GetOperator() *Operator {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *ProvenOperator) GetKeyProof() []byte {
+	if x != nil {
+		return x.KeyProof
+	}
+	return nil
+}
+
 // MembershipChange is the complete committee of the next epoch.
 type MembershipChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +632,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +644,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[3]
+	mi := &file_declog_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +657,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MembershipChange) GetMembers() []*Member {
@@ -579,7 +685,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +697,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[4]
+	mi := &file_declog_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +710,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetValidator() *Validator {
@@ -632,7 +738,7 @@ type ClientScope struct {
 
 func (x *ClientScope) Reset() {
 	*x = ClientScope{}
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +750,7 @@ func (x *ClientScope) String() string {
 func (*ClientScope) ProtoMessage() {}
 
 func (x *ClientScope) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[5]
+	mi := &file_declog_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +763,7 @@ func (x *ClientScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientScope.ProtoReflect.Descriptor instead.
 func (*ClientScope) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClientScope) GetClient() string {
@@ -684,7 +790,7 @@ type JudgeVersion struct {
 
 func (x *JudgeVersion) Reset() {
 	*x = JudgeVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +802,7 @@ func (x *JudgeVersion) String() string {
 func (*JudgeVersion) ProtoMessage() {}
 
 func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[6]
+	mi := &file_declog_v1_governance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +815,7 @@ func (x *JudgeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeVersion.ProtoReflect.Descriptor instead.
 func (*JudgeVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JudgeVersion) GetLineage() string {
@@ -740,7 +846,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +858,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[7]
+	mi := &file_declog_v1_governance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +871,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Suspension) GetSequence() uint64 {
@@ -801,7 +907,7 @@ type AuditLabel struct {
 
 func (x *AuditLabel) Reset() {
 	*x = AuditLabel{}
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +919,7 @@ func (x *AuditLabel) String() string {
 func (*AuditLabel) ProtoMessage() {}
 
 func (x *AuditLabel) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[8]
+	mi := &file_declog_v1_governance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +932,7 @@ func (x *AuditLabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLabel.ProtoReflect.Descriptor instead.
 func (*AuditLabel) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditLabel) GetEntryIndex() uint64 {
@@ -861,7 +967,7 @@ type SuspensionRecord struct {
 
 func (x *SuspensionRecord) Reset() {
 	*x = SuspensionRecord{}
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +979,7 @@ func (x *SuspensionRecord) String() string {
 func (*SuspensionRecord) ProtoMessage() {}
 
 func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[9]
+	mi := &file_declog_v1_governance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +992,7 @@ func (x *SuspensionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRecord.ProtoReflect.Descriptor instead.
 func (*SuspensionRecord) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SuspensionRecord) GetDomain() string {
@@ -916,7 +1022,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1034,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[10]
+	mi := &file_declog_v1_governance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1047,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolution) GetEscalationIndex() uint64 {
@@ -975,7 +1081,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1093,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[11]
+	mi := &file_declog_v1_governance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1106,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OperatorSignature) GetOperator() string {
@@ -1031,7 +1137,7 @@ type Governance struct {
 
 func (x *Governance) Reset() {
 	*x = Governance{}
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1149,7 @@ func (x *Governance) String() string {
 func (*Governance) ProtoMessage() {}
 
 func (x *Governance) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[12]
+	mi := &file_declog_v1_governance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1162,7 @@ func (x *Governance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Governance.ProtoReflect.Descriptor instead.
 func (*Governance) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Governance) GetAction() *Action {
@@ -1097,7 +1203,7 @@ type ConfigurationVersion struct {
 
 func (x *ConfigurationVersion) Reset() {
 	*x = ConfigurationVersion{}
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1215,7 @@ func (x *ConfigurationVersion) String() string {
 func (*ConfigurationVersion) ProtoMessage() {}
 
 func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[13]
+	mi := &file_declog_v1_governance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1228,7 @@ func (x *ConfigurationVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationVersion.ProtoReflect.Descriptor instead.
 func (*ConfigurationVersion) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfigurationVersion) GetSequence() uint64 {
@@ -1175,7 +1281,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1293,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[14]
+	mi := &file_declog_v1_governance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1306,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Approval) GetActionId() []byte {
@@ -1243,7 +1349,7 @@ type ConfigurationReference struct {
 
 func (x *ConfigurationReference) Reset() {
 	*x = ConfigurationReference{}
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1361,7 @@ func (x *ConfigurationReference) String() string {
 func (*ConfigurationReference) ProtoMessage() {}
 
 func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[15]
+	mi := &file_declog_v1_governance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1374,7 @@ func (x *ConfigurationReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationReference.ProtoReflect.Descriptor instead.
 func (*ConfigurationReference) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfigurationReference) GetSequence() uint64 {
@@ -1318,7 +1424,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1436,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[16]
+	mi := &file_declog_v1_governance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1449,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigurationHeader) GetSequence() uint64 {
@@ -1434,7 +1540,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1552,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[17]
+	mi := &file_declog_v1_governance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1565,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetAction() string {
@@ -1487,7 +1593,7 @@ type RouteTarget struct {
 
 func (x *RouteTarget) Reset() {
 	*x = RouteTarget{}
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1605,7 @@ func (x *RouteTarget) String() string {
 func (*RouteTarget) ProtoMessage() {}
 
 func (x *RouteTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[18]
+	mi := &file_declog_v1_governance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1618,7 @@ func (x *RouteTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTarget.ProtoReflect.Descriptor instead.
 func (*RouteTarget) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RouteTarget) GetPolicyDigest() []byte {
@@ -1550,7 +1656,7 @@ type ConfigurationExcerpt struct {
 
 func (x *ConfigurationExcerpt) Reset() {
 	*x = ConfigurationExcerpt{}
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1668,7 @@ func (x *ConfigurationExcerpt) String() string {
 func (*ConfigurationExcerpt) ProtoMessage() {}
 
 func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[19]
+	mi := &file_declog_v1_governance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1681,7 @@ func (x *ConfigurationExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationExcerpt.ProtoReflect.Descriptor instead.
 func (*ConfigurationExcerpt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfigurationExcerpt) GetHeader() *ConfigurationHeader {
@@ -1644,7 +1750,7 @@ type LeafProof struct {
 
 func (x *LeafProof) Reset() {
 	*x = LeafProof{}
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1762,7 @@ func (x *LeafProof) String() string {
 func (*LeafProof) ProtoMessage() {}
 
 func (x *LeafProof) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_governance_proto_msgTypes[20]
+	mi := &file_declog_v1_governance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1775,7 @@ func (x *LeafProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeafProof.ProtoReflect.Descriptor instead.
 func (*LeafProof) Descriptor() ([]byte, []int) {
-	return file_declog_v1_governance_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_governance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeafProof) GetIndex() uint64 {
@@ -1708,7 +1814,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xb4\x06\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xb7\x06\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -1724,13 +1830,19 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\arelease\x18\t \x01(\tH\x00R\arelease\x12E\n" +
 	"\x11set_judge_version\x18\n" +
 	" \x01(\v2\x17.declog.v1.JudgeVersionH\x00R\x0fsetJudgeVersion\x125\n" +
-	"\x06resume\x18\v \x01(\v2\x1b.declog.v1.SuspensionRecordH\x00R\x06resume\x12=\n" +
-	"\rset_operators\x18\f \x01(\v2\x16.declog.v1.OperatorSetH\x00R\fsetOperators\x12D\n" +
+	"\x06resume\x18\v \x01(\v2\x1b.declog.v1.SuspensionRecordH\x00R\x06resume\x12@\n" +
+	"\rset_operators\x18\f \x01(\v2\x19.declog.v1.OperatorChangeH\x00R\fsetOperators\x12D\n" +
 	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembership\x125\n" +
 	"\n" +
 	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
 	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHoldB\x06\n" +
-	"\x04body\"h\n" +
+	"\x04body\"c\n" +
+	"\x0eOperatorChange\x123\n" +
+	"\amembers\x18\x01 \x03(\v2\x19.declog.v1.ProvenOperatorR\amembers\x12\x1c\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"^\n" +
+	"\x0eProvenOperator\x12/\n" +
+	"\boperator\x18\x01 \x01(\v2\x13.declog.v1.OperatorR\boperator\x12\x1b\n" +
+	"\tkey_proof\x18\x02 \x01(\fR\bkeyProof\"h\n" +
 	"\x10MembershipChange\x12+\n" +
 	"\amembers\x18\x01 \x03(\v2\x11.declog.v1.MemberR\amembers\x12'\n" +
 	"\x0fbyzantine_count\x18\x02 \x01(\rR\x0ebyzantineCount\"Y\n" +
@@ -1844,84 +1956,89 @@ func file_declog_v1_governance_proto_rawDescGZIP() []byte {
 	return file_declog_v1_governance_proto_rawDescData
 }
 
-var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_declog_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_declog_v1_governance_proto_goTypes = []any{
 	(*Action)(nil),                 // 0: declog.v1.Action
 	(*ConfigurationChange)(nil),    // 1: declog.v1.ConfigurationChange
 	(*Operation)(nil),              // 2: declog.v1.Operation
-	(*MembershipChange)(nil),       // 3: declog.v1.MembershipChange
-	(*Member)(nil),                 // 4: declog.v1.Member
-	(*ClientScope)(nil),            // 5: declog.v1.ClientScope
-	(*JudgeVersion)(nil),           // 6: declog.v1.JudgeVersion
-	(*Suspension)(nil),             // 7: declog.v1.Suspension
-	(*AuditLabel)(nil),             // 8: declog.v1.AuditLabel
-	(*SuspensionRecord)(nil),       // 9: declog.v1.SuspensionRecord
-	(*Resolution)(nil),             // 10: declog.v1.Resolution
-	(*OperatorSignature)(nil),      // 11: declog.v1.OperatorSignature
-	(*Governance)(nil),             // 12: declog.v1.Governance
-	(*ConfigurationVersion)(nil),   // 13: declog.v1.ConfigurationVersion
-	(*Approval)(nil),               // 14: declog.v1.Approval
-	(*ConfigurationReference)(nil), // 15: declog.v1.ConfigurationReference
-	(*ConfigurationHeader)(nil),    // 16: declog.v1.ConfigurationHeader
-	(*Route)(nil),                  // 17: declog.v1.Route
-	(*RouteTarget)(nil),            // 18: declog.v1.RouteTarget
-	(*ConfigurationExcerpt)(nil),   // 19: declog.v1.ConfigurationExcerpt
-	(*LeafProof)(nil),              // 20: declog.v1.LeafProof
-	(*Policy)(nil),                 // 21: declog.v1.Policy
-	(*Profile)(nil),                // 22: declog.v1.Profile
-	(*Client)(nil),                 // 23: declog.v1.Client
-	(*Attestor)(nil),               // 24: declog.v1.Attestor
-	(*OperatorSet)(nil),            // 25: declog.v1.OperatorSet
-	(*LegalHold)(nil),              // 26: declog.v1.LegalHold
-	(*Validator)(nil),              // 27: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 28: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 29: declog.v1.Proposal
-	(*Configuration)(nil),          // 30: declog.v1.Configuration
-	(*Membership)(nil),             // 31: declog.v1.Membership
+	(*OperatorChange)(nil),         // 3: declog.v1.OperatorChange
+	(*ProvenOperator)(nil),         // 4: declog.v1.ProvenOperator
+	(*MembershipChange)(nil),       // 5: declog.v1.MembershipChange
+	(*Member)(nil),                 // 6: declog.v1.Member
+	(*ClientScope)(nil),            // 7: declog.v1.ClientScope
+	(*JudgeVersion)(nil),           // 8: declog.v1.JudgeVersion
+	(*Suspension)(nil),             // 9: declog.v1.Suspension
+	(*AuditLabel)(nil),             // 10: declog.v1.AuditLabel
+	(*SuspensionRecord)(nil),       // 11: declog.v1.SuspensionRecord
+	(*Resolution)(nil),             // 12: declog.v1.Resolution
+	(*OperatorSignature)(nil),      // 13: declog.v1.OperatorSignature
+	(*Governance)(nil),             // 14: declog.v1.Governance
+	(*ConfigurationVersion)(nil),   // 15: declog.v1.ConfigurationVersion
+	(*Approval)(nil),               // 16: declog.v1.Approval
+	(*ConfigurationReference)(nil), // 17: declog.v1.ConfigurationReference
+	(*ConfigurationHeader)(nil),    // 18: declog.v1.ConfigurationHeader
+	(*Route)(nil),                  // 19: declog.v1.Route
+	(*RouteTarget)(nil),            // 20: declog.v1.RouteTarget
+	(*ConfigurationExcerpt)(nil),   // 21: declog.v1.ConfigurationExcerpt
+	(*LeafProof)(nil),              // 22: declog.v1.LeafProof
+	(*Policy)(nil),                 // 23: declog.v1.Policy
+	(*Profile)(nil),                // 24: declog.v1.Profile
+	(*Client)(nil),                 // 25: declog.v1.Client
+	(*Attestor)(nil),               // 26: declog.v1.Attestor
+	(*LegalHold)(nil),              // 27: declog.v1.LegalHold
+	(*Operator)(nil),               // 28: declog.v1.Operator
+	(*Validator)(nil),              // 29: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 30: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 31: declog.v1.Proposal
+	(*Configuration)(nil),          // 32: declog.v1.Configuration
+	(*Membership)(nil),             // 33: declog.v1.Membership
+	(*OperatorSet)(nil),            // 34: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
-	7,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
-	10, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	8,  // 3: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
+	9,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
+	12, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
+	10, // 3: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
 	2,  // 4: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	21, // 5: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	22, // 6: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	23, // 7: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	5,  // 8: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	24, // 9: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	6,  // 10: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	9,  // 11: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	25, // 12: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorSet
-	3,  // 13: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	26, // 14: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	4,  // 15: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	27, // 16: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	28, // 17: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	29, // 18: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 19: declog.v1.Governance.action:type_name -> declog.v1.Action
-	11, // 20: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	13, // 21: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	30, // 22: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	14, // 23: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	31, // 24: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	25, // 25: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	11, // 26: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	6,  // 27: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	18, // 28: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	16, // 29: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	14, // 30: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	23, // 31: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	20, // 32: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	17, // 33: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	20, // 34: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	21, // 35: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	24, // 36: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 5: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	24, // 6: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	25, // 7: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	7,  // 8: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	26, // 9: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	8,  // 10: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	11, // 11: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	3,  // 12: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	5,  // 13: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	27, // 14: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	4,  // 15: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	28, // 16: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 17: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	29, // 18: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	30, // 19: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	31, // 20: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 21: declog.v1.Governance.action:type_name -> declog.v1.Action
+	13, // 22: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 23: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	32, // 24: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	16, // 25: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	33, // 26: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	34, // 27: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	13, // 28: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 29: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	20, // 30: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	18, // 31: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	16, // 32: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	25, // 33: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	22, // 34: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	19, // 35: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	22, // 36: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	23, // 37: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	26, // 38: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -1961,7 +2078,7 @@ func file_declog_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_governance_proto_rawDesc), len(file_declog_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
