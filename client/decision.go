@@ -31,9 +31,7 @@ func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verif
 	request := &pb.GetDecisionRequest{Selector: selectProposal(proposalID), KnownLogSize: c.knownLogSize.Load()}
 	decision, err := c.fetchDecision(ctx, request, baseHedgeDelay)
 	if errors.Is(err, ErrNotFound) {
-		for decision, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0) {
-			return decision, err
-		}
+		return c.searchProposal(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0)
 	}
 	return decision, err
 }

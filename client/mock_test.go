@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -45,6 +46,7 @@ func newRequest(resource string) Request {
 			{Name: "first.txt", Kind: "note", Content: []byte("first of " + resource)},
 			{Name: "second.txt", Kind: "note", Content: []byte("second of " + resource)},
 		})),
+		CreatedAt: time.Now(),
 	}
 }
 
@@ -247,15 +249,15 @@ func (v *mockValidator) ReadLog(ctx context.Context, request *pb.ReadLogRequest)
 	return serveRequest(ctx, v, request, v.log.ReadLog)
 }
 
-// Search returns every entry, whatever the query, unless that names a proposal.
+// Search examines one entry. It returns it whatever the query, unless that names a proposal.
 func (l *mockLog) Search(_ context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	l.mutex.Lock()
 	size := uint64(len(l.entries))
 	l.mutex.Unlock()
-	if request.GetQuery().GetProposalId() != nil {
-		return &pb.SearchResponse{NextIndex: size, EndIndex: size}, nil
-	}
 	index := request.GetFirstIndex()
+	if query := request.GetQuery(); query.GetProposalId() != nil && (index >= size || !search.Matches(query, l.buildReceipt(index).GetEntry())) {
+		return &pb.SearchResponse{NextIndex: index + 1, EndIndex: size}, nil
+	}
 	return &pb.SearchResponse{Certificates: []*pb.Certificate{l.buildReceipt(index)}, NextIndex: index + 1, EndIndex: size}, nil
 }
 

@@ -1,11 +1,15 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func TestSearchChecksEachResult(t *testing.T) {
@@ -34,5 +38,24 @@ func TestSearchChecksEachResult(t *testing.T) {
 		if !slices.Equal(indexes, test.expectedIndexes) || !errors.Is(lastErr, test.expectedErr) {
 			t.Errorf("%s: Search gave %v and error %v, expected %v and %v", name, indexes, lastErr, test.expectedIndexes, test.expectedErr)
 		}
+	}
+}
+
+func TestValidatorsCannotHideAnArchivedDecision(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog("a", "b", "c")
+	forgetKeys := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+			return nil, newMockError(connect.CodeNotFound)
+		}
+		return honest()
+	}
+	omitResults := func(ctx context.Context, request any, _ func() (any, error)) (any, error) {
+		return forgetKeys(ctx, request, func() (any, error) { return &pb.SearchResponse{NextIndex: 3, EndIndex: 3}, nil })
+	}
+	c, _ := startCluster(t, shared, omitResults, omitResults, forgetKeys)
+	proposalID, _ := signing.IdentifyEntry(shared.entries[2])
+	if decision, err := c.GetByID(newContext(t, testTimeout), proposalID); err != nil || decision.Index != 2 {
+		t.Errorf("GetByID gave %v and error %v, expected entry 2", decision, err)
 	}
 }

@@ -24,6 +24,10 @@ type Request struct {
 	IdempotencyKey string
 	Change         *pb.Change
 	Bundle         *bundle.Bundle
+	// CreatedAt is a time before which this request was never submitted, and defaults to that of the newest
+	// attestation. If it is older than half of the idempotency window, Submit first searches the log for a decision.
+	// Set it to avoid that search for a new request with old evidence, and keep it for all retries.
+	CreatedAt time.Time
 }
 
 // BuildProposal returns the validated proposal that the named client makes with r. Its digest is the proposal ID.
@@ -74,6 +78,7 @@ func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.D
 }
 
 // SignRequest returns the message that Submit would send now, for use with another HTTP or gRPC client.
+// Call FindEarlierDecision first.
 func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, error) {
 	submission, err := c.prepareSubmission(request, detach)
 	if err != nil {
@@ -105,6 +110,7 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
+	guard      retryGuard
 	// startedAt is the time at which the submission last acquired a slot in the window.
 	startedAt atomic.Pointer[time.Time]
 	// hasSlot is set while the submission counts against the window.
@@ -125,13 +131,28 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 	if err := bundle.ValidateManifest(request.Bundle.Manifest, c.log.Parameters.GetMaxBundleBytes()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	proposalID := signing.HashProposal(proposal)
 	return &submission{
-		client: c, proposal: proposal, proposalID: signing.HashProposal(proposal),
-		bundle: request.Bundle, detach: detach,
+		client: c, proposal: proposal, proposalID: proposalID,
+		bundle: request.Bundle, detach: detach, guard: c.newRetryGuard(request, proposalID),
 	}, nil
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
+	for {
+		if decision, err := s.guard.findDecision(ctx); decision != nil || err != nil {
+			return decision, err
+		}
+		guardedCtx, cancel := context.WithDeadline(ctx, s.guard.getDeadline())
+		decision, err := s.deliverProposal(guardedCtx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return decision, err
+		}
+	}
+}
+
+func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, error) {
 	pool := s.client.pool
 	pool.earnHedgeCredit()
 	for {

@@ -75,11 +75,15 @@ func (s *submitCommand) run(ctx context.Context, app *application, cluster *clie
 	if err != nil {
 		return err
 	}
+	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
 	if s.printRequest {
+		if earlier, err := cluster.FindEarlierDecision(ctx, request); err != nil {
+			return fmt.Errorf("search for an earlier decision: %w", err)
+		} else if earlier != nil {
+			return fmt.Errorf("proposal %s was decided at index %d, and validators may have forgotten its key; use 'declog get'", proposalID, earlier.Index)
+		}
 		return app.printJSON(message)
 	}
-
-	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
 	if s.detach {
 		if _, err := cluster.SubmitDetached(ctx, request); err != nil {
 			return s.explainFailure(proposalID, err)

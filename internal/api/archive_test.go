@@ -86,3 +86,20 @@ func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
 		t.Errorf("a proposer without entries found %d", len(own.GetCertificates()))
 	}
 }
+
+func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	request := c.newRequest(0, workload.Valid)
+	first := require.Value(c.client.Submit(c.ctx, request))
+	c.submitUntilEvicted(t, first)
+	if retried := require.Value(c.client.Submit(c.ctx, request)); retried.Index != first.Index {
+		t.Errorf("the retry is decided at index %d, expected %d", retried.Index, first.Index)
+	}
+	request.CreatedAt = time.Now()
+	if repeated := require.Value(c.client.Submit(c.ctx, request)); repeated.Index == first.Index {
+		t.Error("validators still know the key, so the retry did not depend on the search")
+	}
+	_, err := connectAs(t, "proposer", c.endpoints[0]).Search(c.ctx, &pb.SearchRequest{MinLedgerTimeMs: time.Now().Add(time.Hour).UnixMilli()})
+	requireCode(t, "search ahead of ledger time", err, connect.CodeUnavailable)
+}

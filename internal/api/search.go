@@ -42,6 +42,9 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	if endIndex > getLogSize(view) {
 		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its log has %d entries, end_index is %d", getLogSize(view), endIndex)
 	}
+	if timeMs := backend.Replica.GetLedgerTimeMs(); timeMs < request.GetMinLedgerTimeMs() {
+		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its ledger time is %d, min_ledger_time_ms is %d", timeMs, request.GetMinLedgerTimeMs())
+	}
 	maxCount := int(min(cmp.Or(request.GetMaxCount(), maxSearchCount), maxSearchCount))
 	result, err := backend.searchLog(ctx, query, request.GetFirstIndex(), endIndex, maxCount, time.Now().Add(searchTime))
 	if err != nil {

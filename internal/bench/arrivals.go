@@ -81,7 +81,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 						return Proposal{}, err
 					}
 					key := fmt.Sprintf("bench-%x-%d", load.Seed, caseIndex)
-					request := client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle}
+					request := client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle, CreatedAt: time.Now()}
 					return Proposal{Request: request, Expected: generated.Expected}, nil
 				}
 				if !yield(Arrival{Offset: offset, Client: keys.Clients[clients.Uint64()], Build: build}) {

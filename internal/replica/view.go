@@ -16,6 +16,9 @@ type View struct {
 // GetView returns nil until the replica has recovered and caught up. It is safe for concurrent use.
 func (r *Replica) GetView() *View { return r.view.Load() }
 
+// GetLedgerTimeMs returns the ledger time of a recent block. It is safe for concurrent use.
+func (r *Replica) GetLedgerTimeMs() int64 { return r.ingress.ledgerTimeMs.Load() }
+
 func (v *View) getLogSize() uint64 {
 	if v == nil {
 		return 0

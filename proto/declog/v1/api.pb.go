@@ -688,9 +688,11 @@ type SearchRequest struct {
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	EndIndex   uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// Upper bound of the number of results; 0 leaves it to the validator, which returns at most 64.
-	MaxCount      uint32 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxCount uint32 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// A validator whose ledger time is earlier answers unavailable, so that a stale one does not hide an entry.
+	MinLedgerTimeMs int64 `protobuf:"varint,5,opt,name=min_ledger_time_ms,json=minLedgerTimeMs,proto3" json:"min_ledger_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -747,6 +749,13 @@ func (x *SearchRequest) GetEndIndex() uint64 {
 func (x *SearchRequest) GetMaxCount() uint32 {
 	if x != nil {
 		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetMinLedgerTimeMs() int64 {
+	if x != nil {
+		return x.MinLedgerTimeMs
 	}
 	return 0
 }
@@ -1703,13 +1712,14 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\n" +
 	"checkpoint\x12+\n" +
 	"\x11consistency_proof\x18\x02 \x03(\fR\x10consistencyProof\x12+\n" +
-	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"\x98\x01\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\x05range\"\xc5\x01\n" +
 	"\rSearchRequest\x12,\n" +
 	"\x05query\x18\x01 \x01(\v2\x16.declog.v1.SearchQueryR\x05query\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x1b\n" +
-	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\x88\x01\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12+\n" +
+	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\x88\x01\n" +
 	"\x0eSearchResponse\x12:\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x16.declog.v1.CertificateR\fcertificates\x12\x1d\n" +
 	"\n" +

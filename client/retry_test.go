@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func newAttestedRequest(attestedAt time.Time) Request {
+	fixture := getFixture()
+	generator := require.Value(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: attestedAt.UnixMilli()}))
+	generated := require.Value(generator.Generate(0, workload.Options{Kind: workload.Valid}))
+	return Request{Change: generated.Change, Bundle: generated.Bundle}
+}
+
+// recordSearch stores the latest search request, and answers each submission with an overload error.
+func recordSearch(latest *atomic.Pointer[pb.SearchRequest]) behavior {
+	return func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		switch request := request.(type) {
+		case *pb.SearchRequest:
+			latest.Store(request)
+		case *pb.SubmitRequest:
+			return nil, newMockError(connect.CodeUnavailable)
+		}
+		return honest()
+	}
+}
+
+func TestOnlyARequestThatValidatorsMayHaveForgottenIsSearched(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	created := newAttestedRequest(now.Add(-2 * time.Hour))
+	uncovered := newRequest("a")
+	created.CreatedAt, uncovered.CreatedAt = now, time.Time{}
+	for name, test := range map[string]struct {
+		request    Request
+		isSearched bool
+	}{
+		"recent evidence":           {newAttestedRequest(now.Add(-20 * time.Minute)), false},
+		"old evidence":              {newAttestedRequest(now.Add(-40 * time.Minute)), true},
+		"stale evidence":            {newAttestedRequest(now.AddDate(-3, 0, 0)), true},
+		"new request, old evidence": {created, false},
+		"change without a domain":   {uncovered, false},
+	} {
+		var latest atomic.Pointer[pb.SearchRequest]
+		c, _ := startCluster(t, newMockLog(), recordSearch(&latest))
+		decision, err := c.FindEarlierDecision(newContext(t, testTimeout), test.request)
+		if decision != nil || err != nil || (latest.Load() != nil) != test.isSearched {
+			t.Errorf("%s: decision is %v, error is %v and search is %v", name, decision, err, latest.Load())
+		}
+		// The shipped policies accept evidence for 24 hours.
+		if query := latest.Load().GetQuery(); query.GetEndTimeMs()-query.GetFirstTimeMs() > (26 * time.Hour).Milliseconds() {
+			t.Errorf("%s: query is %v, expected a range of at most 26 hours", name, query)
+		}
+	}
+}
+
+func TestSubmitSearchesOnceItHasRetriedForHalfOfTheWindow(t *testing.T) {
+	t.Parallel()
+	var latest atomic.Pointer[pb.SearchRequest]
+	c, _ := startCluster(t, newMockLog(), recordSearch(&latest))
+	request := newAttestedRequest(time.Now().Add(-30*time.Minute + 300*time.Millisecond))
+	ctx, cancel := context.WithCancel(newContext(t, testTimeout))
+	go func() {
+		defer cancel()
+		for latest.Load() == nil && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	if _, err := c.Submit(ctx, request); !errors.Is(err, context.Canceled) || latest.Load().GetMinLedgerTimeMs() == 0 {
+		t.Errorf("error is %v and search is %v, expected a search with min_ledger_time_ms", err, latest.Load())
+	}
+}
