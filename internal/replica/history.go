@@ -34,6 +34,7 @@ func (h *historyRepair) advance() {
 	h.scrub()
 }
 
+// fetchEntries works downwards, because shard repair and sealing wait for the latest entries.
 func (h *historyRepair) fetchEntries() {
 	gap, hasGap := h.config.Store.GetEntryGap()
 	checkpoint := h.chain.certificate.GetHeader().GetCheckpoint()
@@ -42,11 +43,13 @@ func (h *historyRepair) fetchEntries() {
 		return
 	}
 	h.isFetchingEntries = true
-	request := &pb.EntryRangeRequest{FirstIndex: gap.First, Count: min(gap.End, logSize) - gap.First, LogSize: logSize}
+	end := min(gap.End, logSize)
+	first := end - min(end-gap.First, maxEntriesPerResponse)
+	request := &pb.EntryRangeRequest{FirstIndex: first, Count: end - first, LogSize: logSize}
 	var entries *pb.EntryRange
 	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Entries{Entries: request}}, func(response *pb.SyncResponse) bool {
 		entries = response.GetEntries()
-		return entries.GetFirstIndex() == gap.First && len(entries.GetEntries()) > 0 &&
+		return entries.GetFirstIndex() == first && len(entries.GetEntries()) > 0 &&
 			verify.VerifyEntryRange(entries, logSize, checkpoint.GetLogRoot()) == nil
 	}, func(isAccepted bool) {
 		h.writeAccepted(isAccepted, "repair entries", func() error { return h.config.Store.RepairEntries(entries, logSize) }, func() {

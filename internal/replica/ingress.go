@@ -200,8 +200,13 @@ func (in *ingress) handleExecuted(result *ledger.Result) {
 func (in *ingress) reconcile() {
 	timeout := time.Duration(in.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond / 2
 	for _, entered := range in.unstored {
-		if !entered.isClosed && !entered.isOrdered && in.getElapsed()-entered.startedAt > timeout {
+		switch age := in.getElapsed() - entered.startedAt; {
+		case entered.isClosed:
+		case !entered.isOrdered && age > timeout:
 			in.fail(entered, fmt.Errorf("%w: the proposal was not ordered within %v", ErrUnavailable, timeout))
+		case entered.isKeyUnchecked && !entered.isStored && age > in.getLeaderTimeout():
+			// The checkers may have found the key, and then another validator has the answer.
+			in.fail(entered, errRestoringEntries)
 		}
 	}
 	in.updateCapacity()

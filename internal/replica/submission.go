@@ -48,6 +48,9 @@ type Submission struct {
 	ProposalID signing.Digest
 
 	keyID signing.Digest
+	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:
+	// it needs more than f checks, and a validator checks it only after a conclusive lookup of the key.
+	isKeyUnchecked bool
 	// decidedIndex is set, and the fields below are not, if the log already has the decision.
 	decidedIndex *uint64
 	attempt      *pb.Attempt
@@ -73,7 +76,10 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, err
 	}
 
-	if submission.decidedIndex, err = r.checkIdempotencyKey(signed); err != nil {
+	submission.decidedIndex, err = r.checkIdempotencyKey(signed)
+	if errors.Is(err, errRestoringEntries) {
+		submission.isKeyUnchecked = true
+	} else if err != nil {
 		return nil, err
 	} else if submission.decidedIndex != nil {
 		return submission, nil

@@ -71,14 +71,14 @@ func (g gapSet) cloneBelow(end uint64) gapSet {
 	return clone
 }
 
-// GetEntryGap returns the lowest range of entries above the floor that needs RepairEntries. It does not block.
+// GetEntryGap returns the highest range of entries above the floor that needs RepairEntries. It does not block.
 func (s *Store) GetEntryGap() (Gap, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entryGaps.removeRange(0, s.window.Floor.Index); len(s.entryGaps) == 0 {
 		return Gap{}, false
 	}
-	return s.entryGaps[0], true
+	return s.entryGaps[len(s.entryGaps)-1], true
 }
 
 // GetBlockGap returns the highest range of heights above the floor that needs RepairBlocks. It does not block.
