@@ -159,6 +159,8 @@ func (s State) checkResolution(resolution *pb.Resolution, receipt *pb.Certificat
 func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {
 	if ageMs := ledgerTimeMs - decision.Entry.GetLedgerTimeMs(); ageMs >= ResolutionWindowMs {
 		return fmt.Errorf("entry %d is %d ms old, limit is %d", decision.Index, ageMs, int64(ResolutionWindowMs))
+	} else if ageMs < 0 {
+		return fmt.Errorf("entry %d is dated %d ms after ledger time, which has been corrected since", decision.Index, -ageMs)
 	}
 	return nil
 }

@@ -109,9 +109,10 @@ func (r *Reader) findSegmentByHeight(height uint64) (*pb.Segment, error) {
 	return r.findSegment("block", height, func(s *pb.Segment) (uint64, uint64) { return s.GetFirstHeight(), s.GetEndHeight() })
 }
 
-// findIndexByTime returns the end of the sealed segments whose entries are all older than timeMs.
-func (r *Reader) findIndexByTime(timeMs int64) (uint64, error) {
-	found, err := r.walkCatalog(func(segment *pb.Segment) bool { return segment.GetEndTimeMs() >= timeMs }, func(*pb.Segment) bool { return false })
+// findFirstIndex returns the first index of the first segment for which the monotonic predicate isReached holds,
+// or the end of the sealed entries.
+func (r *Reader) findFirstIndex(isReached func(*pb.Segment) bool) (uint64, error) {
+	found, err := r.walkCatalog(isReached, func(*pb.Segment) bool { return false })
 	if found == nil {
 		return r.catalog.GetEnd().Index, err
 	}

@@ -48,6 +48,8 @@ type workloadShape struct {
 	// isCompact leaves out what compression cannot remove, such as signatures, so that a long history fits on one disk.
 	isCompact     bool
 	hasRationales bool
+	// All clocks are a day ahead from jumpHeight up to, but excluding, correctionHeight, and that lasts an hour.
+	jumpHeight, correctionHeight uint64
 }
 
 // draftBlock is a block without acknowledgements of segments, with the data that validators store beside it.
@@ -130,6 +132,11 @@ func (g *generator) buildDraft() *draftBlock {
 	firstIndex := g.height * uint64(g.attemptsPerBlock)
 	g.height++
 	draft := &draftBlock{height: g.height, timeMs: startTimeMs + int64(firstIndex)*1000/proposalsPerSecond}
+	if g.height >= g.jumpHeight && g.height < g.correctionHeight {
+		draft.timeMs += 24 * 3_600_000
+	} else if g.correctionHeight != 0 && g.height >= g.correctionHeight {
+		draft.timeMs += 3_600_000
+	}
 	var ids []signing.Digest
 	for validator := range g.validatorCount {
 		body := &pb.Ballot{Validator: uint32(validator), Sequence: g.height, TimestampMs: draft.timeMs}
@@ -158,7 +165,9 @@ func (g *generator) buildDraft() *draftBlock {
 // executedBlock is what a replica passes to its store and its archive.
 type executedBlock struct {
 	*draftBlock
-	block   *pb.Block
-	result  *ledger.Result
-	catalog Catalog
+	block             *pb.Block
+	result            *ledger.Result
+	catalog           Catalog
+	steadyClockMs     int64
+	correctionIndexes []uint64
 }

@@ -251,7 +251,8 @@ func (n *testNode) storeBlock(executed executedBlock) {
 		n.t.Error(err)
 	}
 	n.service.SetCatalog(executed.catalog)
-	n.state.Store(&State{Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, LedgerTimeMs: executed.timeMs})
+	n.service.SetCorrectionIndexes(executed.correctionIndexes)
+	n.state.Store(&State{Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, SteadyClockMs: executed.steadyClockMs})
 }
 
 // findAcknowledgement returns the record of the next segment once every running validator has acknowledged it.
@@ -319,7 +320,7 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 		header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: c.fixture.Log.GetEpoch(), Height: draft.height, PayloadDigest: digest[:], Checkpoint: c.ledger.GetCheckpoint()}
 		result := c.ledger.Execute(header, draft.batch)
 		for _, queue := range queues {
-			queue <- executedBlock{draft.draftBlock, &pb.Block{Header: header, Payload: draft.payload}, result, c.ledger.GetCatalog()}
+			queue <- executedBlock{draft.draftBlock, &pb.Block{Header: header, Payload: draft.payload}, result, c.ledger.GetCatalog(), c.ledger.GetSteadyClockMs(), c.ledger.ListCorrectionIndexes()}
 		}
 	}
 	for _, queue := range queues {

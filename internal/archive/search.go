@@ -42,14 +42,16 @@ type searcher struct {
 }
 
 // Search returns up to maxCount matches among a bounded number of the entries from firstIndex to endIndex.
-// NextIndex is endIndex if no later entry can match. It skips what retention has deleted.
+// It skips what retention has deleted.
 func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int) (SearchResult, error) {
 	s := r.newSearcher(query, firstIndex, endIndex, maxCount)
 	if !r.isSealed(s.NextIndex) {
 		return r.SearchLocally(query, s.NextIndex, endIndex, maxCount)
 	}
 	if query.GetFirstTimeMs() != 0 {
-		index, err := r.findIndexByTime(query.GetFirstTimeMs())
+		index, err := r.findFirstIndex(func(segment *pb.Segment) bool {
+			return segment.GetEndIndex() > s.NextIndex && s.mayReachRange(segment.GetEndIndex(), segment.GetEndTimeMs())
+		})
 		if err != nil {
 			return SearchResult{}, err
 		}
@@ -67,19 +69,31 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 		}
 		firstErr = cmp.Or(firstErr, s.searchSegment(segment, &stripeBudget))
 	}
-	s.NextIndex = min(s.NextIndex, endIndex)
+	s.NextIndex = min(s.NextIndex, s.endIndex)
 	return s.SearchResult, firstErr
 }
 
+// newSearcher ends the search at the next correction of ledger time, so that the times of its entries do not decrease.
 func (r *Reader) newSearcher(query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int) *searcher {
 	_, firstRetainedIndex := r.catalog.getFirstRetained()
+	firstIndex = min(max(firstIndex, firstRetainedIndex), endIndex)
+	for _, index := range *r.service.correctionIndexes.Load() {
+		if index > firstIndex {
+			endIndex = min(endIndex, index)
+		}
+	}
 	return &searcher{
-		Reader: r, SearchResult: SearchResult{NextIndex: min(max(firstIndex, firstRetainedIndex), endIndex)},
+		Reader: r, SearchResult: SearchResult{NextIndex: firstIndex},
 		query: query, keys: search.ListQueryKeys(query), endIndex: endIndex, maxCount: maxCount,
 	}
 }
 
 func (s *searcher) isDone() bool { return s.NextIndex >= s.endIndex || len(s.Indexes) >= s.maxCount }
+
+// mayReachRange reports whether a segment or a stripe with this end can have an entry that is not too old for the query.
+func (s *searcher) mayReachRange(endIndex uint64, endTimeMs int64) bool {
+	return endTimeMs >= s.query.GetFirstTimeMs() || endIndex > s.endIndex
+}
 
 func (s *searcher) isAfterRange(timeMs int64) bool {
 	return timeMs >= cmp.Or(s.query.GetEndTimeMs(), math.MaxInt64)
@@ -104,7 +118,7 @@ func (s *searcher) searchSegment(segment *pb.Segment, stripeBudget *int) (firstE
 		lacksKey := func(key []byte) bool {
 			return !filterPolicy.MayContain(pebble.TableFilter, filters.GetFilters()[position], key)
 		}
-		if stripe.GetEndTimeMs() >= s.query.GetFirstTimeMs() && !slices.ContainsFunc(s.keys, lacksKey) {
+		if s.mayReachRange(stripe.GetEndIndex(), stripe.GetEndTimeMs()) && !slices.ContainsFunc(s.keys, lacksKey) {
 			*stripeBudget--
 			content, err := s.loadEntryStripe(segment, stripe)
 			if err == nil {
@@ -144,7 +158,7 @@ func (r *Reader) SearchLocally(query *pb.SearchQuery, firstIndex, endIndex uint6
 	s := r.newSearcher(query, firstIndex, endIndex, maxCount)
 	var searchErr error
 	if query.GetFirstTimeMs() != 0 {
-		s.NextIndex += uint64(sort.Search(int(endIndex-s.NextIndex), func(offset int) bool {
+		s.NextIndex += uint64(sort.Search(int(s.endIndex-s.NextIndex), func(offset int) bool {
 			entry, err := r.GetEntry(s.NextIndex + uint64(offset))
 			searchErr = cmp.Or(searchErr, err)
 			return err != nil || entry.GetLedgerTimeMs() >= query.GetFirstTimeMs()
@@ -153,7 +167,7 @@ func (r *Reader) SearchLocally(query *pb.SearchQuery, firstIndex, endIndex uint6
 	if searchErr != nil || s.isDone() {
 		return s.SearchResult, searchErr
 	}
-	encoded, err := r.store.GetEntries(s.NextIndex, min(maxScannedEntries, endIndex-s.NextIndex), maxScannedEntries<<10)
+	encoded, err := r.store.GetEntries(s.NextIndex, min(maxScannedEntries, s.endIndex-s.NextIndex), maxScannedEntries<<10)
 	if err == nil {
 		err = s.scanEntries(encoded)
 	}

@@ -63,8 +63,8 @@ type Config struct {
 
 // State is what the archive needs to know of a replica that has caught up.
 type State struct {
-	Finalized    storage.Position
-	LedgerTimeMs int64
+	Finalized     storage.Position
+	SteadyClockMs int64
 	// MissingEntries contains the unsealed entries whose shard the store may lack.
 	MissingEntries *pb.IndexRange
 }
@@ -72,10 +72,11 @@ type State struct {
 // Service is one validator's part in the archive. Its methods are called on the loop unless their comment says otherwise.
 type Service struct {
 	// These fields are safe for concurrent use, so jobs may read them.
-	config  Config
-	catalog atomic.Pointer[Catalog]
-	caches  unitCaches
-	coders  sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
+	config            Config
+	catalog           atomic.Pointer[Catalog]
+	correctionIndexes atomic.Pointer[[]uint64]
+	caches            unitCaches
+	coders            sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
 
 	fetcher  *fetcher
 	server   *server
@@ -96,6 +97,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubRate, config.RepairRate = cmp.Or(config.ScrubRate, 8<<20), cmp.Or(config.RepairRate, 64<<20)
 	s := &Service{config: config, caches: newUnitCaches()}
 	s.SetCatalog(nil)
+	s.SetCorrectionIndexes(nil)
 	s.fetcher = &fetcher{Service: s, active: map[uint64]*fetch{}}
 	s.server = newServer(s)
 	s.sealer = &sealer{Service: s, nextNumber: progress.GetNextSegment(), skipCount: 1}
@@ -115,6 +117,9 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 // SetCatalog publishes the ledger's catalog, which the caller must not modify.
 func (s *Service) SetCatalog(catalog Catalog) { s.catalog.Store(&catalog) }
 
+// SetCorrectionIndexes publishes the result of Ledger.ListCorrectionIndexes.
+func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.correctionIndexes.Store(&indexes) }
+
 func (s *Service) getCatalog() Catalog { return *s.catalog.Load() }
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
@@ -122,19 +127,21 @@ func (s *Service) Advance(state State) {
 	s.sealer.advance(state.Finalized)
 	s.keeper.advance()
 	s.holdings.advance(state.MissingEntries)
-	s.raiseFloor(state.LedgerTimeMs)
+	s.raiseFloor(state.SteadyClockMs)
 }
 
 // raiseFloor releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
-func (s *Service) raiseFloor(ledgerTimeMs int64) {
+// It uses the steady clock, so that a jump of ledger time releases no key early.
+func (s *Service) raiseFloor(steadyClockMs int64) {
 	sealed := s.getCatalog().GetEnd()
 	s.config.Store.SetFloor(storage.Position{Index: s.floorIndex, Height: sealed.Height}, s.sealer.archived)
 	if s.isFindingFloor || s.floorIndex >= sealed.Index {
 		return
 	}
 	s.isFindingFloor = true
-	windowStartMs := ledgerTimeMs - s.config.Log.GetIdempotencyWindowMs()
-	Read(s, func(r *Reader) (uint64, error) { return r.findIndexByTime(windowStartMs) }, func(index uint64, err error) {
+	windowStartMs := steadyClockMs - s.config.Log.GetIdempotencyWindowMs()
+	isInWindow := func(segment *pb.Segment) bool { return segment.GetSealedAtSteadyClockMs() >= windowStartMs }
+	Read(s, func(r *Reader) (uint64, error) { return r.findFirstIndex(isInWindow) }, func(index uint64, err error) {
 		if err == nil {
 			s.floorIndex = max(s.floorIndex, index)
 		}

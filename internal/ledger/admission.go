@@ -79,7 +79,7 @@ func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
 	if expiresAtMs-l.timeMs > lifetimeMs {
 		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-l.timeMs, lifetimeMs)
 	}
-	return nil
+	return l.history.checkExpiry(expiresAtMs)
 }
 
 // admitAttempts gives each attempt of the block its position, and admits or ignores it.
@@ -149,6 +149,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		l.addAttempt(attempt)
 	}
 	l.addIngress(attempt, ingress)
+	l.history.recordAdmission(l.timeMs)
 	if replaced != nil {
 		l.removeIngress(replaced, ingress)
 	}

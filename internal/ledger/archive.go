@@ -105,6 +105,8 @@ func (l *Ledger) pruneCatalog() {
 		for _, segment := range a.catalog {
 			if segment.GetEndIndex() <= heldIndex {
 				heldFromMs = segment.GetEndTimeMs()
+			} else { // A later segment is older only after a correction of ledger time.
+				heldFromMs = min(heldFromMs, segment.GetEndTimeMs())
 			}
 		}
 		retainedFromMs = min(retainedFromMs, heldFromMs)

@@ -43,7 +43,7 @@ type shortDigest [16]byte
 // bucketsPerWindow bounds by how much a digest outlives its window: one bucket's share of the duration.
 const bucketsPerWindow = 64
 
-// digestWindow counts the digests that were added within a duration of ledger time. It holds no pointer per digest.
+// digestWindow counts the digests that were added within a duration. It holds no pointer per digest.
 type digestWindow struct {
 	durationMs int64
 	buckets    []*bucket
@@ -63,7 +63,7 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 		w.buckets = append(w.buckets, &bucket{openedAtMs: nowMs})
 	}
 	key, newest := shortDigest(digest[:]), w.buckets[len(w.buckets)-1]
-	newest.data, newest.usedAtMs = append(newest.data, key[:]...), nowMs
+	newest.data, newest.usedAtMs = append(newest.data, key[:]...), max(newest.usedAtMs, nowMs)
 	w.counts[key]++
 }
 
@@ -78,6 +78,13 @@ func (w *digestWindow) prune(nowMs int64) {
 			}
 		}
 		w.buckets = slices.Delete(w.buckets, 0, 1)
+	}
+}
+
+// limitTimes restarts the window of the digests that were added after nowMs.
+func (w *digestWindow) limitTimes(nowMs int64) {
+	for _, b := range w.buckets {
+		b.openedAtMs, b.usedAtMs = min(b.openedAtMs, nowMs), min(b.usedAtMs, nowMs)
 	}
 }
 

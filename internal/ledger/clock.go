@@ -15,6 +15,7 @@ const maxClockStepMs = 500
 type clocks struct {
 	validators []validatorClock
 	timeMs     int64
+	history    timeHistory
 	// steadyMs advances with timeMs, by at most maxClockStepMs per block.
 	steadyMs int64
 	// evidenceMs advances with steadyMs while an ordering quorum is responsive.
@@ -84,8 +85,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		return
 	}
 	previousTimeMs, previousAwaited := l.timeMs, l.awaited
-	l.timeMs = max(l.timeMs, l.selectTimestamp())
-	stepMs := min(l.timeMs-previousTimeMs, maxClockStepMs)
+	stepMs := l.moveTime()
 	l.steadyMs += stepMs
 	for validator := range heard.All() {
 		l.validators[validator].orderedAtMs = l.timeMs
@@ -94,7 +94,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
-	l.resolutions.prune(l.timeMs)
+	l.resolutions.prune(l.getMinTimeMs())
 	l.throttle.decayCounts(l.steadyMs)
 
 	if l.hasResponsiveQuorum() {

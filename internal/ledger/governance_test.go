@@ -246,6 +246,8 @@ func TestEscalationIsResolvedAtMostOnce(t *testing.T) {
 	approval, denial := h.draftResolution(2, true), h.draftResolution(2, false)
 	h.applyAction(denial)
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
+	h.ledger.timeMs += governance.ResolutionWindowMs - 1 // A jump would not count toward the window.
+	h.restored.timeMs = h.ledger.timeMs
 	h.executeBlock(governance.ResolutionWindowMs - 1)
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	// When the ledger forgets the resolution, the escalation is too old for another.

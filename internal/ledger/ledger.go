@@ -222,6 +222,9 @@ func (l *Ledger) CountPending() int { return len(l.pending) }
 // GetTimeMs returns ledger time, which is 0 until more than t validators have had a ballot ordered.
 func (l *Ledger) GetTimeMs() int64 { return l.timeMs }
 
+// GetSteadyClockMs returns the clock that follows ledger time except for its jumps and corrections.
+func (l *Ledger) GetSteadyClockMs() int64 { return l.steadyMs }
+
 // GetResponsive returns the validators that had a new ballot ordered within responsive_window_ms of ledger time.
 func (l *Ledger) GetResponsive() validatorset.Set { return l.responsive }
 

@@ -52,7 +52,10 @@ func (a *archiver) start(progress *pb.ArchiveProgress) {
 // GetArchive returns the service through which all history is read. It is safe for concurrent use.
 func (r *Replica) GetArchive() *archive.Service { return r.archiver.service }
 
-func (a *archiver) publishCatalog() { a.service.SetCatalog(a.ledger.GetCatalog()) }
+func (a *archiver) publishCatalog() {
+	a.service.SetCatalog(a.ledger.GetCatalog())
+	a.service.SetCorrectionIndexes(a.ledger.ListCorrectionIndexes())
+}
 
 func (a *archiver) getSealedSize() uint64 {
 	return archive.Catalog(a.ledger.GetCatalog()).GetEnd().Index
@@ -64,8 +67,8 @@ func (a *archiver) advance() {
 	}
 	checkpoint := a.ledger.GetCheckpoint()
 	a.service.Advance(archive.State{
-		Finalized:    storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
-		LedgerTimeMs: a.ledger.GetTimeMs(), MissingEntries: a.shardRepair.getMissingRange(),
+		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
+		SteadyClockMs: a.ledger.GetSteadyClockMs(), MissingEntries: a.shardRepair.getMissingRange(),
 	})
 	a.settlePartitions()
 	if a.findUnsent() != nil {

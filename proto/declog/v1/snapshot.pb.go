@@ -118,6 +118,7 @@ type SnapshotState struct {
 	Successor     *ConfigurationVersion `protobuf:"bytes,31,opt,name=successor,proto3" json:"successor,omitempty"`
 	DriftMonitors []*DriftMonitorState  `protobuf:"bytes,40,rep,name=drift_monitors,json=driftMonitors,proto3" json:"drift_monitors,omitempty"`
 	Throttle      *ThrottleState        `protobuf:"bytes,41,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	TimeHistory   *SnapshotTimeHistory  `protobuf:"bytes,42,opt,name=time_history,json=timeHistory,proto3" json:"time_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +286,146 @@ func (x *SnapshotState) GetThrottle() *ThrottleState {
 	return nil
 }
 
+func (x *SnapshotState) GetTimeHistory() *SnapshotTimeHistory {
+	if x != nil {
+		return x.TimeHistory
+	}
+	return nil
+}
+
+// SnapshotTimeHistory holds what a correction of ledger time needs.
+type SnapshotTimeHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of the jumps that have not been undone.
+	JumpedMs int64 `protobuf:"varint,1,opt,name=jumped_ms,json=jumpedMs,proto3" json:"jumped_ms,omitempty"`
+	// Ledger time of the first admission since the last jump or correction, or 0.
+	FirstAdmissionMs int64                  `protobuf:"varint,2,opt,name=first_admission_ms,json=firstAdmissionMs,proto3" json:"first_admission_ms,omitempty"`
+	ExpiryRanges     []*SnapshotExpiryRange `protobuf:"bytes,3,rep,name=expiry_ranges,json=expiryRanges,proto3" json:"expiry_ranges,omitempty"`
+	// The log size at each correction.
+	CorrectionIndexes []uint64 `protobuf:"varint,4,rep,packed,name=correction_indexes,json=correctionIndexes,proto3" json:"correction_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SnapshotTimeHistory) Reset() {
+	*x = SnapshotTimeHistory{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotTimeHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotTimeHistory) ProtoMessage() {}
+
+func (x *SnapshotTimeHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotTimeHistory.ProtoReflect.Descriptor instead.
+func (*SnapshotTimeHistory) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotTimeHistory) GetJumpedMs() int64 {
+	if x != nil {
+		return x.JumpedMs
+	}
+	return 0
+}
+
+func (x *SnapshotTimeHistory) GetFirstAdmissionMs() int64 {
+	if x != nil {
+		return x.FirstAdmissionMs
+	}
+	return 0
+}
+
+func (x *SnapshotTimeHistory) GetExpiryRanges() []*SnapshotExpiryRange {
+	if x != nil {
+		return x.ExpiryRanges
+	}
+	return nil
+}
+
+func (x *SnapshotTimeHistory) GetCorrectionIndexes() []uint64 {
+	if x != nil {
+		return x.CorrectionIndexes
+	}
+	return nil
+}
+
+// SnapshotExpiryRange holds the signature expiries that were admissible between two jumps or corrections.
+type SnapshotExpiryRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstMs       int64                  `protobuf:"varint,1,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
+	LastMs        int64                  `protobuf:"varint,2,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	Revoked       bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotExpiryRange) Reset() {
+	*x = SnapshotExpiryRange{}
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotExpiryRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotExpiryRange) ProtoMessage() {}
+
+func (x *SnapshotExpiryRange) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotExpiryRange.ProtoReflect.Descriptor instead.
+func (*SnapshotExpiryRange) Descriptor() ([]byte, []int) {
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SnapshotExpiryRange) GetFirstMs() int64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
+func (x *SnapshotExpiryRange) GetLastMs() int64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
+func (x *SnapshotExpiryRange) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type SnapshotDrain struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	SignedAction           *SignedAction          `protobuf:"bytes,1,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
@@ -296,7 +437,7 @@ type SnapshotDrain struct {
 
 func (x *SnapshotDrain) Reset() {
 	*x = SnapshotDrain{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +449,7 @@ func (x *SnapshotDrain) String() string {
 func (*SnapshotDrain) ProtoMessage() {}
 
 func (x *SnapshotDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[2]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +462,7 @@ func (x *SnapshotDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDrain.ProtoReflect.Descriptor instead.
 func (*SnapshotDrain) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotDrain) GetSignedAction() *SignedAction {
@@ -357,7 +498,7 @@ type SnapshotConfiguration struct {
 
 func (x *SnapshotConfiguration) Reset() {
 	*x = SnapshotConfiguration{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +510,7 @@ func (x *SnapshotConfiguration) String() string {
 func (*SnapshotConfiguration) ProtoMessage() {}
 
 func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[3]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +523,7 @@ func (x *SnapshotConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotConfiguration.ProtoReflect.Descriptor instead.
 func (*SnapshotConfiguration) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotConfiguration) GetVersion() *ConfigurationVersion {
@@ -412,7 +553,7 @@ type SnapshotValidator struct {
 
 func (x *SnapshotValidator) Reset() {
 	*x = SnapshotValidator{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +565,7 @@ func (x *SnapshotValidator) String() string {
 func (*SnapshotValidator) ProtoMessage() {}
 
 func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[4]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +578,7 @@ func (x *SnapshotValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotValidator.ProtoReflect.Descriptor instead.
 func (*SnapshotValidator) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotValidator) GetSequence() uint64 {
@@ -479,7 +620,7 @@ type SnapshotBucket struct {
 
 func (x *SnapshotBucket) Reset() {
 	*x = SnapshotBucket{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +632,7 @@ func (x *SnapshotBucket) String() string {
 func (*SnapshotBucket) ProtoMessage() {}
 
 func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[5]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +645,7 @@ func (x *SnapshotBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBucket.ProtoReflect.Descriptor instead.
 func (*SnapshotBucket) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotBucket) GetOpenedAtMs() int64 {
@@ -554,7 +695,7 @@ type SnapshotProposal struct {
 
 func (x *SnapshotProposal) Reset() {
 	*x = SnapshotProposal{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +707,7 @@ func (x *SnapshotProposal) String() string {
 func (*SnapshotProposal) ProtoMessage() {}
 
 func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[6]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +720,7 @@ func (x *SnapshotProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProposal.ProtoReflect.Descriptor instead.
 func (*SnapshotProposal) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotProposal) GetSignedProposal() *SignedProposal {
@@ -707,7 +848,7 @@ type SnapshotAttempt struct {
 
 func (x *SnapshotAttempt) Reset() {
 	*x = SnapshotAttempt{}
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +860,7 @@ func (x *SnapshotAttempt) String() string {
 func (*SnapshotAttempt) ProtoMessage() {}
 
 func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_snapshot_proto_msgTypes[7]
+	mi := &file_declog_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +873,7 @@ func (x *SnapshotAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAttempt.ProtoReflect.Descriptor instead.
 func (*SnapshotAttempt) Descriptor() ([]byte, []int) {
-	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotAttempt) GetExpiresAtMs() int64 {
@@ -807,7 +948,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xa1\b\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe4\b\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -831,7 +972,17 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
 	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
 	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
-	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\"\xc3\x01\n" +
+	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\x12A\n" +
+	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\"\xd4\x01\n" +
+	"\x13SnapshotTimeHistory\x12\x1b\n" +
+	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
+	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
+	"\rexpiry_ranges\x18\x03 \x03(\v2\x1e.declog.v1.SnapshotExpiryRangeR\fexpiryRanges\x12-\n" +
+	"\x12correction_indexes\x18\x04 \x03(\x04R\x11correctionIndexes\"c\n" +
+	"\x13SnapshotExpiryRange\x12\x19\n" +
+	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
+	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xc3\x01\n" +
 	"\rSnapshotDrain\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x02 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
@@ -892,56 +1043,60 @@ func file_declog_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_declog_v1_snapshot_proto_rawDescData
 }
 
-var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_declog_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotIndex)(nil),         // 0: declog.v1.SnapshotIndex
 	(*SnapshotState)(nil),         // 1: declog.v1.SnapshotState
-	(*SnapshotDrain)(nil),         // 2: declog.v1.SnapshotDrain
-	(*SnapshotConfiguration)(nil), // 3: declog.v1.SnapshotConfiguration
-	(*SnapshotValidator)(nil),     // 4: declog.v1.SnapshotValidator
-	(*SnapshotBucket)(nil),        // 5: declog.v1.SnapshotBucket
-	(*SnapshotProposal)(nil),      // 6: declog.v1.SnapshotProposal
-	(*SnapshotAttempt)(nil),       // 7: declog.v1.SnapshotAttempt
-	(*BlockHeader)(nil),           // 8: declog.v1.BlockHeader
-	(*SuspensionRecord)(nil),      // 9: declog.v1.SuspensionRecord
-	(*ArchiveState)(nil),          // 10: declog.v1.ArchiveState
-	(*ConfigurationVersion)(nil),  // 11: declog.v1.ConfigurationVersion
-	(*DriftMonitorState)(nil),     // 12: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 13: declog.v1.ThrottleState
-	(*SignedAction)(nil),          // 14: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 15: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 16: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 17: declog.v1.VoteTable
-	(*Encoding)(nil),              // 18: declog.v1.Encoding
+	(*SnapshotTimeHistory)(nil),   // 2: declog.v1.SnapshotTimeHistory
+	(*SnapshotExpiryRange)(nil),   // 3: declog.v1.SnapshotExpiryRange
+	(*SnapshotDrain)(nil),         // 4: declog.v1.SnapshotDrain
+	(*SnapshotConfiguration)(nil), // 5: declog.v1.SnapshotConfiguration
+	(*SnapshotValidator)(nil),     // 6: declog.v1.SnapshotValidator
+	(*SnapshotBucket)(nil),        // 7: declog.v1.SnapshotBucket
+	(*SnapshotProposal)(nil),      // 8: declog.v1.SnapshotProposal
+	(*SnapshotAttempt)(nil),       // 9: declog.v1.SnapshotAttempt
+	(*BlockHeader)(nil),           // 10: declog.v1.BlockHeader
+	(*SuspensionRecord)(nil),      // 11: declog.v1.SuspensionRecord
+	(*ArchiveState)(nil),          // 12: declog.v1.ArchiveState
+	(*ConfigurationVersion)(nil),  // 13: declog.v1.ConfigurationVersion
+	(*DriftMonitorState)(nil),     // 14: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 15: declog.v1.ThrottleState
+	(*SignedAction)(nil),          // 16: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 17: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 18: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 19: declog.v1.VoteTable
+	(*Encoding)(nil),              // 20: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
-	8,  // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
-	3,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
-	4,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
-	5,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
-	5,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
-	5,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	6,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	9,  // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	5,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	10, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
-	2,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	11, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	12, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	13, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
-	14, // 14: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	11, // 15: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	15, // 16: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	16, // 17: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	17, // 18: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	7,  // 19: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	16, // 20: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	18, // 21: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
+	5,  // 1: declog.v1.SnapshotState.configurations:type_name -> declog.v1.SnapshotConfiguration
+	6,  // 2: declog.v1.SnapshotState.validators:type_name -> declog.v1.SnapshotValidator
+	7,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
+	7,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
+	7,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
+	8,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	11, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	7,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	13, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	14, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	15, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	2,  // 14: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	3,  // 15: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	16, // 16: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 17: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	17, // 18: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	18, // 19: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	19, // 20: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 21: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	18, // 22: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	20, // 23: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -960,7 +1115,7 @@ func file_declog_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_snapshot_proto_rawDesc), len(file_declog_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// minJumpMs is the smallest step of ledger time that a correction can undo. After a smaller error, ledger time
+// stands still until the clocks reach it.
+const minJumpMs = 10_000
+
+// timeHistory lets ledger time return from a jump. The ledger cannot tell an outage from more than t clocks that
+// are ahead, so it follows each jump, and undoes it if a quorum of clocks is later far behind.
+type timeHistory struct {
+	// jumpedMs is the sum of the jumps that have not been undone.
+	jumpedMs int64
+	// firstAdmissionMs is the ledger time of the first admission since the last jump or correction, or 0.
+	firstAdmissionMs int64
+	// expiryRanges has an element for each earlier period with an admission to which ledger time can return.
+	expiryRanges []expiryRange
+	// correctionIndexes holds the log size at each correction.
+	correctionIndexes []uint64
+}
+
+// expiryRange holds the signature expiries that were admissible between two jumps or corrections.
+type expiryRange struct {
+	firstMs, lastMs int64
+	// isRevoked is set by a correction. The duplicate window may have forgotten the keys that these signatures decided.
+	isRevoked bool
+}
+
+// ListCorrectionIndexes returns, in ascending order, the only indexes at which an entry can be older than its predecessor.
+func (l *Ledger) ListCorrectionIndexes() []uint64 { return l.history.correctionIndexes }
+
+// getMinTimeMs returns the ledger time without its jumps, below which no correction goes. It never decreases.
+func (l *Ledger) getMinTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
+
+// moveTime sets ledger time from the validators' latest timestamps, and returns the step of the steady clock.
+func (l *Ledger) moveTime() (stepMs int64) {
+	selectedMs := l.selectTimestamp()
+	if selectedMs <= l.timeMs {
+		if l.history.jumpedMs > 0 && selectedMs < l.timeMs-minJumpMs && l.hasQuorumBehind() {
+			l.correctTime(max(selectedMs, l.getMinTimeMs()))
+		}
+		return 0
+	}
+	distanceMs := selectedMs - l.timeMs
+	stepMs = min(distanceMs, maxClockStepMs)
+	if distanceMs >= minJumpMs && l.timeMs != 0 {
+		l.closeExpiryRange()
+		l.history.jumpedMs += distanceMs - stepMs
+	}
+	l.timeMs = selectedMs
+	l.history.expiryRanges = slices.DeleteFunc(l.history.expiryRanges, func(r expiryRange) bool { return r.lastMs <= l.getMinTimeMs() })
+	return stepMs
+}
+
+// hasQuorumBehind counts only responsive validators, so that the timestamps from before an outage undo nothing.
+func (l *Ledger) hasQuorumBehind() bool {
+	behindCount := 0
+	for validator := range l.responsive.All() {
+		if l.validators[validator].timestampMs < l.timeMs-minJumpMs {
+			behindCount++
+		}
+	}
+	return behindCount >= l.log.Committee.GetQuorumSize()
+}
+
+func (l *Ledger) correctTime(targetMs int64) {
+	h, distanceMs := &l.history, l.timeMs-targetMs
+	l.closeExpiryRange()
+	for index := range h.expiryRanges {
+		h.expiryRanges[index].isRevoked = true
+	}
+	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
+	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
+	for index := range l.validators {
+		l.validators[index].orderedAtMs -= distanceMs
+	}
+	l.decidedKeys.limitTimes(targetMs)
+	l.cooldown.limitTimes(targetMs)
+}
+
+func (l *Ledger) closeExpiryRange() {
+	if h := &l.history; h.firstAdmissionMs != 0 {
+		lastMs := l.timeMs + l.log.Parameters.GetMaxProposalLifetimeMs()
+		h.expiryRanges, h.firstAdmissionMs = append(h.expiryRanges, expiryRange{firstMs: h.firstAdmissionMs, lastMs: lastMs}), 0
+	}
+}
+
+func (h *timeHistory) recordAdmission(timeMs int64) {
+	if h.firstAdmissionMs == 0 {
+		h.firstAdmissionMs = max(timeMs, 1)
+	}
+}
+
+func (h *timeHistory) checkExpiry(expiresAtMs int64) error {
+	for _, r := range h.expiryRanges {
+		if r.isRevoked && r.firstMs <= expiresAtMs && expiresAtMs <= r.lastMs {
+			return fmt.Errorf("%w: expires_at_ms is %d, and a correction of ledger time revoked the expiries from %d to %d", ErrExpired, expiresAtMs, r.firstMs, r.lastMs)
+		}
+	}
+	return nil
+}
+
+func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
+	state := &pb.SnapshotTimeHistory{JumpedMs: h.jumpedMs, FirstAdmissionMs: h.firstAdmissionMs, CorrectionIndexes: h.correctionIndexes}
+	for _, r := range h.expiryRanges {
+		state.ExpiryRanges = append(state.ExpiryRanges, &pb.SnapshotExpiryRange{FirstMs: r.firstMs, LastMs: r.lastMs, Revoked: r.isRevoked})
+	}
+	return state
+}
+
+func restoreTimeHistory(state *pb.SnapshotTimeHistory) timeHistory {
+	h := timeHistory{jumpedMs: state.GetJumpedMs(), firstAdmissionMs: state.GetFirstAdmissionMs(), correctionIndexes: state.GetCorrectionIndexes()}
+	for _, r := range state.GetExpiryRanges() {
+		h.expiryRanges = append(h.expiryRanges, expiryRange{firstMs: r.GetFirstMs(), lastMs: r.GetLastMs(), isRevoked: r.GetRevoked()})
+	}
+	return h
+}

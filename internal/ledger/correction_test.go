@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const yearMs = 365 * dayMs
+
+// commitAttempt orders an attempt and the votes that commit it.
+func (h *harness) commitAttempt(attempt *pb.Attempt) {
+	h.t.Helper()
+	id := h.admitAttempt(0, attempt)
+	h.queueEvidence(id)
+	h.queueVote(everyone, id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
+// executeWithClockError executes a block in which the clocks of the first wrongCount validators are off by errorMs.
+func (h *harness) executeWithClockError(wrongCount int, errorMs int64) {
+	h.t.Helper()
+	for validator := range wrongCount {
+		h.extraBallots = append(h.extraBallots, h.signBallot(validator, h.height+1, h.nowMs+errorMs))
+	}
+	h.executeBlock(0)
+}
+
+func TestLedgerTimeReturnsFromAJump(t *testing.T) {
+	h := newHarness(t)
+	before := h.newAttempt(newProposal("before", "a"), 60_000)
+	h.commitAttempt(before)
+	h.executeWithClockError(22, yearMs)
+	requireEqual(t, "ledger time after the jump", h.ledger.GetTimeMs(), h.nowMs+yearMs)
+	h.executeBlock(1_000)
+	requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), h.nowMs)
+	requireEqual(t, "responsive set", h.ledger.GetResponsive(), everyone)
+	h.requireIgnored(0, before, ErrExpired)
+	h.executeBlock(60_000)
+	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
+}
+
+func TestSignatureFromDuringAJumpDecidesOnce(t *testing.T) {
+	h := newHarness(t)
+	h.executeBlock(dayMs)
+	postdated := h.newAttempt(newProposal("postdated", "a"), 60_000)
+	h.commitAttempt(postdated)
+	h.executeBlock(1_000 - dayMs)
+	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
+	requireEqual(t, "correction index", h.ledger.ListCorrectionIndexes()[0], 1)
+
+	h.executeBlock(dayMs - 1_000)
+	requireEqual(t, "remembered keys", len(h.ledger.decidedKeys.counts), 0)
+	h.requireIgnored(0, postdated, ErrExpired)
+	h.executeBlock(120_000)
+	h.commitAttempt(h.newAttempt(newProposal("later", "c"), 60_000))
+}
+
+func TestCorrectionRepeatsNoResolution(t *testing.T) {
+	h := newHarness(t)
+	h.startVoting("escalated", "network")
+	h.applyAction(h.draftSuspension("firewall"))
+	approval := h.draftResolution(1, true)
+	h.applyAction(h.draftResolution(1, false))
+
+	h.executeBlock(yearMs)
+	h.executeBlock(100_000 - yearMs)
+	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
+}
+
+func TestCorrectionNeedsAQuorumAndUndoesOnlyJumps(t *testing.T) {
+	h := newHarness(t)
+	h.online = newSpan(0, 43)
+	h.executeBlock(dayMs)
+	// The other 21 validators have not been heard since the outage.
+	h.executeWithClockError(42, -yearMs)
+	requireEqual(t, "ledger time with 42 clocks behind", h.ledger.GetTimeMs(), h.nowMs)
+	h.executeWithClockError(43, -yearMs)
+	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs+maxClockStepMs)
+}
