@@ -100,6 +100,11 @@ func (r *Reader) GetLocation(citation *Citation) []byte {
 	return r.encoded[citation.location.start:citation.location.end]
 }
 
+// GetRationaleDigest returns the digest of the rationale of the record's vote, or an empty slice.
+func (r *Reader) GetRationaleDigest(record *Record) []byte {
+	return r.encoded[record.rationale.start:record.rationale.end]
+}
+
 func (r *Reader) readLocations() {
 	for count := r.readUint32(); count > 0 && r.err == nil; count-- {
 		location := r.readSpan(r.readUint32())
@@ -245,7 +250,7 @@ func (r *Reader) buildStatement(record *Record) Statement {
 	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
 		vote := &pb.Vote{Verdict: record.Verdict, AbstentionReason: record.AbstentionReason, MissingObligation: record.MissingObligation}
 		if record.rationale != (span{}) {
-			vote.RationaleDigest = bytes.Clone(r.encoded[record.rationale.start:record.rationale.end])
+			vote.RationaleDigest = bytes.Clone(r.GetRationaleDigest(record))
 		}
 		for _, citation := range r.GetCitations(record) {
 			vote.Citations = append(vote.Citations, r.buildCitation(&citation))

@@ -26,7 +26,7 @@ func TestMalformedAttemptsAreIgnored(t *testing.T) {
 		"empty bundle":     func(a *pb.Attempt) { a.Encoding.PackedSize = 0 },
 		"oversized bundle": func(a *pb.Attempt) { a.Encoding.PackedSize = 20 << 20 },
 		"no policy":        func(a *pb.Attempt) { a.PolicyDigest = nil },
-		"other policy":     func(a *pb.Attempt) { a.PolicyDigest = getPolicyDigest(h.Log.FindDomain("access")) },
+		"other policy":     func(a *pb.Attempt) { a.PolicyDigest = h.Log.FindDomain("access").GetPolicyDigest() },
 	} {
 		t.Log(name)
 		attempt := h.newAttempt(newProposal("key", "network"), 60_000)

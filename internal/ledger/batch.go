@@ -175,7 +175,7 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 		return nil, fmt.Errorf("packed_size is %d, expected 1 to %d", size, limit)
 	}
 	domain := log.MatchDomain(change)
-	if expected := getPolicyDigest(domain); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
+	if expected := domain.GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
 		return nil, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
 	}
 	return domain, nil
@@ -184,11 +184,4 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 // getMaxPackedSize allows for a bundle's manifest, its framing and the worst case of compression.
 func getMaxPackedSize(log *genesis.Log) uint64 {
 	return log.Parameters.GetMaxBundleBytes() + log.Parameters.GetMaxBundleBytes()/8 + 1<<20
-}
-
-func getPolicyDigest(domain *genesis.Domain) []byte {
-	if domain == nil {
-		return nil
-	}
-	return domain.Policy.Digest[:]
 }

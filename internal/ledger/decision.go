@@ -130,10 +130,11 @@ func (l *Ledger) appendEntry(entry *pb.Entry, id, keyID signing.Digest) {
 	entry.Version, entry.Index, entry.Epoch = signing.FormatVersion, l.frontier.End(), l.log.Committee.Epoch
 	entry.Height, entry.LedgerTimeMs = l.header.GetHeight(), l.timeMs
 	encoded := signing.Marshal(entry)
-	if err := l.frontier.Append(rfc6962.DefaultHasher.HashLeaf(encoded), nil); err != nil {
+	leafHash := rfc6962.DefaultHasher.HashLeaf(encoded)
+	if err := l.frontier.Append(leafHash, nil); err != nil {
 		panic(fmt.Sprintf("append entry %d to the Merkle frontier: %v", entry.GetIndex(), err))
 	}
-	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, ProposalID: id, KeyID: keyID})
+	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, LeafHash: leafHash, ProposalID: id, KeyID: keyID})
 }
 
 func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Decision {

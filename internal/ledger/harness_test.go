@@ -75,7 +75,7 @@ func newProposal(key, resource string) *pb.Proposal {
 func (c *chain) newAttempt(proposal *pb.Proposal, lifetimeMs int64) *pb.Attempt {
 	attempt := &pb.Attempt{SignedProposal: c.SignProposal(proposal, c.nowMs+lifetimeMs), Encoding: &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 50_000}}
 	if change, err := genesis.ValidateProposal(proposal); err == nil {
-		attempt.PolicyDigest = getPolicyDigest(c.current.MatchDomain(change))
+		attempt.PolicyDigest = c.current.MatchDomain(change).GetPolicyDigest()
 	}
 	attempt.ConfigurationSequence = c.current.Sequence
 	return attempt

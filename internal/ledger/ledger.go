@@ -97,8 +97,9 @@ type Result struct {
 
 // Entry is a new leaf of the log. Its digests are those of signing.IdentifyEntry.
 type Entry struct {
-	Entry             *pb.Entry
-	Encoded           []byte
+	Entry *pb.Entry
+	// LeafHash is the RFC 6962 hash of Encoded.
+	Encoded, LeafHash []byte
 	ProposalID, KeyID signing.Digest
 }
 

@@ -98,7 +98,7 @@ func (p *proposal) getPolicyDigest() []byte {
 	if p.domain == nil {
 		return nil
 	}
-	return getPolicyDigest(p.domain.Domain)
+	return p.domain.GetPolicyDigest()
 }
 
 func compareProposals(a, b *proposal) int { return a.firstPosition.Compare(b.firstPosition) }

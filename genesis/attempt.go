@@ -1,0 +1,36 @@
+package genesis
+
+import (
+	"bytes"
+	"fmt"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// InspectAttempt checks that the attempt's proposal is well-formed, that its client may propose it, and that
+// policy_digest is that of the change's domain. The attempt is authentic only if the returned signature is valid too.
+func (l *Log) InspectAttempt(attempt *pb.Attempt) (signing.Claim, error) {
+	signed := attempt.GetSignedProposal()
+	change, err := ValidateProposal(signed.GetProposal())
+	if err != nil {
+		return signing.Claim{}, err
+	}
+	client, err := l.FindProposer(signed.GetProposal())
+	if err != nil {
+		return signing.Claim{}, err
+	}
+	if expected := l.MatchDomain(change).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
+		return signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
+	}
+	message := signing.BuildProposalMessage(l.ID, signing.HashProposal(signed.GetProposal()), signed.GetExpiresAtMs())
+	return signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}, nil
+}
+
+// GetPolicyDigest returns nil for a nil Domain.
+func (d *Domain) GetPolicyDigest() []byte {
+	if d == nil {
+		return nil
+	}
+	return d.Policy.Digest[:]
+}
