@@ -29,7 +29,12 @@ func (p *pool) selectIngress() *endpoint {
 	if isOpen {
 		return current.ingress
 	}
-	selected := p.selectEndpoint(func(*endpoint) int { return 0 })
+	selected := p.selectEndpoint(func(candidate *endpoint) int {
+		if isBusy && candidate.excess.isSlow(now) {
+			return 1
+		}
+		return 0
+	})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.burst = burst{ingress: selected, startedAt: now, size: 1}

@@ -13,6 +13,6 @@ func (c *Client) JudgeCase(ctx context.Context, endpointIndex int, request *pb.J
 	if err != nil {
 		return nil, err
 	}
-	response, err := target.service.JudgeCase(ctx, request)
+	response, err := target.getService().JudgeCase(ctx, request)
 	return response, describeFailure(target, err)
 }

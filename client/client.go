@@ -117,7 +117,7 @@ func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatu
 	if err != nil {
 		return nil, err
 	}
-	status, err := target.service.GetStatus(ctx, &pb.GetStatusRequest{})
+	status, err := target.getService().GetStatus(ctx, &pb.GetStatusRequest{})
 	return status, describeFailure(target, err)
 }
 
@@ -130,6 +130,6 @@ func (c *Client) SetFaults(ctx context.Context, endpointIndex int, faults *pb.Fa
 	if err != nil {
 		return err
 	}
-	_, err = target.service.SetFaults(ctx, &pb.SetFaultsRequest{Faults: faults})
+	_, err = target.getService().SetFaults(ctx, &pb.SetFaultsRequest{Faults: faults})
 	return describeFailure(target, err)
 }

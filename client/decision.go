@@ -83,31 +83,44 @@ func (c *Client) waitForDecision(ctx context.Context, request *pb.GetDecisionReq
 }
 
 func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionRequest, hedgeDelay time.Duration) (*verify.Decision, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.service.GetDecision(ctx, request)
-		if request.GetFull() {
-			err = requireExistence(err)
-		}
-		if err != nil {
-			return nil, err
-		}
-		certificate := response.GetCertificate()
-		if id := request.GetProposalId(); id != nil {
-			if certificate == nil {
-				return nil, newPendingClaim(signing.Digest(id))
-			}
-			return c.verifyProposalCertificate(certificate, signing.Digest(id))
-		}
-		if request.GetFull() && certificate.GetEvidence() == nil {
-			return nil, newVerificationError("received a receipt instead of a full certificate")
-		}
-		decision, err := c.verifyCertificate(certificate)
-		if err == nil && decision.Index != request.GetIndex() {
-			return nil, newVerificationError("certificate is for index %d, expected %d", decision.Index, request.GetIndex())
+	startedAt := time.Now()
+	op := operation[*verify.Decision]{hedgeDelay: hedgeDelay}
+	if request.GetWaitMs() == 0 { // A poll rotates, because a validator may withhold a decision.
+		op.first = c.pool.getReadSource(startedAt)
+	}
+	op.send = func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+		decision, err := c.requestDecision(ctx, target, request)
+		if err == nil {
+			c.pool.recordLookup(target, time.Since(startedAt), time.Now())
 		}
 		return decision, err
 	}
-	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: hedgeDelay})
+	return execute(ctx, c.pool, op)
+}
+
+func (c *Client) requestDecision(ctx context.Context, target *endpoint, request *pb.GetDecisionRequest) (*verify.Decision, error) {
+	response, err := target.getService().GetDecision(ctx, request)
+	if request.GetFull() {
+		err = requireExistence(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	certificate := response.GetCertificate()
+	if id := request.GetProposalId(); id != nil {
+		if certificate == nil {
+			return nil, newPendingClaim(signing.Digest(id))
+		}
+		return c.verifyProposalCertificate(certificate, signing.Digest(id))
+	}
+	if request.GetFull() && certificate.GetEvidence() == nil {
+		return nil, newVerificationError("received a receipt instead of a full certificate")
+	}
+	decision, err := c.verifyCertificate(certificate)
+	if err == nil && decision.Index != request.GetIndex() {
+		return nil, newVerificationError("certificate is for index %d, expected %d", decision.Index, request.GetIndex())
+	}
+	return decision, err
 }
 
 func (c *Client) verifyCertificate(certificate *pb.Certificate) (*verify.Decision, error) {

@@ -58,7 +58,7 @@ func getManifestDigest(decision *verify.Decision) []byte {
 func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decision, request *pb.GetEvidenceRequest, open func(*pb.GetEvidenceResponse) (T, error)) (T, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (T, error) {
 		var zero T
-		response, err := target.service.GetEvidence(ctx, request)
+		response, err := target.getService().GetEvidence(ctx, request)
 		if err != nil {
 			return zero, requireExistence(err)
 		}

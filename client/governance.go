@@ -19,7 +19,7 @@ func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
 		source *endpoint
 	}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (account, error) {
-		response, err := target.service.GetConfiguration(ctx, &pb.GetConfigurationRequest{})
+		response, err := target.getService().GetConfiguration(ctx, &pb.GetConfigurationRequest{})
 		if err != nil {
 			return account{}, err
 		}
@@ -50,7 +50,7 @@ func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
 // The error is ErrKeyConflict if another action came first, and ErrPermission if too few operators signed.
 func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*verify.Decision, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.service.SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.OmitEpochs(signed)})
+		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.OmitEpochs(signed)})
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*ve
 func (c *Client) GetResolution(ctx context.Context, escalationIndex uint64) (*verify.Decision, error) {
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ResolutionOf{ResolutionOf: escalationIndex}, KnownLogSize: c.knownLogSize.Load()}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.service.GetDecision(ctx, request)
+		response, err := target.getService().GetDecision(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +86,7 @@ func (c *Client) verifyEntryFrom(ctx context.Context, source *endpoint, entry *p
 	if !isMissing {
 		return decision, err
 	}
-	response, err := source.service.GetDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: missing.EntryIndex}})
+	response, err := source.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: missing.EntryIndex}})
 	if err != nil {
 		return nil, &fetchError{requireExistence(err)}
 	}

@@ -182,7 +182,7 @@ func (c *Client) fetchChunk(ctx context.Context, request pageRequest) (chunk log
 func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, error) {
 	position := request.position
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
-		response, err := target.service.ReadLog(ctx, &pb.ReadLogRequest{
+		response, err := target.getService().ReadLog(ctx, &pb.ReadLogRequest{
 			FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(),
 			MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()),
 		})

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// suspicionTime is how long a failed endpoint is avoided. Then it gets one trial request per suspicionTime,
-	// until a request succeeds.
-	suspicionTime = 2 * time.Second
+	// suspicionTime is how long a failed endpoint is avoided. Then it gets trial requests until one succeeds,
+	// at intervals that double up to maxTrialInterval.
+	suspicionTime    = 2 * time.Second
+	maxTrialInterval = 32 * time.Second
 	// A hedge costs hedgeCost credits and a submission earns one, so that an overloaded cluster, in which every
 	// validator is slow, gets at most a fifth more bundles.
 	hedgeCost       = 5
@@ -32,9 +33,13 @@ const (
 
 type endpoint struct {
 	address string
-	service declogv1connect.DecisionServiceClient
-	// avoidUntil is zero unless the endpoint is suspect. pool.mutex guards it.
-	avoidUntil time.Time
+	// getService builds the stubs on first use, because they take 15 KB.
+	getService func() declogv1connect.DecisionServiceClient
+
+	// pool.mutex guards the remaining fields. avoidUntil is zero unless the endpoint is suspect.
+	avoidUntil    time.Time
+	trialInterval time.Duration
+	excess        latencyExcess
 }
 
 // pool holds the connections and what the client has learned about each endpoint.
@@ -52,6 +57,9 @@ type pool struct {
 	nextIndex    int
 	hedgeCredits int
 	burst        burst
+	readSource   readSource
+	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
+	meanLatency float64
 
 	retryCount, hedgeCount, overloadCount, verificationFailureCount atomic.Uint64
 }
@@ -76,12 +84,14 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 }
 
 func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint {
-	service := declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(p), "https://"+address,
-		rpc.NewClientOptions(),
-		connect.WithReadMaxBytes(int(parameters.GetMaxBundleBytes())+rpc.MaxBallotProofBytes+4<<20),
-		connect.WithInterceptors(p.followEpochs(address)),
-	)
-	return &endpoint{address: address, service: service}
+	newService := func() declogv1connect.DecisionServiceClient {
+		return declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(p), "https://"+address,
+			rpc.NewClientOptions(),
+			connect.WithReadMaxBytes(int(parameters.GetMaxBundleBytes())+rpc.MaxBallotProofBytes+4<<20),
+			connect.WithInterceptors(p.followEpochs(address)),
+		)
+	}
+	return &endpoint{address: address, getService: sync.OnceValue(newService)}
 }
 
 // RoundTrip uses the connections of the latest epoch, which only its validators can have accepted.
@@ -131,21 +141,37 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 	p.nextIndex = bestIndex + 1
 	selected := rotation[bestIndex]
 	if !selected.avoidUntil.IsZero() && !now.Before(selected.avoidUntil) {
-		selected.avoidUntil = now.Add(suspicionTime)
+		selected.trialInterval = getNextTrialInterval(selected, rotation)
+		selected.avoidUntil = now.Add(selected.trialInterval)
 	}
 	return selected
+}
+
+// getNextTrialInterval backs off only while at most a third of the endpoints are suspect. After an outage of the
+// whole cluster, the first few that answer would otherwise carry all the load for maxTrialInterval.
+func getNextTrialInterval(target *endpoint, endpoints []*endpoint) time.Duration {
+	suspectCount := 0
+	for _, other := range endpoints {
+		if !other.avoidUntil.IsZero() {
+			suspectCount++
+		}
+	}
+	if 3*suspectCount > len(endpoints) {
+		return suspicionTime
+	}
+	return min(2*max(target.trialInterval, suspicionTime), maxTrialInterval)
 }
 
 func (p *pool) markSuspect(target *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.avoidUntil = time.Now().Add(suspicionTime)
+	target.avoidUntil = time.Now().Add(max(target.trialInterval, suspicionTime))
 }
 
 func (p *pool) markHealthy(target *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.avoidUntil = time.Time{}
+	target.avoidUntil, target.trialInterval = time.Time{}, 0
 }
 
 func (p *pool) earnHedgeCredit() {

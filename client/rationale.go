@@ -56,7 +56,7 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 // GetRationale returns the verified text. The voter is asked first if the endpoints are in the order of genesis.
 func (c *Client) GetRationale(ctx context.Context, reference RationaleReference) ([]byte, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) ([]byte, error) {
-		response, err := target.service.GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
+		response, err := target.getService().GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
 			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}

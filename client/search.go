@@ -86,7 +86,7 @@ func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minL
 }
 
 func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, request *pb.SearchRequest) (searchPage, error) {
-	response, err := target.service.Search(ctx, request)
+	response, err := target.getService().Search(ctx, request)
 	if err != nil {
 		return searchPage{}, err
 	}

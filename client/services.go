@@ -7,7 +7,7 @@ import "github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 func (c *Client) ListServices() []declogv1connect.DecisionServiceClient {
 	var services []declogv1connect.DecisionServiceClient
 	for _, target := range c.pool.listEndpoints() {
-		services = append(services, target.service)
+		services = append(services, target.getService())
 	}
 	return services
 }

@@ -203,7 +203,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	if len(silent) == 0 && !s.isClaimedStored.Load() {
 		return s.sendBundle(ctx, target)
 	}
-	response, err := target.service.GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID)})
+	response, err := target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID)})
 	switch {
 	case err != nil && findClaim(err) == nil:
 		return nil, err
@@ -232,7 +232,8 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 }
 
 func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.Decision, error) {
-	response, err := target.service.Submit(ctx, s.buildMessage())
+	sentAt := time.Now()
+	response, err := target.getService().Submit(ctx, s.buildMessage())
 	switch {
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
@@ -249,6 +250,7 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 		s.isClaimedStored.Store(true)
 		return nil, newPendingClaim(s.proposalID)
 	default:
+		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
 		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
 	}
 }

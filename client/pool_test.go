@@ -1,0 +1,106 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+func TestBusyClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, answerHonestly)
+	endpoints := c.pool.listEndpoints()
+	slow := endpoints[2]
+	for range 32 {
+		for _, target := range endpoints {
+			latency := 100 * time.Millisecond
+			if target == slow {
+				latency = 150 * time.Millisecond
+			}
+			c.pool.recordLatency(target, latency, time.Now())
+		}
+	}
+	selectIngresses := func() map[*endpoint]bool {
+		selected := map[*endpoint]bool{}
+		for range 2 * len(endpoints) * maxBurstSize {
+			selected[c.pool.selectIngress()] = true
+		}
+		return selected
+	}
+	if selected := selectIngresses(); len(selected) != len(endpoints) {
+		t.Errorf("an idle client uses %d ingresses, expected all %d", len(selected), len(endpoints))
+	}
+	for range minBurstConcurrency {
+		require.NoError(t, c.pool.window.acquire(t.Context()))
+	}
+	if selected := selectIngresses(); selected[slow] || len(selected) != len(endpoints)-1 {
+		t.Errorf("a busy client uses %d ingresses, and the slow one: %t; expected the %d others", len(selected), selected[slow], len(endpoints)-1)
+	}
+	if later := time.Now().Add(3 * excessHalfLife); slow.excess.isSlow(later) {
+		t.Errorf("the excess is still %.2f after three half-lives", slow.excess.getFraction(later))
+	}
+}
+
+func TestTrialIntervalDoublesUntilARequestSucceeds(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+	endpoints := c.pool.listEndpoints()
+	target := endpoints[0]
+	var intervals []time.Duration
+	for range 6 {
+		c.pool.markSuspect(target)
+		intervals = append(intervals, time.Until(target.avoidUntil).Round(suspicionTime)/time.Second)
+		target.avoidUntil = time.Now()
+		for range endpoints {
+			c.pool.selectIngress()
+		}
+	}
+	if expected := []time.Duration{2, 4, 8, 16, 32, 32}; !slices.Equal(intervals, expected) {
+		t.Errorf("intervals are %d s, expected %d s", intervals, expected)
+	}
+	if c.pool.markSuspect(endpoints[1]); getNextTrialInterval(target, endpoints) != suspicionTime {
+		t.Errorf("with 2 of 3 endpoints suspect, the interval is %v, expected %v", getNextTrialInterval(target, endpoints), suspicionTime)
+	}
+	c.pool.markHealthy(target)
+	if c.pool.markSuspect(target); time.Until(target.avoidUntil) > suspicionTime {
+		t.Errorf("a recovered endpoint is avoided for %v, expected at most %v", time.Until(target.avoidUntil), suspicionTime)
+	}
+}
+
+func TestLookupAsksTheReadSourceFirstAndFailsOver(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog("a"), answerHonestly, failWith(connect.CodeUnavailable), answerHonestly)
+	for _, index := range []int{2, 2, 1} {
+		c.pool.recordLookup(c.pool.listEndpoints()[index], 0, time.Now())
+		_, err := c.GetByIndex(newContext(t, testTimeout), 0)
+		require.NoError(t, err)
+	}
+	for index, expected := range []int64{1, 1, 2} {
+		if count := int64(validators[index].requestCount.Load()); count != expected {
+			t.Errorf("validator %d received %d requests, expected %d", index, count, expected)
+		}
+	}
+}
+
+func TestReadSourceIsDroppedWhenSlowSuspectOrOld(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), answerHonestly)
+	target, now := c.pool.listEndpoints()[0], time.Now()
+	for name, invalidate := range map[string]func(){
+		"slow":    func() { c.pool.recordLookup(target, 2*maxReadSourceLatency, now) },
+		"suspect": func() { c.pool.markSuspect(target) },
+		"old":     func() { c.pool.readSource.selectedAt = now.Add(-readSourceLifetime) },
+	} {
+		c.pool.markHealthy(target)
+		if c.pool.recordLookup(target, 0, now); c.pool.getReadSource(now) != target {
+			t.Fatalf("%s: a prompt answer did not make its endpoint the read source", name)
+		}
+		if invalidate(); c.pool.getReadSource(now) != nil {
+			t.Errorf("%s: the endpoint is still the read source", name)
+		}
+	}
+}
