@@ -169,6 +169,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, LeastRedundancy: s.holdings.getLeastRedundancy(),
+		FirstHotIndex: usage.FirstIndex,
 	}
 	_, status.FirstRetainedIndex = catalog.getFirstRetained()
 	for _, missing := range s.listMissingSegments() {

@@ -106,6 +106,8 @@ type WindowUsage struct {
 	UsedBytes, LimitBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
+	// FirstIndex is the end of the deleted entries.
+	FirstIndex uint64
 }
 
 // GetWindowUsage does not block.
@@ -114,10 +116,14 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	defer s.mutex.Unlock()
 	partitions := s.window.Partitions
 	pinned := slices.IndexFunc(partitions, func(p partition) bool { return !s.isArchived(p) })
-	return WindowUsage{
+	usage := WindowUsage{
 		UsedBytes: s.storedBytes - partitions[0].FirstByte, LimitBytes: s.hotBytes,
 		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold),
 	}
+	if end := s.window.Evicted.End; end != nil {
+		usage.FirstIndex = end.Index
+	}
+	return usage
 }
 
 // The caller of the next four methods holds s.mutex.
