@@ -40,8 +40,9 @@ type Counters struct {
 }
 
 // Open reads the files that config names and returns a client. It connects on demand.
+// It starts from the epochs in the genesis file's genesis.EpochStore, and adds there those that it learns.
 func Open(config Config) (*Client, error) {
-	log, err := genesis.ReadFile(config.Genesis)
+	log, store, err := genesis.ReadLatestEpoch(config.Genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -51,13 +52,18 @@ func Open(config Config) (*Client, error) {
 	}
 	endpoints := config.Endpoints
 	if len(endpoints) == 0 {
-		for _, validator := range log.Validators {
+		for _, validator := range log.GetRoot().Validators {
 			if address := validator.GetApiAddress(); address != "" {
 				endpoints = append(endpoints, address)
 			}
 		}
 	}
-	return New(log, config.Client, key, endpoints)
+	client, err := New(log, config.Client, key, endpoints)
+	if err != nil {
+		return nil, err
+	}
+	client.pool.epochStore = store
+	return client, nil
 }
 
 // New returns a client with the given name and key, which genesis or governance must have registered.

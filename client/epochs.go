@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -152,6 +153,11 @@ func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) 
 func (p *pool) addEpochs(proofs []*pb.EpochProof) error {
 	if err := p.verifier.AddEpochs(proofs...); err != nil {
 		return err
+	}
+	if p.epochStore != nil {
+		if err := p.epochStore.SaveProofs(p.verifier.GetLatestEpoch()); err != nil {
+			slog.Warn("epoch is known only to this process", "error", err)
+		}
 	}
 	return p.updateRoster()
 }

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -46,6 +47,8 @@ type endpoint struct {
 type pool struct {
 	key      signing.PrivateKey
 	verifier *verify.Verifier
+	// epochStore is nil unless the client was opened from a configuration file.
+	epochStore *genesis.EpochStore
 	// configured holds the addresses that the caller gave.
 	configured []string
 	// roster is replaced, under mutex, when the verifier learns of a later epoch.

@@ -142,7 +142,9 @@ func ReadFile(path string) (*Log, error) {
 }
 
 // WriteFile stores source as JSON.
-func WriteFile(path string, source *pb.Genesis) error { return textfile.WriteMessage(path, source) }
+func WriteFile(path string, source *pb.Genesis) error {
+	return textfile.WriteMessage(path, source, 0o644)
+}
 
 func (l *Log) addPolicy(source *pb.Policy) error {
 	if err := validateName("domain", source.GetDomain()); err != nil {

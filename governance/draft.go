@@ -78,7 +78,7 @@ func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
 
 // WriteFile stores the draft as JSON.
 func (d *Draft) WriteFile(path string) error {
-	return textfile.WriteMessage(path, &pb.Draft{LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions})
+	return textfile.WriteMessage(path, &pb.Draft{LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions}, 0o600)
 }
 
 // MergeSignatures adds the signatures of another copy of the draft.

@@ -1,7 +1,9 @@
 #!/usr/bin/env node
 // Prints the decision of a receipt as JSON. Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid, 2 usage.
-import {readFileSync} from 'node:fs';
-import {verifyReceipt} from './receipt.js';
+import {randomUUID} from 'node:crypto';
+import {existsSync, mkdirSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
+import {dirname, join} from 'node:path';
+import {getLogId, verifyReceipt} from './receipt.js';
 
 /** @type {Record<string, number>} */
 const exitCodes = {committed: 0, refused: 3, escalated: 4};
@@ -13,13 +15,44 @@ function readJSONFile(path) {
   return JSON.parse(new TextDecoder(encoding, {fatal: true}).decode(bytes)); // The decoder removes a byte order mark.
 }
 
+/**
+ * Reads the proofs of the epoch store that docs/membership.md describes.
+ * @param {string} directory
+ */
+function readEpochs(directory) {
+  const proofs = [];
+  for (let path; existsSync(path = join(directory, `${proofs.length + 2}.json`));) proofs.push(readJSONFile(path));
+  return proofs;
+}
+
+/**
+ * @param {string} directory
+ * @param {any[]} proofs
+ */
+function saveEpochs(directory, proofs) {
+  try {
+    for (const proof of proofs) {
+      const temporaryPath = join(directory, `${randomUUID()}.tmp`);
+      mkdirSync(directory, {recursive: true});
+      writeFileSync(temporaryPath, JSON.stringify(proof), {flush: true});
+      renameSync(temporaryPath, join(directory, `${proof.membership.epoch}.json`));
+    }
+  } catch (error) {
+    console.error(`warning: epoch proofs are not saved, so retired keys are accepted: ${error}`);
+  }
+}
+
 const paths = process.argv.slice(2);
 if (paths.length !== 2) {
   console.error('usage: cli.js RECEIPT GENESIS');
   process.exit(2);
 }
 try {
-  const decision = verifyReceipt(readJSONFile(paths[1]), readJSONFile(paths[0]));
+  const [receipt, genesis] = paths.map(readJSONFile);
+  const epochDirectory = join(dirname(paths[1]), `epochs-${getLogId(genesis).slice(0, 16)}`);
+  const knownEpochs = readEpochs(epochDirectory);
+  const decision = verifyReceipt(genesis, receipt, knownEpochs);
+  saveEpochs(epochDirectory, (receipt.epochs ?? []).slice(knownEpochs.length));
   console.log(JSON.stringify(decision));
   process.exitCode = exitCodes[decision.outcome];
 } catch (error) {

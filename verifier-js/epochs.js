@@ -1,4 +1,5 @@
 // The section "Epochs" of docs/formats.md.
+import {isDeepStrictEqual} from 'node:util';
 import {buildSignedMessage, decodeBitmap, hashMessage, requireCondition, verifySignature} from './primitives.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -44,4 +45,20 @@ export function followEpochs(logId, {validators, byzantine_count: byzantineCount
     memberships.push(membership);
   }
   return memberships;
+}
+
+/**
+ * Returns whether the known proofs establish an epoch after that of the certificate's checkpoint.
+ * Throws if the certificate contradicts them.
+ * @param {Message[]} knownProofs verified by followEpochs
+ * @param {Message} certificate
+ */
+export function isCommitteeRetired(knownProofs, {epochs, checkpoint}) {
+  /** @param {Message} proof */
+  const getEnd = (proof) => proof.certificate.header.checkpoint;
+  knownProofs.slice(0, epochs.length).forEach((known, index) =>
+    requireCondition(isDeepStrictEqual(getEnd(known), getEnd(epochs[index])), `the committee of epoch ${index + 1} has signed two different ends of that epoch`));
+  const next = knownProofs.at(epochs.length);
+  requireCondition(!next || checkpoint.header.checkpoint.log_size <= getEnd(next).log_size, 'checkpoint is beyond the end of its epoch');
+  return next !== undefined;
 }

@@ -2,7 +2,7 @@
 import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';
-import {followEpochs, getOrderingQuorum, verifyCheckpoint} from './epochs.js';
+import {followEpochs, getOrderingQuorum, isCommitteeRetired, verifyCheckpoint} from './epochs.js';
 import {buildSignedMessage, decodeBitmap, encodeUint64, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
 import {applyCommitRule, findValidVoters} from './rule.js';
@@ -11,6 +11,9 @@ import {applyCommitRule, findValidVoters} from './rule.js';
 
 /** The reasons of the escalations that do not follow from votes. */
 const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_ENDED'].map((name) => `ESCALATION_REASON_${name}`);
+
+/** @param {unknown} genesisJSON */
+export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');
 
 /**
  * Returns the proposal ID.
@@ -78,8 +81,10 @@ function verifyOutcome(configuration, certificate) {
  * another change: the caller must check outcome, change, simulation and executeByMs.
  * @param {unknown} genesisJSON the parsed genesis file, which is trusted
  * @param {unknown} receiptJSON
+ * @param {unknown[]} knownEpochsJSON the longest member "epochs" of any receipt that was verified before. If it shows
+ *   that the signers of the checkpoint have retired, the receipt authorizes nothing, and executeByMs is 0.
  */
-export function verifyReceipt(genesisJSON, receiptJSON) {
+export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const [genesis, certificate] = [decodeMessage('Genesis', genesisJSON), decodeMessage('Certificate', receiptJSON)];
   const logId = hashMessage('genesis', 'Genesis', genesis);
   requireCondition(logId.equals(certificate.log_id), 'receipt is for another log');
@@ -94,6 +99,9 @@ export function verifyReceipt(genesisJSON, receiptJSON) {
   const membership = memberships.find(({epoch}) => epoch === entry.epoch);
   requireCondition(membership, 'no proof establishes the epoch of the entry');
   verifyCheckpoint(logId, memberships[memberships.length - 1], checkpoint);
+  const knownProofs = knownEpochsJSON.map((proof) => decodeMessage('EpochProof', proof));
+  followEpochs(logId, genesis.configuration, knownProofs);
+  const isRetired = isCommitteeRetired(knownProofs, certificate);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
   const configuration = openConfiguration(logId, genesis.configuration, membership, certificate);
   const proposalId = verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
@@ -105,6 +113,6 @@ export function verifyReceipt(genesisJSON, receiptJSON) {
     /** @type {{action: string, resource: string, content: string}} */
     change: proposal.change,
     simulation: Boolean(genesis.simulation),
-    executeByMs: Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
+    executeByMs: isRetired ? 0 : Number(entry.ledger_time_ms + configuration.parameters.execution_window_ms),
   };
 }

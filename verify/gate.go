@@ -35,11 +35,19 @@ func (v *Verifier) AuthorizeChange(certificate *pb.Certificate, change *pb.Chang
 	if err := decision.CheckChange(change); err != nil {
 		return nil, err
 	}
-	// Retired keys can sign any entry with any ledger time.
-	if epoch, latest := certificate.GetCheckpoint().GetHeader().GetEpoch(), v.GetLatestEpoch().GetEpoch(); epoch < latest {
-		return decision, fmt.Errorf("%w: its epoch is %d, expected %d; fetch the certificate again", ErrRetiredEpoch, epoch, latest)
+	if err := v.CheckCommittee(certificate); err != nil {
+		return decision, err
 	}
 	return decision, decision.CheckExecutable(options, now)
+}
+
+// CheckCommittee returns ErrRetiredEpoch unless the certificate's checkpoint is of the latest epoch that the verifier
+// knows. A quorum of retired keys can sign any entry with any ledger time.
+func (v *Verifier) CheckCommittee(certificate *pb.Certificate) error {
+	if epoch, latest := certificate.GetCheckpoint().GetHeader().GetEpoch(), v.GetLatestEpoch().GetEpoch(); epoch < latest {
+		return fmt.Errorf("%w: its epoch is %d, expected %d; fetch the certificate again", ErrRetiredEpoch, epoch, latest)
+	}
+	return nil
 }
 
 // GetExecuteBy returns the last time at which the decision can authorize its change.

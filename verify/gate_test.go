@@ -83,3 +83,12 @@ func TestGateRefusesACheckpointOfRetiredKeys(t *testing.T) {
 		t.Errorf("the same entry under a checkpoint of the current epoch gives %v", err)
 	}
 }
+
+// Operators sign each profile for one committee, so retired keys cannot extend it.
+func TestRetiredKeysAuthorizeNothingAfterTheirProfileExpires(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{})
+	forger := newBuilder(t, fixture, workload.Valid)
+	entry := forger.buildEntry()
+	entry.LedgerTimeMs = fixture.Log.FindDomain(forger.labelled.Domain).Rule.Profile.GetExpiresAtMs()
+	forger.requireInvalid(forger.certifyEntry(entry), "the profile in force")
+}

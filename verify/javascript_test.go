@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -274,5 +275,30 @@ func TestJavaScriptCommandExitsWithOutcome(t *testing.T) {
 		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expected {
 			t.Errorf("exit code is %d, expected %d: %s", command.ProcessState.ExitCode(), expected, output)
 		}
+	}
+}
+
+func TestJavaScriptCommandSharesTheEpochStore(t *testing.T) {
+	first := genesistest.New(4, signing.Ed25519Verifier{})
+	second, _ := first.ReplaceValidator(0, 4, 1000)
+	forked, _ := first.ReplaceValidator(1, 5, 1000)
+	genesisPath, receiptPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "receipt.json")
+	require.NoError(t, genesis.WriteFile(genesisPath, first.Log.Genesis))
+	receipt := newBuilder(t, first, workload.Valid).buildReceipt()
+	for _, step := range []struct {
+		receipt  *pb.Certificate
+		expected string
+	}{
+		{recertify(proto.CloneOf(receipt), second), `"executeByMs":[1-9]`},
+		{receipt, `"executeByMs":0`},
+		{recertify(proto.CloneOf(receipt), forked), "two different ends"},
+	} {
+		require.NoError(t, WriteCertificateFile(receiptPath, step.receipt))
+		if output, _ := exec.Command("node", "../verifier-js/cli.js", receiptPath, genesisPath).CombinedOutput(); !regexp.MustCompile(step.expected).Match(output) {
+			t.Errorf("output is %s, expected %s", output, step.expected)
+		}
+	}
+	if log, _, err := genesis.ReadLatestEpoch(genesisPath); err != nil || log.GetEpoch() != 2 {
+		t.Errorf("reading the store gives the error %v, expected epoch 2", err)
 	}
 }

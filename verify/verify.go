@@ -157,7 +157,8 @@ func ReadCertificateFile(path string) (*pb.Certificate, error) {
 	return certificate, nil
 }
 
-// WriteCertificateFile stores a certificate as JSON.
+// WriteCertificateFile stores a certificate as JSON. Only the owner can read a new file, because it holds the change
+// and possibly the evidence.
 func WriteCertificateFile(path string, certificate *pb.Certificate) error {
-	return textfile.WriteMessage(path, certificate)
+	return textfile.WriteMessage(path, certificate, 0o600)
 }

@@ -53,15 +53,7 @@ func (f *certificateFlags) deliverDecision(ctx context.Context, app *application
 	}
 	var writeErr error
 	if f.outputPath != "" {
-		writeErr = writeCertificate(f.outputPath, decision)
+		writeErr = verify.WriteCertificateFile(f.outputPath, decision.Certificate)
 	}
 	return errors.Join(app.printDecision(decision), writeErr)
-}
-
-// writeCertificate creates the file for its owner only, because it holds the change and possibly the evidence.
-func writeCertificate(path string, decision *verify.Decision) error {
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		return fmt.Errorf("write certificate: %w", err)
-	}
-	return verify.WriteCertificateFile(path, decision.Certificate)
 }

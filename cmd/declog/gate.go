@@ -3,22 +3,20 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 type gateCommand struct {
-	genesisPath, trustedPath, proposalPath string
-	plan                                   planFlags
-	options                                verify.GateOptions
+	genesisPath, proposalPath string
+	plan                      planFlags
+	options                   verify.GateOptions
 }
 
 func newGateCommand(app *application) *cobra.Command {
@@ -31,12 +29,13 @@ that commits exactly this change and whose execute-by time has not passed. A pla
 
 Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another reason; a resolution as for verify.`,
 		Example: "  declog gate --terraform-plan plan.json --genesis genesis.json && terraform apply plan",
-		RunE:    func(_ *cobra.Command, arguments []string) error { return gate.run(app, arguments) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return app.runWithVerifier(gate.genesisPath, func(verifier *verify.Verifier) error { return gate.run(app, verifier, arguments) })
+		},
 	}
 	gate.plan.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&gate.genesisPath, "genesis", "", "genesis `FILE` of the log")
-	flags.StringVar(&gate.trustedPath, "trusted-receipt", "", "any receipt `FILE` from after the latest membership change; retired keys then authorize nothing")
 	flags.StringVar(&gate.proposalPath, "proposal", "", "proposal `FILE` with the change to be applied; its evidence is not read")
 	flags.BoolVar(&gate.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that the operators approved")
 	flags.BoolVar(&gate.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
@@ -46,11 +45,7 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 	return command
 }
 
-func (g *gateCommand) run(app *application, arguments []string) error {
-	verifier, err := g.loadVerifier()
-	if err != nil {
-		return err
-	}
+func (g *gateCommand) run(app *application, verifier *verify.Verifier, arguments []string) error {
 	var reports []changeReport
 	var failures []error
 	if g.plan.path == "" {
@@ -71,26 +66,6 @@ func (g *gateCommand) run(app *application, arguments []string) error {
 		}
 	}
 	return app.finishReport(reports, failures, "passed")
-}
-
-// loadVerifier returns a verifier that knows the epochs of the trusted receipt.
-func (g *gateCommand) loadVerifier() (*verify.Verifier, error) {
-	log, err := genesis.ReadFile(g.genesisPath)
-	if err != nil {
-		return nil, err
-	}
-	verifier := verify.New(log)
-	if g.trustedPath == "" {
-		return verifier, nil
-	}
-	receipt, err := verify.ReadCertificateFile(g.trustedPath)
-	if err == nil {
-		_, err = verifier.VerifyCertificate(receipt)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("--trusted-receipt %s: %w", g.trustedPath, err)
-	}
-	return verifier, nil
 }
 
 // checkChange completes report, and returns nil if the certificate at path authorizes change.

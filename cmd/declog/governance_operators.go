@@ -65,7 +65,7 @@ func newPrepareOperatorCommand(app *application) *cobra.Command {
 				return err
 			}
 			member := genesis.ProveOperatorKey(log.ID, &pb.Operator{Name: arguments[0], PublicKey: key.GetPublicKey()}, key)
-			if err := textfile.WriteMessage(outputPath, member); err != nil || !app.jsonOutput {
+			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.jsonOutput {
 				return err
 			}
 			return app.printJSON(member)

@@ -53,7 +53,7 @@ func newPrepareMemberCommand(app *application) *cobra.Command {
 			}
 			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
 			member := genesis.ProveKey(logID, validator, key)
-			if err := textfile.WriteMessage(outputPath, member); err != nil || !app.jsonOutput {
+			if err := textfile.WriteMessage(outputPath, member, 0o644); err != nil || !app.jsonOutput {
 				return err
 			}
 			return app.printJSON(member)

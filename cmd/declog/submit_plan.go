@@ -90,7 +90,7 @@ func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Cl
 	if err != nil {
 		return nil, err
 	}
-	return decision, writeCertificate(path, decision)
+	return decision, verify.WriteCertificateFile(path, decision.Certificate)
 }
 
 // findStoredDecision fetches the entry of the certificate at path again, or returns nil unless it is that of request.

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -17,7 +16,7 @@ func newVerifyCommand(app *application) *cobra.Command {
 		Use:   "verify CERTIFICATE --genesis G",
 		Short: "Verify a certificate offline",
 		Long: `Verify a receipt or a full certificate against genesis, without contacting any validator.
-Pass --proposal before acting on a change: without it, the certificate of any committed change exits 0.
+Without --proposal, the certificate of any committed change exits 0. Before applying a change, use 'declog gate'.
 
 Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.
 For entries that operators signed: 6 escalation approved, 7 escalation denied, 8 other governance action.`,
@@ -29,27 +28,9 @@ For entries that operators signed: 6 escalation approved, 7 escalation denied, 8
 				return newUsageError("--proposal is empty")
 			}
 			reduceGarbageCollection()
-			log, err := genesis.ReadFile(genesisPath)
-			if err != nil {
-				return err
-			}
-			certificate, err := verify.ReadCertificateFile(arguments[0])
-			if err != nil {
-				return err
-			}
-			decision, err := verify.New(log).VerifyCertificate(certificate)
-			if err != nil {
-				return fmt.Errorf("certificate %s is invalid: %w", arguments[0], err)
-			}
-			if proposalPath != "" {
-				if err := checkProposalFile(log, decision, proposalPath); err != nil {
-					return err
-				}
-			}
-			if err := app.printDecision(decision); err != nil {
-				return err
-			}
-			return convertOutcome(decision.Outcome)
+			return app.runWithVerifier(genesisPath, func(verifier *verify.Verifier) error {
+				return verifyCertificateFile(app, verifier, arguments[0], proposalPath)
+			})
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the log")
@@ -58,9 +39,32 @@ For entries that operators signed: 6 escalation approved, 7 escalation denied, 8
 	return command
 }
 
+func verifyCertificateFile(app *application, verifier *verify.Verifier, certificatePath, proposalPath string) error {
+	certificate, err := verify.ReadCertificateFile(certificatePath)
+	if err != nil {
+		return err
+	}
+	decision, err := verifier.VerifyCertificate(certificate)
+	if err != nil {
+		return fmt.Errorf("certificate %s is invalid: %w", certificatePath, err)
+	}
+	if proposalPath != "" {
+		if err := checkProposalFile(decision, proposalPath); err != nil {
+			return err
+		}
+	}
+	if err := verifier.CheckCommittee(certificate); err != nil {
+		fmt.Fprintln(app.stderr, "declog: warning:", err)
+	}
+	if err := app.printDecision(decision); err != nil {
+		return err
+	}
+	return convertOutcome(decision.Outcome)
+}
+
 // checkProposalFile takes the client's name from the certificate, and the idempotency key unless the file has one.
-func checkProposalFile(log *genesis.Log, decision *verify.Decision, path string) error {
-	request, err := client.ReadProposalFileWithLimit(path, log.Parameters.GetMaxBundleBytes())
+func checkProposalFile(decision *verify.Decision, path string) error {
+	request, err := client.ReadProposalFileWithLimit(path, decision.Configuration.Parameters.GetMaxBundleBytes())
 	if err != nil {
 		return err
 	}

@@ -45,16 +45,25 @@ func ReadMessage(path string, message proto.Message) error {
 	return nil
 }
 
-// WriteMessage stores a message in the protobuf JSON mapping, with the field names of the schema.
-func WriteMessage(path string, message proto.Message) error {
-	compact, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+// WriteMessage stores the result of FormatMessage. A new file gets the given permissions.
+func WriteMessage(path string, message proto.Message, permissions os.FileMode) error {
+	content, err := FormatMessage(message)
 	if err != nil {
 		return err
+	}
+	return os.WriteFile(path, content, permissions)
+}
+
+// FormatMessage returns a message in the protobuf JSON mapping, with the field names of the schema.
+func FormatMessage(message proto.Message) ([]byte, error) {
+	compact, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+	if err != nil {
+		return nil, err
 	}
 	// protojson varies its whitespace between builds on purpose; json.Indent does not.
 	var indented bytes.Buffer
 	if err := json.Indent(&indented, compact, "", "  "); err != nil {
-		return err
+		return nil, err
 	}
-	return os.WriteFile(path, append(indented.Bytes(), '\n'), 0o644)
+	return append(indented.Bytes(), '\n'), nil
 }

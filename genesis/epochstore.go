@@ -1,0 +1,78 @@
+package genesis
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// EpochStore is the directory, beside a genesis file, with the proofs of the later epochs that its users have seen.
+// A verifier can refuse retired keys only if it knows of their retirement. Each proof is a file that never changes,
+// so concurrent processes need no lock.
+type EpochStore struct{ directory string }
+
+// ReadLatestEpoch loads a genesis file and verifies the proofs in its store. It returns the start of their last epoch.
+func ReadLatestEpoch(genesisPath string) (*Log, *EpochStore, error) {
+	log, err := ReadFile(genesisPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	store := &EpochStore{directory: filepath.Join(filepath.Dir(genesisPath), fmt.Sprintf("epochs-%x", log.ID[:8]))}
+	for {
+		proof, path := &pb.EpochProof{}, store.getPath(log.GetEpoch()+1)
+		if err := textfile.ReadMessage(path, proof); errors.Is(err, fs.ErrNotExist) {
+			return log, store, nil
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("read epoch proof: %w", err)
+		}
+		if epoch := proof.GetMembership().GetEpoch(); epoch != log.GetEpoch()+1 {
+			return nil, nil, fmt.Errorf("%s is the proof of epoch %d", path, epoch)
+		}
+		if log, err = log.OpenEpochs(proof); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+}
+
+// SaveProofs adds the proofs that log knows and the store lacks.
+func (s *EpochStore) SaveProofs(log *Log) error {
+	for _, proof := range log.ListEpochProofs() {
+		epoch := proof.GetMembership().GetEpoch()
+		if _, err := os.Stat(s.getPath(epoch)); err == nil {
+			continue
+		}
+		if err := s.writeProof(s.getPath(epoch), proof); err != nil {
+			return fmt.Errorf("save the proof of epoch %d, without which retired keys are accepted: %w", epoch, err)
+		}
+	}
+	return nil
+}
+
+func (s *EpochStore) getPath(epoch uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%d.json", epoch))
+}
+
+func (s *EpochStore) writeProof(path string, proof *pb.EpochProof) error {
+	content, err := textfile.FormatMessage(proof)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(s.directory, 0o755); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.directory, "*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
