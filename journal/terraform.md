@@ -49,3 +49,15 @@ When membership changes were added, the vectors failed as intended, on a new cer
 
 The three commands of docs/terraform.md against `declog dev --validators 8`, on 2 cores of a shared machine under other load, with the modules downloaded
 and an empty build cache, took 159 s in one run: 157 s to clone and build, and 2 s for the rest.
+
+## Review against the tools
+
+One configuration with `moved`, `import`, `removed`, a deposed object, postponed reads and an ephemeral resource was planned with OpenTofu 1.11.5 and
+Terraform 1.11.4, and compared with OpenTofu's `internal/command/jsonplan`.
+
+| Assumption | Finding | Change |
+|---|---|---|
+| A read has no effect | A plan lists exactly the reads that run during the application, after the gate. `aws_lambda_invocation` passed as a plan without changes | Only the AWS provider's other reads are skipped |
+| Leaving sensitive values out of the HMAC costs nothing | The author chooses what is sensitive, so any value could change after its resolution. So could a provisioner's command | The HMAC covers all values, the configuration and the variables. Its key already prevents guessing |
+| The JSON shows every provisioner | Neither tool shows those of a `removed` block | None is possible from the JSON; documented |
+| Ephemeral resources are not listed | OpenTofu lists them with the action `open`; Terraform does not | Treated as reads |

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"reflect"
@@ -13,6 +14,9 @@ import (
 
 // permanentGrantHours, 100 years, is the duration of a grant that does not expire.
 const permanentGrantHours = 876_000
+
+// defaultPolicyVersion is the version of the policy language in which ${...} is literal text.
+const defaultPolicyVersion = "2008-10-17"
 
 var accessTypes = map[string]resourceType{
 	"aws_iam_group_policy": newInlinePolicyType("group"),
@@ -32,6 +36,7 @@ type grant struct {
 
 // inlinePolicy is a policy document, split into grants and all other statements.
 type inlinePolicy struct {
+	version         string
 	grants          []grant
 	otherStatements []any
 }
@@ -63,6 +68,7 @@ func readInlinePolicy(m *resourceMapper, values attributes, principalAttribute s
 		m.addGap("attribute policy is not an IAM policy document")
 		return policy
 	}
+	policy.version = cmp.Or(document.Version, defaultPolicyVersion)
 	statements, isList := document.Statement.([]any)
 	if !isList {
 		statements = []any{document.Statement}
@@ -94,6 +100,9 @@ func isPlainGrant(statement attributes) bool {
 }
 
 func addGrantChanges(m *resourceMapper, before, after inlinePolicy) {
+	if before.version != "" && after.version != "" && before.version != after.version {
+		m.addGap("the policy's Version changes, and with it the meaning of policy variables")
+	}
 	if !reflect.DeepEqual(before.otherStatements, after.otherStatements) {
 		m.addGap("a statement with Deny, NotAction or NotResource changes")
 	}

@@ -48,7 +48,7 @@ type resourceType struct {
 }
 
 func findResourceType(resource *resourceChange) (resourceType, bool) {
-	if !awsProvider.MatchString(resource.ProviderName) {
+	if resource.Mode == "data" || !awsProvider.MatchString(resource.ProviderName) {
 		return resourceType{}, false
 	}
 	if slices.Contains(dataStoreTypes, resource.Type) {
@@ -63,17 +63,17 @@ func findResourceType(resource *resourceChange) (resourceType, bool) {
 
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
 // is authorized. digestKey keys the digest that binds an unmapped change to the resource's values. It must be random
-// and stay out of the log, so that a reader cannot test guesses of a secret that the plan does not mark.
+// and stay out of the log, so that a reader cannot test guesses of a secret.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	var changes []Change
 	isListed := map[signing.Digest]bool{}
 	for index := range p.document.ResourceChanges {
 		resource := &p.document.ResourceChanges[index]
-		if actions := strings.Join(resource.Change.Actions, ","); actions == "no-op" || actions == "read" {
+		if !resource.hasEffect() {
 			continue
 		}
-		mapper := &resourceMapper{resource: resource, planTime: p.document.Timestamp}
-		if p.document.Configuration.RootModule.hasProvisioner(resource.Type, resource.Name) {
+		mapper := &resourceMapper{resource: resource, planTime: p.document.Timestamp, inputsDigest: p.inputsDigest[:]}
+		if p.rootModule.hasProvisioner(resource.Type, resource.Name) {
 			mapper.addGap("a provisioner runs commands")
 		}
 		mapper.mapResource(digestKey)
@@ -89,12 +89,25 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	return changes, nil
 }
 
+// hasEffect reports whether applying the plan can do more with the resource than update the state. A plan lists a read
+// if it is postponed to the application. Those of other providers, such as external and http, run programs or send requests.
+func (r *resourceChange) hasEffect() bool {
+	switch strings.Join(r.Change.Actions, ",") {
+	case "no-op":
+		return false
+	case "read", "open":
+		return !awsProvider.MatchString(r.ProviderName) || r.Type == "aws_lambda_invocation"
+	}
+	return true
+}
+
 // resourceMapper collects the changes of one resource, and the gaps: what those changes do not account for.
 type resourceMapper struct {
-	resource *resourceChange
-	planTime time.Time
-	changes  []Change
-	gaps     []string
+	resource     *resourceChange
+	planTime     time.Time
+	inputsDigest []byte
+	changes      []Change
+	gaps         []string
 	// gapCount includes repetitions, so that a caller can tell whether the values that it just read are complete.
 	gapCount int
 	err      error
@@ -113,8 +126,9 @@ func (m *resourceMapper) mapResource(digestKey []byte) {
 	if len(m.gaps) == 0 {
 		return
 	}
+	// The digest covers sensitive values. Otherwise, marking a value would allow changing it after a resolution.
 	digest := hmac.New(sha256.New, digestKey)
-	m.err = errors.Join(m.err, json.MarshalWrite(digest, []any{before, after}, json.Deterministic(true)))
+	m.err = errors.Join(m.err, json.MarshalWrite(digest, []any{m.resource, m.inputsDigest}, json.Deterministic(true)))
 	m.addChange(ActionUnmapped, m.formatPlanResource(), attributes{
 		"actions": m.resource.Change.Actions, "attributes": m.resource.listChangedAttributes(), "gaps": m.gaps,
 		"values_digest": fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil)),

@@ -1,12 +1,16 @@
 package terraform_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/pretty"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -74,6 +78,12 @@ var mappingCases = map[string]struct {
 }{
 	"no-op": {"aws_instance", `"actions":["no-op"],"before":{},"after":{}`, nil},
 	"read":  {"aws_ami", `"actions":["read"],"after":{}`, nil},
+	"read that runs code": {"aws_lambda_invocation", `"actions":["read"],"after":{}`,
+		[]string{"unmapped: resource type aws_lambda_invocation of provider registry.opentofu.org/hashicorp/aws has no mapping"}},
+	"forget and create": {"aws_vpc_security_group_ingress_rule", `"actions":["forget","create"],"before":{},"after":{}`,
+		[]string{`unmapped: actions "forget,create" have no mapping`}},
+	"other policy version": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial) + `,"after":` + strings.Replace(formatRolePolicy(denial, readGrant), "2012", "2008", 1),
+		[]string{readSummary + "876000", "unmapped: the policy's Version changes, and with it the meaning of policy variables"}},
 	"forget": {"aws_s3_bucket", `"actions":["forget"],"before":{"arn":"arn:aws:s3:::logs"}`,
 		[]string{`unmapped: actions "forget" have no mapping`}},
 	"deletion": {"aws_db_instance", `"actions":["delete"],"before":{"arn":"arn:db","password":"secret"},"before_sensitive":{"password":true}`,
@@ -133,20 +143,45 @@ func TestDeletionNeedsTimestampAndAWSProvider(t *testing.T) {
 		[]string{"unmapped: resource type aws_s3_bucket of provider registry.opentofu.org/other/aws has no mapping"})
 }
 
+func TestOnlyReadsOfTheAWSProviderAreSkipped(t *testing.T) {
+	plan := strings.Replace(formatPlan("external", `"actions":["read"],"after":{"program":["true"]}`), "/aws", "/external", 1)
+	checkSummaries(t, listChanges(t, plan), []string{"unmapped: resource type external of provider registry.opentofu.org/hashicorp/external has no mapping"})
+}
+
 func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
-	getContent := func(marked, unmarked, digestKey string) string {
-		change := fmt.Sprintf(`"actions":["create"],"after":{"password":%q,"user_data":%q},"after_sensitive":{"password":true}`, marked, unmarked)
-		return listChangesWithKey(t, formatPlan("aws_instance", change), digestKey)[0].GetContent()
-	}
-	content := getContent("secret-1", "secret-2", "key")
+	plan := strings.Replace(formatPlan("aws_instance", `"actions":["create"],"after":{"password":"secret-1","user_data":"secret-2"},"after_sensitive":{"password":true}`),
+		"{", `{"variables":{"a":{"value":"secret-3"}},"configuration":{"root_module":{"resources":[{"provisioners":[{"expressions":{"command":{"constant_value":"secret-4"}}}]}]}},`, 1)
+	content := listChanges(t, plan)[0].GetContent()
 	if strings.Contains(content, "secret") {
 		t.Errorf("content %s reveals a value", content)
 	}
-	if getContent("secret-3", "secret-2", "key") != content {
-		t.Error("a sensitive value reaches the digest")
+	for _, value := range []string{"secret-1", "secret-2", "secret-3", "secret-4"} {
+		if listChanges(t, strings.Replace(plan, value, "other", 1))[0].GetContent() == content {
+			t.Errorf("the digest does not cover %s", value)
+		}
 	}
-	if getContent("secret-1", "secret-3", "key") == content || getContent("secret-1", "secret-2", "other key") == content {
-		t.Error("the digest ignores an unmarked value or the key")
+	if listChangesWithKey(t, plan, "other key")[0].GetContent() == content {
+		t.Error("the digest does not depend on the key")
+	}
+	if listChanges(t, string(pretty.PrettyOptions([]byte(plan), &pretty.Options{Indent: "\t", SortKeys: true})))[0].GetContent() != content {
+		t.Error("the digest depends on the formatting of the plan")
+	}
+}
+
+func TestPlansAndStatesAreRecognized(t *testing.T) {
+	var saved bytes.Buffer
+	archive := zip.NewWriter(&saved)
+	require.Value(archive.Create("tfplan"))
+	require.NoError(t, archive.Close())
+	plan := require.Value(os.ReadFile("../examples/terraform/plan.json"))
+	for content, expected := range map[string]bool{
+		string(plan): true, "\ufeff" + string(plan[:len(plan)/2]): true, saved.String(): true,
+		string(require.Value(os.ReadFile("testdata/mixed/terraform.tfstate"))): true,
+		`{"tool":"scanner","terraform_version":"1.11.4"}`:                      false, "terraform_version": false, "": false,
+	} {
+		if terraform.IsPlanOrState([]byte(content)) != expected {
+			t.Errorf("result for %.40q is %t", content, !expected)
+		}
 	}
 }
 
@@ -170,6 +205,7 @@ func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
 		`{"format_version":"1.2","planned_values":{},"errored":true}`:            "planning failed",
 		`{"format_version":"1.2","planned_values":{},"action_invocations":[{}]}`: "action_invocations",
 		`{"format_version":"1.2","resource_changes":[{"address":"a"}]}`:          "no change.actions",
+		`{"format_version":"1.2","planned_values":{},"configuration":[]}`:        `"/configuration"`,
 		`{"format_version":"1.2","resource_changes":{}}`:                         `"/resource_changes"`,
 		`{"format_version":"1.2","resource_changes":[],"resource_changes":[]}`:   "duplicate key",
 	} {

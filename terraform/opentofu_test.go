@@ -103,3 +103,15 @@ func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenTofuPlanWithStateOperationsAndPostponedReads(t *testing.T) {
+	t.Parallel()
+	const invocation = "unmapped: resource type aws_lambda_invocation of provider registry.terraform.io/hashicorp/aws has no mapping"
+	checkSummaries(t, listChanges(t, string(createPlan(t, "testdata/lifecycle"))), []string{
+		invocation,
+		invocation,
+		`unmapped: actions "forget" have no mapping`,
+		"data.delete arn:aws:logs:eu-west-1:111122223333:log-group:deposed",
+		"firewall.add_rule security-group/sg-1 egress all 10.0.0.0/8 0 65535",
+	})
+}

@@ -4,11 +4,15 @@
 package terraform
 
 import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -24,7 +28,10 @@ var supportedFormatVersion = regexp.MustCompile(`^(0\.[1-9][0-9]*|1\.[0-9]+)$`)
 
 // Plan is a parsed plan. It holds secrets in clear text.
 type Plan struct {
-	document planDocument
+	document   planDocument
+	rootModule moduleConfiguration
+	// inputsDigest covers the configuration and the variables, on which provisioners and unknown values depend.
+	inputsDigest [sha256.Size]byte
 }
 
 type planDocument struct {
@@ -35,13 +42,13 @@ type planDocument struct {
 	PlannedValues     *struct{}        `json:"planned_values"`
 	ResourceChanges   []resourceChange `json:"resource_changes"`
 	ActionInvocations []struct{}       `json:"action_invocations"`
-	Configuration     struct {
-		RootModule moduleConfiguration `json:"root_module"`
-	} `json:"configuration"`
+	Configuration     jsontext.Value   `json:"configuration"`
+	Variables         any              `json:"variables"`
 }
 
 type resourceChange struct {
 	Address      string `json:"address"`
+	Mode         string `json:"mode"`
 	Type         string `json:"type"`
 	Name         string `json:"name"`
 	ProviderName string `json:"provider_name"`
@@ -113,7 +120,41 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 			return nil, fmt.Errorf("resource_changes[%d] has no address or no change.actions", index)
 		}
 	}
-	return &Plan{document: document}, nil
+	plan := &Plan{document: document}
+	if plan.readInputs() != nil {
+		return nil, fmt.Errorf("invalid value at \"/configuration\", %s", advice)
+	}
+	return plan, nil
+}
+
+func (p *Plan) readInputs() error {
+	if p.document.Configuration != nil {
+		configuration := struct {
+			RootModule *moduleConfiguration `json:"root_module"`
+		}{&p.rootModule}
+		if err := errors.Join(p.document.Configuration.Canonicalize(), json.Unmarshal(p.document.Configuration, &configuration)); err != nil {
+			return err
+		}
+	}
+	inputs, err := json.Marshal([]any{p.document.Configuration, p.document.Variables}, json.Deterministic(true))
+	p.inputsDigest = sha256.Sum256(inputs)
+	return err
+}
+
+// IsPlanOrState reports whether content is a plan or a state, in JSON or as a saved plan. Those hold secrets in clear
+// text, so they must not become evidence.
+func IsPlanOrState(content []byte) bool {
+	if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
+		return slices.ContainsFunc(archive.File, func(file *zip.File) bool { return file.Name == "tfplan" })
+	}
+	var document struct {
+		TerraformVersion string `json:"terraform_version"`
+		FormatVersion    string `json:"format_version"`
+		Lineage          string `json:"lineage"`
+	}
+	// The members come first, so a truncated document is recognized too.
+	_ = json.UnmarshalRead(textfile.NewReader(bytes.NewReader(content)), &document)
+	return document.TerraformVersion != "" && document.FormatVersion+document.Lineage != ""
 }
 
 // hasProvisioner reports whether a resource of this type and name, in this module or below, runs commands.

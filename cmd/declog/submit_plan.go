@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,9 @@ func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, cha
 		workspace.GetEvidenceDirectory(change), workspace.GetSharedEvidenceDirectory())
 	if err != nil {
 		return client.Request{}, err
+	}
+	if index := slices.IndexFunc(evidence.Contents, terraform.IsPlanOrState); index >= 0 {
+		return client.Request{}, fmt.Errorf("evidence file %s is a plan or a state, whose secrets would stay in the log; remove it", evidence.Manifest.GetItems()[index].GetName())
 	}
 	// A refusal for lack of evidence would use up one of the change's few attempts.
 	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
