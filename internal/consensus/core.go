@@ -77,6 +77,7 @@ func (c *Core) Tick(now time.Duration) (next time.Duration) {
 
 	c.advanceFetch()
 	c.advanceRecovery()
+	c.advanceExecutor()
 	c.advanceVoter()
 	c.advanceMonitor()
 	c.advancePacemaker()
@@ -138,7 +139,7 @@ func (c *Core) GetStatus() Status {
 }
 
 func (c *Core) isCaughtUp() bool {
-	return !c.isBeforeOrigin() && c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
+	return !c.isBeforeOrigin() && !c.executor.isRollingBack && c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
 }
 
 func (c *Core) getLeader(term uint64) int {

@@ -60,6 +60,10 @@ func (c *Core) advanceFetch() {
 		}
 		return
 	}
+	if c.executor.isRollingBack {
+		c.requestSnapshot() // The host may be unable to read the blocks that it must execute again.
+		return
+	}
 	c.storeFetchedBlocks()
 	if !c.isMissingBlocks() && c.now >= f.pollUntil {
 		f.queue, f.nextHeight, f.unsuccessfulCount, f.isAwaitingResponse = nil, 0, 0, false

@@ -7,14 +7,19 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// firstCheckpointRound is the first round of a term whose block carries a new checkpoint:
-// the certificate of round 2 finalizes round 1.
+// firstCheckpointRound is the first round of a term whose block carries a new checkpoint, that of its parent.
+// The certificate of round 2 finalizes round 1, so from then on only the parent is executed ahead of finality.
 const firstCheckpointRound = 3
 
 // executor tracks what the host has executed.
 type executor struct {
 	// checkpoint is the result of the tree's root.
 	checkpoint *pb.Checkpoint
+	// speculated is the child of the root that the host has executed, if any, and speculatedCheckpoint its result.
+	speculated           *blockNode
+	speculatedCheckpoint *pb.Checkpoint
+	// isRollingBack is set from Host.RollBack until Core.InstallSnapshot.
+	isRollingBack bool
 	// certifiedHeight is the checkpoint height of the last Host.Certify.
 	certifiedHeight uint64
 	// hasDiverged is set if a quorum certified a checkpoint that differs from the host's.
@@ -63,7 +68,14 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 	}
 	node.certificate = certified.certificate
 	c.tree.updateTip(node)
-	c.publishCheckpoint(node.certificate)
+	if c.executor.speculated != nil && node != c.tree.root && node.listPath()[0] != c.executor.speculated {
+		c.config.Logger.Warn("rolling back a certified block that a later term does not extend", "height", c.executor.speculated.getHeight())
+		c.executor.speculated, c.executor.isRollingBack = nil, true
+		c.host.RollBack()
+	}
+	if c.executor.isRollingBack {
+		return
+	}
 	if node.parent != nil && node.parent != c.tree.root && node.parent.getView().term == node.getView().term {
 		root := c.tree.root
 		for _, final := range node.parent.listPath() {
@@ -72,7 +84,16 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 			}
 			c.executor.checkpoint, root = c.host.Finalize(final.id, final.block), final
 		}
+		c.executor.speculated = nil
 		c.tree.setRoot(root)
+	}
+	c.publishCheckpoint(node.certificate)
+}
+
+// advanceExecutor executes the highest certified block ahead of the proposal that must carry its checkpoint.
+func (c *Core) advanceExecutor() {
+	if c.recovery.isComplete && !c.isTermAbandoned() && c.tree.tip.id == c.highest.id {
+		c.findCheckpoint(c.tree.tip, c.getNextView().round)
 	}
 }
 
@@ -93,14 +114,34 @@ func (c *Core) publishCheckpoint(certificate *pb.QuorumCertificate) {
 }
 
 // findCheckpoint returns the checkpoint that a block in round with a certified parent must carry. It depends on the
-// chain alone, so the leader has no choice. The result is nil if the replica has already executed parent.
+// chain alone, so the leader has no choice. The result is nil if the replica cannot execute parent.
 func (c *Core) findCheckpoint(parent *blockNode, round uint64) *pb.Checkpoint {
+	repeated := parent.block.GetHeader().GetCheckpoint()
 	switch {
 	case round < firstCheckpointRound:
-		return parent.block.GetHeader().GetCheckpoint()
-	case parent.parent == c.tree.root, parent.parent != nil && c.hasEpochEnded():
+		return repeated
+	case c.hasEpochEnded() && parent != c.tree.root:
 		return c.executor.checkpoint
-	default:
+	}
+	checkpoint := c.executeCertified(parent)
+	if checkpoint.GetEpochEnd() != nil {
+		// A vote on that checkpoint needs the epoch's last snapshot on disk, and only a finalized block's is saved.
+		return repeated
+	}
+	return checkpoint
+}
+
+// executeCertified returns the result of a certified block, or nil unless it is the root or a child of the root.
+func (c *Core) executeCertified(node *blockNode) *pb.Checkpoint {
+	e := &c.executor
+	if node == c.tree.root {
+		return e.checkpoint
+	}
+	if node.parent == c.tree.root && e.speculated == nil && !e.isRollingBack {
+		e.speculated, e.speculatedCheckpoint = node, c.host.Speculate(node.id, node.block)
+	}
+	if node != e.speculated {
 		return nil
 	}
+	return e.speculatedCheckpoint
 }

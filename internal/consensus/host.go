@@ -30,10 +30,16 @@ type Host interface {
 	HasWork() bool
 	// BuildPayload returns the next payload, of at most MaxPayloadBytes.
 	BuildPayload() []byte
-	// Finalize executes the next block and returns the resulting checkpoint.
+	// Speculate executes the certified child of the last finalized block and returns the resulting checkpoint.
+	// The execution must have no irreversible effect. Finalize of the same block, or RollBack, precedes the next call.
+	Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint
+	// RollBack asks the host to undo Speculate, and then to call Core.InstallSnapshot with the last finalized block.
+	// Nothing is executed or finalized until then.
+	RollBack()
+	// Finalize executes the next block, unless Speculate did, and returns the resulting checkpoint.
 	// After a checkpoint that ends the epoch, no further block is finalized.
 	Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint
-	// Certify delivers a verified certificate whose checkpoint the host has executed.
+	// Certify delivers a verified certificate whose checkpoint is of a block that the host has finalized.
 	// Checkpoint heights never decrease.
 	Certify(certificate *pb.QuorumCertificate)
 	// EnterTerm announces the initial term and each later one. Terms may be skipped.
@@ -61,7 +67,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Base is the last block that the host has executed. If it is below the committee's origin, the Core asks for a snapshot.
+// Base is the last block that the host has finalized. If it is below the committee's origin, the Core asks for a snapshot.
 type Base struct {
 	// Header is nil at genesis.
 	Header     *pb.BlockHeader

@@ -43,10 +43,12 @@ type simulatedNode struct {
 	tickAt     time.Duration
 	// pausedUntil defers all events.
 	pausedUntil time.Duration
-	// executionTime pauses the node for each finalized block.
+	// executionTime pauses the node for each executed block.
 	executionTime time.Duration
 
 	executed Base
+	// speculatedID is the block that awaits Finalize or the end of RollBack, or nil.
+	speculatedID *signing.Digest
 	// firstServedHeight is the lowest finalized block that the node can read.
 	firstServedHeight uint64
 	certifiedHeight   uint64
@@ -71,7 +73,7 @@ func (n *simulatedNode) start() {
 	if n.disk.base.Checkpoint == nil {
 		n.disk.base.Checkpoint = &pb.Checkpoint{}
 	}
-	n.executed, n.certifiedHeight, n.isInstalling = n.disk.base, 0, false
+	n.executed, n.speculatedID, n.certifiedHeight, n.isInstalling = n.disk.base, nil, 0, false
 	n.firstServedHeight = min(n.firstServedHeight, n.executed.Checkpoint.GetHeight()+1)
 	var blocks []*pb.Block
 	var state *pb.SafetyState
@@ -209,13 +211,37 @@ func executeBlock(previous *pb.Checkpoint, id signing.Digest) *pb.Checkpoint {
 	return &pb.Checkpoint{Height: height, LogRoot: root[:], SnapshotHeight: height - height%testSnapshotInterval}
 }
 
+func (n *simulatedNode) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	if height, expected := block.GetHeader().GetHeight(), n.executed.Checkpoint.GetHeight()+1; n.speculatedID != nil || height != expected {
+		n.cluster.t.Fatalf("validator %d executed height %d after the unfinalized block %v, expected height %d and none", n.validator, height, n.speculatedID, expected)
+	}
+	n.speculatedID = &id
+	n.pausedUntil = max(n.pausedUntil, n.cluster.now) + n.executionTime
+	return executeBlock(n.executed.Checkpoint, id)
+}
+
+func (n *simulatedNode) RollBack() {
+	orphanID := n.speculatedID
+	n.runAt(n.cluster.now+n.cluster.drawDuration(testLeaderTimeout), func() {
+		if n.speculatedID == orphanID {
+			n.speculatedID = nil
+			n.core.InstallSnapshot(n.cluster.now, n.executed)
+		}
+	})
+}
+
 func (n *simulatedNode) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	if n.speculatedID == nil {
+		n.pausedUntil = max(n.pausedUntil, n.cluster.now) + n.executionTime
+	} else if *n.speculatedID != id {
+		n.cluster.t.Fatalf("validator %d finalized %s on top of the orphan %s", n.validator, id, n.speculatedID)
+	}
+	n.speculatedID = nil
 	n.cluster.checker.checkFinalized(n, id, block)
 	n.executed = Base{Header: block.GetHeader(), Checkpoint: executeBlock(n.executed.Checkpoint, id)}
 	if n.executed.Checkpoint.GetHeight()%testSnapshotInterval == 0 {
 		n.disk.base = n.executed
 	}
-	n.pausedUntil = max(n.pausedUntil, n.cluster.now) + n.executionTime
 	return n.executed.Checkpoint
 }
 
@@ -242,7 +268,7 @@ func (n *simulatedNode) RequestSnapshot(checkpoint *pb.Checkpoint) {
 		if n.isInstalling = false; height > n.executed.Checkpoint.GetHeight() {
 			final := n.cluster.checker.finalized[height-1]
 			n.executed = Base{Header: final.block.GetHeader(), Checkpoint: final.checkpoint}
-			n.disk.base, n.firstServedHeight = n.executed, height+1
+			n.disk.base, n.firstServedHeight, n.speculatedID = n.executed, height+1, nil
 			n.snapshotCount++
 			n.core.InstallSnapshot(n.cluster.now, n.executed)
 		}

@@ -237,6 +237,41 @@ func TestStoredBlockHasAVerifiedParentCertificate(t *testing.T) {
 	}
 }
 
+func TestCertificateFinalizesTheCheckpointThatItSigns(t *testing.T) {
+	r, chain := newVotingReplica(t, 4)
+	for _, certificate := range r.certified {
+		if height := certificate.GetHeader().GetCheckpoint().GetHeight(); height > uint64(len(r.finalized)) {
+			t.Errorf("published a checkpoint at height %d, expected at most the finalized height %d", height, len(r.finalized))
+		}
+	}
+	r.deliver(2, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(chain[3])}, nil))
+	if height := r.certified[len(r.certified)-1].GetHeader().GetCheckpoint().GetHeight(); height != 3 || len(r.finalized) != 3 {
+		t.Errorf("published height %d and finalized %d blocks, expected 3 and 3", height, len(r.finalized))
+	}
+}
+
+func TestOrphanedExecutionIsRolledBack(t *testing.T) {
+	r, chain := newVotingReplica(t, 4) // The last vote needed the result of chain[2], which is not final.
+	first := r.buildBlock(chain[1], 2, "fork")
+	second := r.buildBlock(first, 2, "")
+	third := r.buildBlock(second, 2, "")
+	r.requireVote(true, first, r.buildTimeoutCertificate(1, getView(chain[1].GetHeader())))
+	r.requireVote(true, second, nil)
+	r.requireVote(false, third, nil)
+	if r.rollbackCount != 1 || len(r.finalized) != 2 || r.core.GetStatus().IsCaughtUp {
+		t.Fatalf("%d rollbacks, %d finalized blocks and status %+v, expected 1, 2 and not caught up", r.rollbackCount, len(r.finalized), r.core.GetStatus())
+	}
+	r.core.InstallSnapshot(r.now, Base{Header: chain[1].GetHeader(), Checkpoint: r.checkpoint})
+	if len(r.finalized) != 3 || !proto.Equal(r.finalized[2], first) {
+		t.Fatalf("finalized %d blocks after the rollback, expected 3 that end with the first of term 2", len(r.finalized))
+	}
+	r.sent = nil
+	r.core.Tick(r.now)
+	if r.completeSync(); !hasVote(r.sent, third) {
+		t.Error("no vote for the proposal that arrived during the rollback")
+	}
+}
+
 func TestDivergedReplicaPublishesNoCheckpoint(t *testing.T) {
 	r, chain := newVotingReplica(t, 3)
 	r.checkpoint = &pb.Checkpoint{Height: r.checkpoint.GetHeight(), LogRoot: []byte("corrupt")}

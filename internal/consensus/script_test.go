@@ -28,6 +28,8 @@ type scriptedReplica struct {
 	state      *pb.SafetyState
 	token      uint64
 	checkpoint *pb.Checkpoint
+	// rollbackCount counts the calls of RollBack, which the test completes.
+	rollbackCount int
 	// results holds the checkpoint after each block that buildBlock made.
 	results map[signing.Digest]*pb.Checkpoint
 }
@@ -50,6 +52,12 @@ func (r *scriptedReplica) EnterTerm(uint64, int)          {}
 func (r *scriptedReplica) RequestSnapshot(*pb.Checkpoint) {}
 func (r *scriptedReplica) Certify(certificate *pb.QuorumCertificate) {
 	r.certified = append(r.certified, certificate)
+}
+
+func (r *scriptedReplica) RollBack() { r.rollbackCount++ }
+
+func (r *scriptedReplica) Speculate(id signing.Digest, _ *pb.Block) *pb.Checkpoint {
+	return executeBlock(r.checkpoint, id)
 }
 
 func (r *scriptedReplica) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
@@ -153,7 +161,7 @@ func (r *scriptedReplica) buildBlock(parent *pb.Block, term uint64, payload stri
 	if parent == nil {
 		header.Checkpoint = &pb.Checkpoint{}
 	} else if header.GetRound() >= 3 {
-		header.Checkpoint = r.results[signing.Digest(parent.GetHeader().GetParentId())]
+		header.Checkpoint = r.results[certified.id]
 	}
 	block := &pb.Block{Header: header, ParentCertificate: certified.certificate}
 	setPayload(block, []byte(payload))

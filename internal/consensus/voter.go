@@ -104,6 +104,9 @@ func (c *Core) storeWaitingProposals() {
 		}
 		c.certifyNode(proposal.parent)
 		expected := c.findCheckpoint(parent, header.GetRound())
+		if expected == nil && c.executor.isRollingBack {
+			return false
+		}
 		if expected != nil && proto.Equal(header.GetCheckpoint(), expected) {
 			c.voter.candidate = c.storeBlock(proposal.id, proposal.block, parent)
 		} else if expected != nil {

@@ -45,6 +45,11 @@ var mutants = []mutant{
 		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
 	},
 	{
+		"rollback of an orphaned block",
+		[]patch{{"internal/consensus/finality.go", "c.executor.speculated != nil && node != c.tree.root", "false && node != c.tree.root"}},
+		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",
+	},
+	{
 		"fsync before a vote",
 		[]patch{{"internal/replica/chain.go", "c.snapshots.runWhenDurable(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",

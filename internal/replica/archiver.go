@@ -22,6 +22,9 @@ type archiver struct {
 	service *archive.Service
 	// sentSequence is the latest ballot that carried an acknowledgement, or 0.
 	sentSequence uint64
+	// sealedSize and steadyClockMs are as of the last finalized block.
+	sealedSize    uint64
+	steadyClockMs int64
 	// settlement is nil unless a partition awaits SettlePartitions.
 	settlement *settlement
 }
@@ -53,24 +56,23 @@ func (a *archiver) start(progress *pb.ArchiveProgress) {
 func (r *Replica) GetArchive() *archive.Service { return r.archiver.service }
 
 func (a *archiver) publishCatalog() {
-	a.service.SetCatalog(a.ledger.GetCatalog())
+	catalog := archive.Catalog(a.ledger.GetCatalog())
+	a.service.SetCatalog(catalog)
 	a.service.SetCorrectionIndexes(a.ledger.ListCorrectionIndexes())
+	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.ledger.GetSteadyClockMs()
 }
 
-func (a *archiver) getSealedSize() uint64 {
-	return archive.Catalog(a.ledger.GetCatalog()).GetEnd().Index
-}
+func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 
 func (a *archiver) advance() {
 	if !a.isParticipating() {
 		return
 	}
-	checkpoint := a.ledger.GetCheckpoint()
+	checkpoint := a.getFinalizedCheckpoint()
 	a.service.Advance(archive.State{
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
-		SteadyClockMs: a.ledger.GetSteadyClockMs(), MissingEntries: a.shardRepair.getMissingRange(),
+		SteadyClockMs: a.steadyClockMs, MissingEntries: a.shardRepair.getMissingRange(),
 	})
-	a.settlePartitions()
 	if a.findUnsent() != nil {
 		a.outbox.requestBallot()
 	}
@@ -98,7 +100,11 @@ func (a *archiver) takeUnsent(sequence uint64) []byte {
 }
 
 // settlePartitions waits until each attempt whose shard a closed partition may hold is decided or dropped.
+// The ledger must be at a finalized block.
 func (a *archiver) settlePartitions() {
+	if !a.isParticipating() {
+		return
+	}
 	store := a.config.Store
 	if a.settlement == nil {
 		if number, isFound := store.GetUnsettledPartition(); isFound {

@@ -26,6 +26,8 @@ type chain struct {
 	decoded map[signing.Digest]decodedBlock
 	// undecoded holds the unfinalized blocks that were stored since the last sync began.
 	undecoded []storedBlock
+	// speculated is set while the ledger has executed a block that is certified but not finalized.
+	speculated *execution
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
 	// certificate is the latest certified checkpoint that the ledger has reached.
@@ -108,7 +110,7 @@ func (c *chain) decodeAhead(id signing.Digest, block *pb.Block) {
 		}
 	}
 	if c.isParticipating() {
-		log := c.ledger.GetGovernance().Log
+		log := c.GetGovernance().Log
 		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
 		for offset, attempt := range batch.Attempts {
 			c.voter.handleProposed(attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
@@ -116,11 +118,12 @@ func (c *chain) decodeAhead(id signing.Digest, block *pb.Block) {
 	}
 }
 
-// hasUnfinalizedContent reports whether the leader must propose further blocks without an idle interval.
+// hasUnfinalizedContent reports whether the leader will propose another block without an idle interval.
 func (c *chain) hasUnfinalizedContent() bool { return c.contentHeight > c.getFinalizedHeight() }
 
+// HasWork includes content in the last finalized block, because followers learn of its finality from the next proposal.
 func (c *chain) HasWork() bool {
-	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.hasUnfinalizedContent()
+	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.contentHeight >= c.getFinalizedHeight()
 }
 
 func (c *chain) BuildPayload() []byte {
@@ -131,18 +134,26 @@ func (c *chain) BuildPayload() []byte {
 	return ballot.EncodePayload(c.pool.takeBallots(&c.quotas))
 }
 
-func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
-	header := block.GetHeader()
-	batch := c.decoded[id].batch
-	if batch == nil {
-		batch = ledger.DecodeBatch(block.GetPayload())
+// executeBlock changes only the ledger. Finalize applies the effects.
+func (c *chain) executeBlock(id signing.Digest, block *pb.Block) *execution {
+	executed := &execution{parent: c.getBase(), batch: c.decoded[id].batch}
+	if executed.batch == nil {
+		executed.batch = ledger.DecodeBatch(block.GetPayload())
 	}
+	c.quotas.prepareBlock(c.ledger, block.GetHeader())
+	executed.result = c.ledger.Execute(block.GetHeader(), executed.batch)
+	return executed
+}
+
+func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	executed := c.speculated
+	if c.speculated = nil; executed == nil {
+		executed = c.executeBlock(id, block)
+	}
+	header, batch, result := block.GetHeader(), executed.batch, executed.result
 	maps.DeleteFunc(c.decoded, func(_ signing.Digest, other decodedBlock) bool { return other.height <= header.GetHeight() })
 	c.undecoded = slices.DeleteFunc(c.undecoded, func(other storedBlock) bool { return other.block.GetHeader().GetHeight() <= header.GetHeight() })
 
-	firstIndex := c.ledger.GetCheckpoint().GetLogSize()
-	c.quotas.prepareBlock(c.ledger, header)
-	result := c.ledger.Execute(header, batch)
 	if c.quotas.chargeBlock(c.ledger, block, batch, result) {
 		c.suspectWastefulLeader(header)
 	}
@@ -150,10 +161,11 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	for offset, entry := range result.Entries {
 		entries[offset] = storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
 	}
-	c.config.Store.Finalize(header.GetHeight(), id, firstIndex, entries)
+	c.config.Store.Finalize(header.GetHeight(), id, executed.parent.Checkpoint.GetLogSize(), entries)
 	c.finalizedAt = c.getElapsed()
 
 	c.archiver.publishCatalog()
+	c.archiver.settlePartitions()
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
 	c.governor.handleExecuted(result)

@@ -20,7 +20,9 @@ var ErrLaterEpoch = errors.New("data directory belongs to a later epoch")
 
 var errEpochEnding = fmt.Errorf("%w: %w", ErrUnavailable, ledger.ErrEpochEnding)
 
-func (r *Replica) hasEpochEnded() bool { return r.ledger.GetNextMembership() != nil }
+func (r *Replica) hasEpochEnded() bool {
+	return r.chain.speculated == nil && r.ledger.GetNextMembership() != nil
+}
 
 // endEpoch takes a certificate of the ledger's last checkpoint.
 func (r *Replica) endEpoch(certificate *pb.QuorumCertificate) {

@@ -82,7 +82,11 @@ func (in *ingress) admit(entered *admission) {
 		in.decide(entered, *entered.decidedIndex)
 		return
 	}
-	if in.ledger.IsAvailable(entered.ProposalID) {
+	if in.chain.isDecidedSpeculatively(entered.ProposalID) {
+		in.admissions[entered.keyID], entered.encoded = entered, nil
+		return
+	}
+	if in.IsAvailable(entered.ProposalID) {
 		// Another ingress has disseminated the evidence, so a retry costs nothing.
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		in.markStored(entered)

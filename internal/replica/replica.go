@@ -59,8 +59,9 @@ type Config struct {
 type Replica struct {
 	config   Config
 	core     *consensus.Core
-	ledger   *ledger.Ledger
 	evidence *evidence.Service
+	// ledger can be one certified block ahead of finality, except within chain.Finalize; see speculation.go.
+	ledger *ledger.Ledger
 
 	chain       *chain
 	syncer      *syncer
@@ -102,7 +103,7 @@ func Start(config Config) (*Replica, error) {
 	r.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
 		Store: config.Store, Handler: r.voter, Logger: config.Logger,
-		FindConfiguration: func(sequence uint64) *genesis.Log { return r.ledger.FindConfiguration(sequence) },
+		FindConfiguration: r.findConfiguration,
 	})
 	if config.Recovered.Safety.GetEpoch() > config.Log.GetEpoch() {
 		return nil, ErrLaterEpoch
@@ -159,12 +160,12 @@ func (r *Replica) HandleDisconnect(peer int) {
 
 // IsPending reports whether the proposal is ordered, or admitted by this validator, and not yet decided.
 func (r *Replica) IsPending(proposalID signing.Digest) bool {
-	return r.ledger.IsPending(proposalID) || r.ingress.hasProposal(proposalID)
+	return r.ledger.IsPending(proposalID) || r.chain.isDecidedSpeculatively(proposalID) || r.ingress.hasProposal(proposalID)
 }
 
 // IsAvailable reports whether the proposal is pending and a quorum has stored its evidence.
 func (r *Replica) IsAvailable(proposalID signing.Digest) bool {
-	return r.ledger.IsAvailable(proposalID)
+	return r.ledger.IsAvailable(proposalID) && !r.chain.isAvailableSpeculatively(proposalID)
 }
 
 // GetStatus returns the replica's state. Of the usage counters it sets only judge_calls and stored_bytes.
@@ -201,6 +202,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 
 // tickCore lets the consensus core act on its timers and on new work, and schedules its next tick.
 func (r *Replica) tickCore() {
+	r.publishView() // Clients need not wait while Tick executes the next block.
 	now := r.getElapsed()
 	next := r.core.Tick(now)
 	r.publishView()
@@ -240,11 +242,25 @@ func (r *Replica) isParticipating() bool {
 	return status.IsRecovered && status.IsCaughtUp
 }
 
+// getBase returns the last finalized block, of which the ledger can be one block ahead.
 func (r *Replica) getBase() consensus.Base {
+	if r.chain.speculated != nil {
+		return r.chain.speculated.parent
+	}
 	return consensus.Base{Header: r.ledger.GetHeader(), Checkpoint: r.ledger.GetCheckpoint()}
 }
 
-func (r *Replica) getFinalizedHeight() uint64 { return r.ledger.GetCheckpoint().GetHeight() }
+func (r *Replica) getFinalizedCheckpoint() *pb.Checkpoint { return r.getBase().Checkpoint }
+
+func (r *Replica) getFinalizedHeight() uint64 { return r.getFinalizedCheckpoint().GetHeight() }
+
+// findConfiguration returns a configuration that a finalized block has installed and that is still in use, or nil.
+func (r *Replica) findConfiguration(sequence uint64) *genesis.Log {
+	if sequence > r.GetGovernance().Log.Sequence {
+		return nil
+	}
+	return r.ledger.FindConfiguration(sequence)
+}
 
 func (r *Replica) getElapsed() time.Duration { return r.config.Scheduler.GetElapsed() }
 

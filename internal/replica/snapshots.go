@@ -193,7 +193,7 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 		return
 	}
 	s.config.Logger.Info("installing a certified snapshot", "height", snapshot.Height, "log_size", snapshot.LogSize)
-	s.shardRepair.addRange(max(s.ledger.GetCheckpoint().GetLogSize(), s.durableLogSize), snapshot.LogSize)
+	s.shardRepair.addRange(max(s.getFinalizedCheckpoint().GetLogSize(), s.durableLogSize), snapshot.LogSize)
 	s.config.Store.SkipTo(snapshot.Height, snapshot.LogSize, restored.GetFrontier())
 	s.savedHeight = snapshot.Height
 	s.save(snapshot, func() {
@@ -202,13 +202,18 @@ func (s *snapshots) install(restored *ledger.Ledger, snapshot *ledger.Snapshot) 
 			return
 		}
 		s.replaceView(nil)
-		s.chain.certificate = nil
-		s.ledger, s.recent = restored, []*ledger.Snapshot{snapshot}
-		s.ingress.failAll(errCatchingUp)
-		s.governor.publishState()
-		s.archiver.publishCatalog()
-		s.voter.adoptLedger()
-		s.core.InstallSnapshot(s.getElapsed(), s.getBase())
-		s.tickCore()
+		s.chain.certificate, s.recent = nil, []*ledger.Snapshot{snapshot}
+		s.replaceLedger(restored)
 	})
+}
+
+// replaceLedger continues from a ledger that has executed only finalized blocks.
+func (r *Replica) replaceLedger(restored *ledger.Ledger) {
+	r.ledger, r.chain.speculated = restored, nil
+	r.ingress.failAll(errCatchingUp)
+	r.governor.publishState()
+	r.archiver.publishCatalog()
+	r.voter.adoptLedger()
+	r.core.InstallSnapshot(r.getElapsed(), r.getBase())
+	r.tickCore()
 }

@@ -98,7 +98,7 @@ func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, rece
 
 // prepareCase starts judging under the configuration that the attempt names.
 func (v *voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle) {
-	log := v.ledger.FindConfiguration(attempt.GetConfigurationSequence())
+	log := v.findConfiguration(attempt.GetConfigurationSequence())
 	if log == nil {
 		t.earlyBundle = received
 		return
