@@ -104,7 +104,14 @@ func TestObjectStoreOutage(t *testing.T) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
 		n, restart := s.nodes[0], s.stopBuckets(s.nodes)
 		for n.process.replica.CheckCapacity() == nil {
-			s.checkCommitResumes()
+			// The window can fill before the proposal arrives. It is then answered after the outage.
+			probe := s.submit(requestOptions{hedgeDelay: 500 * time.Millisecond})
+			s.runUntil(commitDeadline, 50*time.Millisecond, func() error {
+				if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED && n.process.replica.CheckCapacity() == nil {
+					return fmt.Errorf("%v is not committed although the window has room: %w", probe, probe.lastError)
+				}
+				return nil
+			})
 		}
 		err, status := n.process.replica.CheckCapacity(), n.getArchiveStatus()
 		if !errors.Is(err, replica.ErrUnavailable) || status.GetHotBytes() < tinyHotBytes*7/8 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
