@@ -91,7 +91,10 @@ func HashIdempotencyKey(proposal *pb.Proposal) Digest {
 }
 
 // HashAttempt returns the attempt ID.
-func HashAttempt(attempt *pb.Attempt) Digest { return Hash("attempt", Marshal(attempt)) }
+func HashAttempt(attempt *pb.Attempt) Digest { return HashEncodedAttempt(Marshal(attempt)) }
+
+// HashEncodedAttempt returns the ID of the attempt with the given canonical encoding.
+func HashEncodedAttempt(encoded []byte) Digest { return Hash("attempt", encoded) }
 
 // HashPayload returns the payload digest of a block header.
 func HashPayload(payload []byte) Digest { return Hash("payload", payload) }

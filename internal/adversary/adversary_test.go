@@ -108,7 +108,7 @@ func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Beha
 	a.Broadcast(runloop.LaneOrdering, wrapProposal(&pb.BlockProposal{Block: block}))
 	a.Broadcast(runloop.LaneOrdering, wrapConsensus(consensus.SignComplaint(log.Committee, fixture.Validators[self], 0)))
 	a.Send(peer, runloop.LaneOrdering, buildProgressReport(0))
-	a.Send(peer, runloop.LaneBulk, wrapPush(&pb.Push{Attempt: attempt}))
+	a.Send(peer, runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt)}))
 	a.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: &pb.SyncResponse{SnapshotParts: [][]byte{{1}}}}})
 	a.HandleMessage(peer, wrapBallot(signed))
 	a.HandleMessage(peer, wrapEvidence(&pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{PullRequest: &pb.PullRequest{}}}))

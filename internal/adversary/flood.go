@@ -75,14 +75,14 @@ func newPushFlood(a *Adversary) strategy {
 		packed := a.generateBytes(pushedBundleBytes)
 		encoding, shards := coder.Encode(packed)
 		proposal := &pb.Proposal{Version: signing.FormatVersion, ManifestDigest: a.generateBytes(len(signing.Digest{}))}
-		attempt := &pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: proposal}, Encoding: encoding}
+		attempt := signing.Marshal(&pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: proposal}, Encoding: encoding})
 		for _, peer := range a.listPeers() {
 			// Without a bundle, nothing shows the receiver that the shard is useless.
 			push := &pb.Push{Attempt: attempt, Shard: shards[peer]}
 			if a.random.IntN(2) == 0 {
 				push.Packed = packed
 			}
-			a.config.Network.Send(peer, runloop.LaneBulk, wrapPush(push))
+			a.config.Network.Send(peer, runloop.LaneBulk, wrapPushes(push))
 		}
 	}}
 }

@@ -1,15 +1,26 @@
 package adversary
 
 import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // falseDistance is how far ahead of the chain a false claim lies.
 const falseDistance = 1 << 60
+
+// maxForgeries is at least the number of attempts in one batch of pushes.
+const maxForgeries = 64
+
+// forgery is an encoded attempt with its shards.
+type forgery struct {
+	attempt []byte
+	shards  []*pb.Shard
+}
 
 func newWithheldShards(*Adversary) strategy {
 	return strategy{dropsReceived: func(_ int, message *pb.PeerMessage) bool { return message.GetEvidence().GetPullRequest() != nil }}
@@ -21,7 +32,7 @@ func isBundleRequest(_ int, message *pb.PeerMessage) bool {
 
 func newDroppedEvidence(*Adversary) strategy {
 	return strategy{dropsReceived: isBundleRequest, rewriteSent: func(_ int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
-		if message.GetEvidence().GetPush() != nil {
+		if message.GetEvidence().GetPushBatch() != nil {
 			return nil
 		}
 		return message
@@ -32,19 +43,30 @@ func newDroppedEvidence(*Adversary) strategy {
 // the bundle that comes with them. Nobody gets the evidence of the replica's own attempt.
 func newInconsistentShards(a *Adversary) strategy {
 	coder := a.newCoder()
-	var original, forged *pb.Attempt
-	var shards []*pb.Shard
+	forgeries, _ := simplelru.NewLRU[string, forgery](maxForgeries, nil) // It fails only for a size below 1.
+	ensureForgery := func(original []byte) forgery {
+		forged, isFound := forgeries.Get(string(original))
+		if !isFound {
+			attempt := new(pb.Attempt)
+			_ = signing.Unmarshal(original, attempt) // The own replica encoded it.
+			attempt.Encoding, forged.shards = coder.Encode(a.generateBytes(int(attempt.GetEncoding().GetPackedSize())))
+			forged.attempt = signing.Marshal(attempt)
+			forgeries.Add(string(original), forged)
+			a.sendToLeader(wrapBallot(a.signBallot([]*pb.Attempt{attempt}, nil)))
+		}
+		return forged
+	}
 	return strategy{dropsReceived: isBundleRequest, rewriteSent: func(peer int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
-		push := message.GetEvidence().GetPush()
-		if push == nil {
+		batch := message.GetEvidence().GetPushBatch()
+		if batch == nil {
 			return message
 		}
-		if push.GetAttempt() != original {
-			original, forged = push.GetAttempt(), proto.CloneOf(push.GetAttempt())
-			forged.Encoding, shards = coder.Encode(a.generateBytes(int(original.GetEncoding().GetPackedSize())))
-			a.sendToLeader(wrapBallot(a.signBallot([]*pb.Attempt{forged}, nil)))
+		var pushes []*pb.Push
+		for _, push := range batch.GetPushes() {
+			forged := ensureForgery(push.GetAttempt())
+			pushes = append(pushes, &pb.Push{Attempt: forged.attempt, Shard: forged.shards[peer], Packed: push.GetPacked()})
 		}
-		return wrapPush(&pb.Push{Attempt: forged, Shard: shards[peer], Packed: push.GetPacked()})
+		return wrapPushes(pushes...)
 	}}
 }
 

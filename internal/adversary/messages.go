@@ -21,8 +21,8 @@ func wrapEvidence(message *pb.EvidenceMessage) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: message}}
 }
 
-func wrapPush(push *pb.Push) *pb.PeerMessage {
-	return wrapEvidence(&pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: push}})
+func wrapPushes(pushes ...*pb.Push) *pb.PeerMessage {
+	return wrapEvidence(&pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: &pb.PushBatch{Pushes: pushes}}})
 }
 
 func wrapProposal(proposal *pb.BlockProposal) *pb.PeerMessage {

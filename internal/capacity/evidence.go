@@ -96,6 +96,7 @@ func (s *sample) measureEvidence() error {
 		}
 		recorder.messages = nil
 		ingress.Push(s.buildAttempt(sampled, startTimeMs), encoded, s.selectReaders(index))
+		ingress.FlushPushes()
 		s.evidence.addBundle(sampled, recorder.messages, store)
 	}
 	return store.Close()
@@ -135,12 +136,12 @@ func (m *evidenceMeans) addBundle(sampled sampledProposal, pushes []*pb.PeerMess
 	m.contentBytes += weight * float64(sampled.source.Bundle.GetSize())
 	m.packedBytes += weight * float64(sampled.encoding.GetPackedSize())
 	for _, message := range pushes {
-		push := message.GetEvidence().GetPush()
+		push := message.GetEvidence().GetPushBatch().GetPushes()[0]
 		dataBytes := len(push.GetPacked()) + len(push.GetShard().GetData())
 		m.pushDataBytes += weight * float64(dataBytes)
 		m.pushHeaderBytes += weight * float64(proto.Size(message)-dataBytes)
 	}
-	shard, previousBytes := pushes[0].GetEvidence().GetPush().GetShard(), store.GetStoredBytes()
+	shard, previousBytes := pushes[0].GetEvidence().GetPushBatch().GetPushes()[0].GetShard(), store.GetStoredBytes()
 	store.AppendShard(shard)
 	m.shardRecordBytes += weight * float64(store.GetStoredBytes()-previousBytes-uint64(len(shard.GetData())))
 }

@@ -99,7 +99,7 @@ func BenchmarkReceive(b *testing.B) {
 			message := s.buildPush(1)
 			messages = append(messages, message)
 			messageBytes += len(signing.Marshal(message))
-			shardBytes += len(signing.Marshal(message.GetPush().GetShard()))
+			shardBytes += len(signing.Marshal(getFirstPush(message).GetShard()))
 		}
 		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
 			if index == 0 {

@@ -135,7 +135,7 @@ func (c *cluster) findNode(s submission, isChecker bool) *node {
 // dropPushesTo returns an intercept function that loses the pushes to one node.
 func dropPushesTo(index int) func(int, int, *pb.EvidenceMessage) (time.Duration, bool) {
 	return func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
-		return 0, to != index || message.GetPush() == nil
+		return 0, to != index || message.GetPushBatch() == nil
 	}
 }
 
@@ -194,6 +194,7 @@ func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 // pushSubmission pushes s and runs the cluster until an undisturbed push has been processed.
 func (n *node) pushSubmission(s submission) submission {
 	n.Push(s.attempt, s.encoded, validatorset.NewRange(len(n.peers)))
+	n.FlushPushes()
 	n.cluster.runFor(10 * networkDelay)
 	return s
 }
@@ -203,8 +204,19 @@ func (n *node) pushNewBundle(extraItems ...bundle.Item) submission {
 }
 
 func (s submission) buildPush(receiver int) *pb.EvidenceMessage {
-	push := &pb.Push{Attempt: s.attempt, Shard: s.encoded.shards[receiver], Packed: s.encoded.pushed}
-	return &pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: proto.CloneOf(push)}}
+	return wrapPushes(proto.CloneOf(&pb.Push{Attempt: signing.Marshal(s.attempt), Shard: s.encoded.shards[receiver], Packed: s.encoded.pushed}))
+}
+
+func wrapPushes(pushes ...*pb.Push) *pb.EvidenceMessage {
+	return &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: &pb.PushBatch{Pushes: pushes}}}
+}
+
+// getFirstPush returns nil if message has no push.
+func getFirstPush(message *pb.EvidenceMessage) *pb.Push {
+	if pushes := message.GetPushBatch().GetPushes(); len(pushes) > 0 {
+		return pushes[0]
+	}
+	return nil
 }
 
 // expectNotifications checks the Handler calls for s in any order, and that each one was truthful.

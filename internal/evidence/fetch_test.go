@@ -171,7 +171,7 @@ func TestCheckerRecoversFromAnotherPacking(t *testing.T) {
 	repacked := mustCreate(parsePacked(s.encoded.pushed))
 	repacked.items[0] = s.bundle.Contents[0]
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
-		if push := message.GetPush(); push != nil && to == n.index {
+		if push := getFirstPush(message); push != nil && to == n.index {
 			push.Packed = repacked.marshal()
 		}
 		return 0, true

@@ -26,8 +26,22 @@ const (
 	shardOverhead = 512
 )
 
+// Batches of pushes.
+const (
+	// A batch leaves pushIdleDelay after its last push, or maxPushDelay after its first.
+	pushIdleDelay  = 3 * time.Millisecond
+	maxPushDelay   = 16 * time.Millisecond
+	maxBatchPushes = 64
+	// maxBatchPackedBytes is the size from which a larger batch would only delay the transfer.
+	maxBatchPackedBytes = 512 << 10
+	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
+	maxMessageDataBytes = 120 << 10
+)
+
 // Jobs.
 const (
+	// maxJobCost is the number of bytes from which no further push joins a job.
+	maxJobCost            = 1 << 20
 	maxRunningComputeJobs = 64
 	maxRunningDiskJobs    = 8
 	// maxRunningCost is the number of bytes in running jobs above which an account starts no other job.

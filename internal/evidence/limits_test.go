@@ -66,8 +66,8 @@ func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
 	const pendingCount = 5 * 4000
 	for index := range pendingCount {
 		renewed := renewSubmission(s, index)
-		push := &pb.Push{Attempt: renewed.attempt, Shard: s.encoded.shards[1], Packed: s.encoded.pushed}
-		n.HandleMessage(0, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: push}})
+		push := &pb.Push{Attempt: signing.Marshal(renewed.attempt), Shard: s.encoded.shards[1], Packed: s.encoded.pushed}
+		n.HandleMessage(0, wrapPushes(push))
 		c.runFor(250 * time.Microsecond)
 		n.Retain(renewed.id)
 	}
@@ -185,8 +185,8 @@ func FuzzHandleMessage(f *testing.F) {
 	s := seedCluster.nodes[0].prepareSubmission(seedCluster.newBundle())
 	for _, message := range []*pb.EvidenceMessage{
 		s.buildPush(1),
-		{Body: &pb.EvidenceMessage_Push{Push: &pb.Push{}}},
-		{Body: &pb.EvidenceMessage_Push{Push: &pb.Push{Attempt: s.attempt, Packed: []byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff")}}},
+		wrapPushes(&pb.Push{}, getFirstPush(s.buildPush(1))),
+		wrapPushes(&pb.Push{Attempt: signing.Marshal(s.attempt), Packed: []byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff")}),
 		{Body: &pb.EvidenceMessage_PullRequest{PullRequest: &pb.PullRequest{Target: &pb.PullRequest_AttemptId{AttemptId: s.id[:]}}}},
 		{Body: &pb.EvidenceMessage_PullResponse{PullResponse: &pb.PullResponse{RequestId: 1, Packed: s.encoded.pushed}}},
 		{Body: &pb.EvidenceMessage_PullResponse{PullResponse: &pb.PullResponse{RequestId: 2, Shard: s.encoded.shards[3]}}},

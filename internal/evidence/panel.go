@@ -40,7 +40,7 @@ func IsChecker(log *genesis.Log, panel *policy.Panel, attemptID signing.Digest, 
 
 // setAttempt gives a record its attempt, and with it the panel and this validator's duty to check.
 func (s *Service) setAttempt(r *record, attempt *pb.Attempt) {
-	r.attempt = attempt
+	r.attempt, r.encoding = attempt, attempt.GetEncoding()
 	if log := s.config.FindConfiguration(attempt.GetConfigurationSequence()); log != nil {
 		if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil {
 			r.panel = domain.Rule.SelectPanel(signing.HashProposal(attempt.GetSignedProposal().GetProposal()))

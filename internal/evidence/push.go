@@ -1,7 +1,7 @@
 package evidence
 
 import (
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -33,20 +33,28 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	return &Encoded{Encoding: encoding, verified: verified, pushed: pushed, shards: shards}, nil
 }
 
-// Push sends each peer its shard and the readers also the bundle, and delivers both to the local Handler in a later turn of the loop.
+// outgoingPush is an attempt that waits for others to share its messages.
+type outgoingPush struct {
+	attempt []byte
+	encoded *Encoded
+	readers validatorset.Set
+}
+
+// outgoingBatch gathers the pushes of a burst of submissions. See journal/batching.md.
+type outgoingBatch struct {
+	pushes                    []outgoingPush
+	packedBytes               int
+	firstAddedAt, lastAddedAt time.Duration
+	isTimerSet                bool
+}
+
+// Push sends each peer its shard and the readers also the bundle, within maxPushDelay or at FlushPushes.
+// It delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
 func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validatorset.Set) {
-	self := s.config.Self
-	// Starting after self spreads the first and the last position in the send order over all validators.
-	for offset := 1; offset < len(s.peers); offset++ {
-		peer := (self + offset) % len(s.peers)
-		push := &pb.Push{Attempt: attempt, Shard: encoded.shards[peer]}
-		if readers.Contains(peer) {
-			push.Packed = encoded.pushed
-		}
-		s.sendMessage(peer, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_Push{Push: push}})
-	}
-	r := s.ensureRecord(signing.HashAttempt(attempt), self)
+	self, encodedAttempt := s.config.Self, signing.Marshal(attempt)
+	s.queuePush(outgoingPush{attempt: encodedAttempt, encoded: encoded, readers: readers})
+	r := s.ensureRecord(signing.HashEncodedAttempt(encodedAttempt), self)
 	s.setAttempt(r, attempt)
 	r.pendingPushCount++
 	s.config.Scheduler.RunAfter(0, func() {
@@ -55,45 +63,64 @@ func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validators
 	})
 }
 
-// handlePush queues every push that may still be of use, also a second one for the same attempt:
-// the first may be a faulty peer's corrupt copy.
-func (s *Service) handlePush(peer int, push *pb.Push) {
-	attempt := push.GetAttempt()
-	attemptSize := uint64(proto.Size(attempt))
-	if attemptSize > maxAttemptBytes || s.validateEncoding(attempt.GetEncoding()) != nil {
-		s.config.Logger.Debug("dropped a push with a malformed attempt", "peer", peer)
+func (s *Service) queuePush(push outgoingPush) {
+	batch := &s.outgoing
+	if batch.lastAddedAt = s.config.Scheduler.GetElapsed(); len(batch.pushes) == 0 {
+		batch.firstAddedAt = batch.lastAddedAt
+	}
+	batch.pushes = append(batch.pushes, push)
+	batch.packedBytes += len(push.encoded.pushed)
+	if len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes {
+		s.FlushPushes()
+	} else if !batch.isTimerSet {
+		s.flushDuePushes()
+	}
+}
+
+// flushDuePushes flushes the batch if its burst has ended or has lasted maxPushDelay, and otherwise sets a timer.
+func (s *Service) flushDuePushes() {
+	batch := &s.outgoing
+	delay := min(batch.lastAddedAt+pushIdleDelay, batch.firstAddedAt+maxPushDelay) - s.config.Scheduler.GetElapsed()
+	if batch.isTimerSet = delay > 0 && len(batch.pushes) > 0; batch.isTimerSet {
+		s.config.Scheduler.RunAfter(delay, s.flushDuePushes)
+	} else {
+		s.FlushPushes()
+	}
+}
+
+// FlushPushes sends the waiting pushes. The replica calls it when a ballot takes their attempts.
+func (s *Service) FlushPushes() {
+	batch := &s.outgoing
+	if len(batch.pushes) == 0 {
 		return
 	}
-	attemptID := signing.HashAttempt(attempt)
-	r := s.records[attemptID]
-	released, isReleased := s.tombstones.findTombstone(attemptID)
-	if r != nil && r.isSettled() || r == nil && released.hasShard {
-		return
+	// Starting after self spreads the first and the last position in the send order over all validators.
+	for offset := 1; offset < len(s.peers); offset++ {
+		s.sendPushes((s.config.Self+offset)%len(s.peers), batch.pushes)
 	}
-	input := input{shard: push.GetShard(), packed: push.GetPacked()}
-	if r == nil && isReleased {
-		input.packed = nil
+	clear(batch.pushes)
+	batch.pushes, batch.packedBytes = batch.pushes[:0], 0
+}
+
+// sendPushes sends peer its part of outgoing, in messages of at most maxMessageDataBytes unless one push is larger.
+func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
+	values, pushes := make([]pb.Push, len(outgoing)), make([]*pb.Push, 0, len(outgoing))
+	sendBatch := func() {
+		s.sendMessage(peer, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: &pb.PushBatch{Pushes: pushes}}})
 	}
-	reserved := reservation{account: peer, size: attemptSize + s.estimateMemory(input)}
-	if !s.memory.hasCapacity(reserved) {
-		s.config.Logger.Debug("dropped a push over the sender's memory budget", "peer", peer, "attempt", attemptID)
-		return
-	}
-	switch {
-	case r == nil && isReleased:
-		r = &record{id: attemptID, attempt: attempt, isRemoved: true}
-	case r == nil || r.attempt == nil:
-		r = s.ensureRecord(attemptID, peer)
-		s.setAttempt(r, attempt)
-		s.resizeRecord(r, peer, attemptSize)
-	}
-	r.pendingPushCount++
-	s.verifyInput(r, reserved, input, func(outcome result) {
-		if !outcome.needsAllItems || r.isSettled() || r.hasPulledOmission {
-			r.pendingPushCount--
-			return
+	messageBytes := 0
+	for index, source := range outgoing {
+		push := &values[index]
+		push.Attempt, push.Shard = source.attempt, source.encoded.shards[peer]
+		if source.readers.Contains(peer) {
+			push.Packed = source.encoded.pushed
 		}
-		r.hasPulledOmission = true
-		s.pullBundle(r, peer, []int{peer}, func() { r.pendingPushCount-- })
-	})
+		pushBytes := len(push.Attempt) + len(push.Shard.Data) + len(push.Shard.Proof) + len(push.Packed)
+		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {
+			sendBatch()
+			pushes, messageBytes = pushes[len(pushes):], pushBytes
+		}
+		pushes = append(pushes, push)
+	}
+	sendBatch()
 }

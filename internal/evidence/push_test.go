@@ -141,7 +141,7 @@ func TestOtherCompressionOfASharedItemDoesNotEnterTheCache(t *testing.T) {
 func TestBadShardIsDerivedFromThePushedBundle(t *testing.T) {
 	c := newCluster(t, 7)
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
-		switch push := message.GetPush(); to % 3 {
+		switch push := getFirstPush(message); to % 3 {
 		case 0:
 			push.Shard = nil
 		case 1:
@@ -173,8 +173,8 @@ func TestCorruptCopyDoesNotBlockTheIngressPush(t *testing.T) {
 	s := c.nodes[0].prepareSubmission(c.newBundle())
 	for _, n := range c.nodes[1:3] {
 		corrupt := s.buildPush(n.index)
-		corrupt.GetPush().Packed[len(s.encoded.pushed)-10] ^= 1
-		corrupt.GetPush().Shard.Data[0] ^= 1
+		getFirstPush(corrupt).Packed[len(s.encoded.pushed)-10] ^= 1
+		getFirstPush(corrupt).Shard.Data[0] ^= 1
 		n.HandleMessage(3, corrupt)
 		n.HandleMessage(0, s.buildPush(n.index))
 		n.HandleMessage(0, s.buildPush(n.index))
@@ -259,4 +259,58 @@ func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
 	if slices.Min(assignmentCounts) < 690 || slices.Max(assignmentCounts) > 910 {
 		t.Fatalf("assignments per validator are %v, expected about 800", assignmentCounts)
 	}
+}
+
+// pushBurst pushes a new bundle from node 0 every interval, and returns the sizes of the batches that node 1 is sent.
+func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ...bundle.Item) (batchSizes []int) {
+	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
+		if batch := message.GetPushBatch(); batch != nil && to == 1 {
+			batchSizes = append(batchSizes, len(batch.GetPushes()))
+		}
+		return 0, true
+	}
+	var submissions []submission
+	for range pushCount {
+		s := c.nodes[0].prepareSubmission(c.newBundle(extraItems...))
+		c.nodes[0].Push(s.attempt, s.encoded, c.getAllValidators())
+		submissions = append(submissions, s)
+		c.runFor(interval)
+	}
+	c.runFor(pushIdleDelay + 10*networkDelay)
+	for _, s := range submissions {
+		c.nodes[1].expectComplete(s)
+	}
+	return batchSizes
+}
+
+func TestPushesAreBatchedWithinTimeAndSizeLimits(t *testing.T) {
+	dump := bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, maxMessageDataBytes/3)}
+	for name, testCase := range map[string]struct {
+		pushCount     int
+		interval      time.Duration
+		extraItems    []bundle.Item
+		expectedSizes []int
+	}{
+		"isolated":      {2, pushIdleDelay, nil, []int{1, 1}},
+		"burst":         {5, pushIdleDelay / 2, nil, []int{5}},
+		"maximum delay": {10, maxPushDelay / 8, nil, []int{8, 2}},
+		"message size":  {3, 0, []bundle.Item{dump}, []int{2, 1}},
+	} {
+		sizes := newCluster(t, 16).pushBurst(testCase.pushCount, testCase.interval, testCase.extraItems...)
+		if !slices.Equal(sizes, testCase.expectedSizes) {
+			t.Errorf("%s: batch sizes are %v, expected %v", name, sizes, testCase.expectedSizes)
+		}
+	}
+}
+
+func TestMalformedPushDoesNotAffectItsBatch(t *testing.T) {
+	c := newCluster(t, 4)
+	valid, corrupt := c.nodes[0].prepareSubmission(c.newBundle()), c.nodes[0].prepareSubmission(c.newBundle())
+	corruptPush := getFirstPush(corrupt.buildPush(1))
+	corruptPush.Shard.Data[0] ^= 1
+	corruptPush.Packed = corruptPush.Packed[:100]
+	c.nodes[1].HandleMessage(0, wrapPushes(&pb.Push{Attempt: []byte{0xff}}, corruptPush, getFirstPush(valid.buildPush(1))))
+	c.runFor(time.Millisecond)
+	c.nodes[1].expectNotifications(corrupt)
+	c.nodes[1].expectComplete(valid)
 }

@@ -12,8 +12,9 @@ import (
 // record is this validator's state for one attempt.
 type record struct {
 	id signing.Digest
-	// attempt is nil until a push or Require supplies it.
-	attempt *pb.Attempt
+	// attempt is nil until a push with a bundle or Require supplies it. Any push supplies encoding.
+	attempt  *pb.Attempt
+	encoding *pb.Encoding
 	// panel is nil if the attempt has none, or if its configuration was unknown.
 	panel       *policy.Panel
 	reservation reservation

@@ -74,6 +74,8 @@ type Service struct {
 	codec    codec
 	verifier *cachingVerifier
 
+	outgoing outgoingBatch
+
 	records map[signing.Digest]*record
 	// unretained lists the records that are not in the ledger, in order of expiry.
 	unretained list.List
@@ -147,8 +149,8 @@ func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 		return
 	}
 	switch body := message.GetBody().(type) {
-	case *pb.EvidenceMessage_Push:
-		s.handlePush(peer, body.Push)
+	case *pb.EvidenceMessage_PushBatch:
+		s.handlePushes(peer, body.PushBatch.GetPushes())
 	case *pb.EvidenceMessage_PullRequest:
 		s.handlePullRequest(peer, body.PullRequest)
 	case *pb.EvidenceMessage_PullResponse:

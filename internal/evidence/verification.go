@@ -34,12 +34,17 @@ type result struct {
 	isInvalid bool
 }
 
-// verification is the job that turns an input into a result.
+// verification turns an input into a result.
 type verification struct {
-	job
-	service *Service
-	attempt *pb.Attempt
-	input   input
+	service  *Service
+	record   *record
+	reserved reservation
+	done     func(result)
+
+	// The job reads only the fields below. attempt is nil if the input has only a shard.
+	attempt  *pb.Attempt
+	encoding *pb.Encoding
+	input    input
 	// The needs are read from the record when the job leaves the queue.
 	needsShard, needsBundle, needsCheck bool
 	// log is the attempt's configuration. While it is nil, the check is left to a later Require.
@@ -53,34 +58,59 @@ func (s *Service) estimateMemory(input input) uint64 {
 	return recordOverhead + uint64(receivedSize) + min(readContentSize(input.packed), s.codec.maxBundleBytes)
 }
 
-// verifyInput verifies input in a job, during which it holds reserved. It applies the result to r and calls done.
+// verifyInput is newVerification and submitVerifications for one input.
 func (s *Service) verifyInput(r *record, reserved reservation, input input, done func(result)) {
+	s.submitVerifications(s.newVerification(r, reserved, input, done))
+}
+
+// newVerification charges reserved, which the verification holds until it applies its result to r and calls done.
+func (s *Service) newVerification(r *record, reserved reservation, input input, done func(result)) *verification {
 	s.memory.chargeReservation(reserved)
-	v := &verification{service: s, attempt: r.attempt, input: input}
-	v.job = job{
-		cost: reserved.size,
+	return &verification{service: s, record: r, reserved: reserved, done: done, attempt: r.attempt, encoding: r.encoding, input: input}
+}
+
+// submitVerifications runs verifications of one account in one job.
+func (s *Service) submitVerifications(verifications ...*verification) {
+	j := &job{
 		prepare: func() {
-			v.needsShard = r.needsShard()
-			if r.isSettled() {
-				v.input.packed, v.input.held = nil, nil
+			for _, v := range verifications {
+				v.readNeeds()
 			}
-			v.log = s.config.FindConfiguration(r.attempt.GetConfigurationSequence())
-			v.needsBundle, v.needsCheck = r.verified == nil, r.needsCheck && !r.isChecked && v.log != nil
 		},
-		work: v.computeResult,
+		work: func() {
+			for _, v := range verifications {
+				v.computeResult()
+			}
+		},
 		done: func() {
-			s.memory.refundReservation(reserved)
-			s.applyResult(r, reserved.account, v.result)
-			done(v.result)
+			for _, v := range verifications {
+				s.memory.refundReservation(v.reserved)
+				s.applyResult(v.record, v.reserved.account, v.result)
+				v.done(v.result)
+			}
 		},
 	}
-	s.computeJobs.submitJob(reserved.account, &v.job)
+	for _, v := range verifications {
+		j.cost += v.reserved.size
+	}
+	s.computeJobs.submitJob(verifications[0].reserved.account, j)
+}
+
+func (v *verification) readNeeds() {
+	r := v.record
+	v.needsShard, v.needsBundle = r.needsShard(), r.verified == nil
+	if r.isSettled() {
+		v.input.packed, v.input.held = nil, nil
+	}
+	if r.needsCheck && !r.isChecked {
+		v.log = v.service.config.FindConfiguration(r.attempt.GetConfigurationSequence())
+		v.needsCheck = v.log != nil
+	}
 }
 
 // computeResult runs outside the loop.
 func (v *verification) computeResult() {
-	s, outcome := v.service, &v.result
-	encoding := v.attempt.GetEncoding()
+	s, encoding, outcome := v.service, v.encoding, &v.result
 	outcome.isRootConfirmed = v.input.isRootConfirmed
 	if v.needsShard && v.input.shard != nil {
 		if outcome.err = s.coder.VerifyShard(encoding, v.input.shard, s.config.Self); outcome.err == nil {

@@ -152,6 +152,9 @@ func (in *ingress) takeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Att
 		}
 		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
 	}
+	if len(attempts) > 0 {
+		in.evidence.FlushPushes()
+	}
 	return attempts, size
 }
 

@@ -22,9 +22,6 @@ const (
 	// backoff would outlast the outage. Otherwise the peer is paused or starved, and gets maxSilentTicks.
 	deadPathTicks  = 6
 	maxSilentTicks = 20
-	// bulkLinger is the time for which a bulk message waits for others to share its write. Evidence is not needed
-	// until its attempt is in a block, which takes longer.
-	bulkLinger = 4 * time.Millisecond
 
 	// maxUnhandledBytes stops reading while this much of a connection's messages waits for the loop.
 	maxUnhandledBytes = 512 << 10
@@ -112,9 +109,6 @@ func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
 func (c *connection) writeFrames() error {
 	for c.ctx.Err() == nil {
 		<-c.queued // Closing the connection also signals it.
-		if c.lane == runloop.LaneBulk {
-			time.Sleep(bulkLinger)
-		}
 		if err := c.drainQueue(); err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ type EvidenceMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*EvidenceMessage_Push
+	//	*EvidenceMessage_PushBatch
 	//	*EvidenceMessage_PullRequest
 	//	*EvidenceMessage_PullResponse
 	Body          isEvidenceMessage_Body `protobuf_oneof:"body"`
@@ -140,10 +140,10 @@ func (x *EvidenceMessage) GetBody() isEvidenceMessage_Body {
 	return nil
 }
 
-func (x *EvidenceMessage) GetPush() *Push {
+func (x *EvidenceMessage) GetPushBatch() *PushBatch {
 	if x != nil {
-		if x, ok := x.Body.(*EvidenceMessage_Push); ok {
-			return x.Push
+		if x, ok := x.Body.(*EvidenceMessage_PushBatch); ok {
+			return x.PushBatch
 		}
 	}
 	return nil
@@ -171,8 +171,8 @@ type isEvidenceMessage_Body interface {
 	isEvidenceMessage_Body()
 }
 
-type EvidenceMessage_Push struct {
-	Push *Push `protobuf:"bytes,1,opt,name=push,proto3,oneof"`
+type EvidenceMessage_PushBatch struct {
+	PushBatch *PushBatch `protobuf:"bytes,1,opt,name=push_batch,json=pushBatch,proto3,oneof"`
 }
 
 type EvidenceMessage_PullRequest struct {
@@ -183,16 +183,107 @@ type EvidenceMessage_PullResponse struct {
 	PullResponse *PullResponse `protobuf:"bytes,3,opt,name=pull_response,json=pullResponse,proto3,oneof"`
 }
 
-func (*EvidenceMessage_Push) isEvidenceMessage_Body() {}
+func (*EvidenceMessage_PushBatch) isEvidenceMessage_Body() {}
 
 func (*EvidenceMessage_PullRequest) isEvidenceMessage_Body() {}
 
 func (*EvidenceMessage_PullResponse) isEvidenceMessage_Body() {}
 
+// PushBatch holds at most 64 pushes, which the receiver verifies together.
+type PushBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pushes        []*Push                `protobuf:"bytes,1,rep,name=pushes,proto3" json:"pushes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushBatch) Reset() {
+	*x = PushBatch{}
+	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushBatch) ProtoMessage() {}
+
+func (x *PushBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushBatch.ProtoReflect.Descriptor instead.
+func (*PushBatch) Descriptor() ([]byte, []int) {
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PushBatch) GetPushes() []*Push {
+	if x != nil {
+		return x.Pushes
+	}
+	return nil
+}
+
+// AttemptEncoding decodes only the encoding of an Attempt.
+type AttemptEncoding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Encoding      *Encoding              `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptEncoding) Reset() {
+	*x = AttemptEncoding{}
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptEncoding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptEncoding) ProtoMessage() {}
+
+func (x *AttemptEncoding) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptEncoding.ProtoReflect.Descriptor instead.
+func (*AttemptEncoding) Descriptor() ([]byte, []int) {
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttemptEncoding) GetEncoding() *Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return nil
+}
+
 // Push is what an ingress sends to each validator for a new attempt.
 type Push struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical encoding of the Attempt, of which the attempt ID is the digest.
+	Attempt []byte `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The receiver's shard.
 	Shard *Shard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The packed bundle, without the items that the receiver is expected to have cached.
@@ -204,7 +295,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +307,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[2]
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,10 +320,10 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Push) GetAttempt() *Attempt {
+func (x *Push) GetAttempt() []byte {
 	if x != nil {
 		return x.Attempt
 	}
@@ -267,7 +358,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	mi := &file_declog_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +370,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[3]
+	mi := &file_declog_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +383,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PullRequest) GetRequestId() uint64 {
@@ -357,7 +448,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	mi := &file_declog_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +460,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	mi := &file_declog_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +473,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PullResponse) GetRequestId() uint64 {
@@ -416,14 +507,19 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xbd\x01\n" +
-	"\x0fEvidenceMessage\x12%\n" +
-	"\x04push\x18\x01 \x01(\v2\x0f.declog.v1.PushH\x00R\x04push\x12;\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xcd\x01\n" +
+	"\x0fEvidenceMessage\x125\n" +
+	"\n" +
+	"push_batch\x18\x01 \x01(\v2\x14.declog.v1.PushBatchH\x00R\tpushBatch\x12;\n" +
 	"\fpull_request\x18\x02 \x01(\v2\x16.declog.v1.PullRequestH\x00R\vpullRequest\x12>\n" +
 	"\rpull_response\x18\x03 \x01(\v2\x17.declog.v1.PullResponseH\x00R\fpullResponseB\x06\n" +
-	"\x04body\"t\n" +
-	"\x04Push\x12,\n" +
-	"\aattempt\x18\x01 \x01(\v2\x12.declog.v1.AttemptR\aattempt\x12&\n" +
+	"\x04body\"4\n" +
+	"\tPushBatch\x12'\n" +
+	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"B\n" +
+	"\x0fAttemptEncoding\x12/\n" +
+	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\"`\n" +
+	"\x04Push\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\fR\aattempt\x12&\n" +
 	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\"x\n" +
 	"\vPullRequest\x12\x1d\n" +
@@ -454,27 +550,30 @@ func file_declog_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_declog_v1_evidence_proto_rawDescData
 }
 
-var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_declog_v1_evidence_proto_goTypes = []any{
 	(*Shard)(nil),           // 0: declog.v1.Shard
 	(*EvidenceMessage)(nil), // 1: declog.v1.EvidenceMessage
-	(*Push)(nil),            // 2: declog.v1.Push
-	(*PullRequest)(nil),     // 3: declog.v1.PullRequest
-	(*PullResponse)(nil),    // 4: declog.v1.PullResponse
-	(*Attempt)(nil),         // 5: declog.v1.Attempt
+	(*PushBatch)(nil),       // 2: declog.v1.PushBatch
+	(*AttemptEncoding)(nil), // 3: declog.v1.AttemptEncoding
+	(*Push)(nil),            // 4: declog.v1.Push
+	(*PullRequest)(nil),     // 5: declog.v1.PullRequest
+	(*PullResponse)(nil),    // 6: declog.v1.PullResponse
+	(*Encoding)(nil),        // 7: declog.v1.Encoding
 }
 var file_declog_v1_evidence_proto_depIdxs = []int32{
-	2, // 0: declog.v1.EvidenceMessage.push:type_name -> declog.v1.Push
-	3, // 1: declog.v1.EvidenceMessage.pull_request:type_name -> declog.v1.PullRequest
-	4, // 2: declog.v1.EvidenceMessage.pull_response:type_name -> declog.v1.PullResponse
-	5, // 3: declog.v1.Push.attempt:type_name -> declog.v1.Attempt
-	0, // 4: declog.v1.Push.shard:type_name -> declog.v1.Shard
-	0, // 5: declog.v1.PullResponse.shard:type_name -> declog.v1.Shard
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: declog.v1.EvidenceMessage.push_batch:type_name -> declog.v1.PushBatch
+	5, // 1: declog.v1.EvidenceMessage.pull_request:type_name -> declog.v1.PullRequest
+	6, // 2: declog.v1.EvidenceMessage.pull_response:type_name -> declog.v1.PullResponse
+	4, // 3: declog.v1.PushBatch.pushes:type_name -> declog.v1.Push
+	7, // 4: declog.v1.AttemptEncoding.encoding:type_name -> declog.v1.Encoding
+	0, // 5: declog.v1.Push.shard:type_name -> declog.v1.Shard
+	0, // 6: declog.v1.PullResponse.shard:type_name -> declog.v1.Shard
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_evidence_proto_init() }
@@ -484,11 +583,11 @@ func file_declog_v1_evidence_proto_init() {
 	}
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_evidence_proto_msgTypes[1].OneofWrappers = []any{
-		(*EvidenceMessage_Push)(nil),
+		(*EvidenceMessage_PushBatch)(nil),
 		(*EvidenceMessage_PullRequest)(nil),
 		(*EvidenceMessage_PullResponse)(nil),
 	}
-	file_declog_v1_evidence_proto_msgTypes[3].OneofWrappers = []any{
+	file_declog_v1_evidence_proto_msgTypes[5].OneofWrappers = []any{
 		(*PullRequest_AttemptId)(nil),
 		(*PullRequest_ShardRoot)(nil),
 	}
@@ -498,7 +597,7 @@ func file_declog_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_evidence_proto_rawDesc), len(file_declog_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
