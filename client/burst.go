@@ -4,9 +4,9 @@ import "time"
 
 const (
 	// maxBurstSize submissions that start within maxBurstTime go to one ingress, which then sends their evidence
-	// to each peer in one write. See journal/batching.md.
-	maxBurstSize = 8
-	maxBurstTime = 4 * time.Millisecond
+	// to each peer in one message. See journal/batching.md.
+	maxBurstSize = 16
+	maxBurstTime = 10 * time.Millisecond
 	// minBurstConcurrency is the number of submissions in progress below which batching gains nothing.
 	minBurstConcurrency = 32
 )
