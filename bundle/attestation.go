@@ -19,28 +19,43 @@ func Attest(logID signing.Digest, signer signing.Signer, attestor, kind, resourc
 
 // VerifyAttestations checks the signature of every attested item. findKey returns nil for an unknown attestor.
 func (b *Bundle) VerifyAttestations(logID signing.Digest, verifier signing.Verifier, findKey func(attestor string) *signing.PublicKey) error {
-	var claims []signing.Claim
-	var attestedItems []*pb.Item
-	for _, item := range b.Manifest.GetItems() {
+	claims, err := AppendAttestationClaims(nil, b.Manifest, logID, findKey)
+	if err != nil {
+		return err
+	}
+	return CheckAttestationResults(b.Manifest, verifier.Verify(claims...))
+}
+
+// AppendAttestationClaims appends the signature of each attested item, for a caller that verifies several manifests in one batch.
+func AppendAttestationClaims(
+	claims []signing.Claim, manifest *pb.Manifest, logID signing.Digest, findKey func(attestor string) *signing.PublicKey,
+) ([]signing.Claim, error) {
+	extended := claims
+	for _, item := range manifest.GetItems() {
 		attestation := item.GetAttestation()
 		if attestation == nil {
 			continue
 		}
 		key := findKey(attestation.GetAttestor())
 		if key == nil {
-			return fmt.Errorf("evidence item %q names the unknown attestor %q", item.GetName(), attestation.GetAttestor())
+			return claims, fmt.Errorf("evidence item %q names the unknown attestor %q", item.GetName(), attestation.GetAttestor())
 		}
 		message := buildAttestationMessage(logID, item.GetKind(), item.GetDigest(), attestation)
-		claims = append(claims, signing.Claim{Key: key, Message: message, Signature: attestation.GetSignature()})
-		attestedItems = append(attestedItems, item)
+		extended = append(extended, signing.Claim{Key: key, Message: message, Signature: attestation.GetSignature()})
 	}
-	if len(claims) == 0 {
-		return nil
-	}
-	for index, isValid := range verifier.Verify(claims...) {
-		if item := attestedItems[index]; !isValid {
+	return extended, nil
+}
+
+// CheckAttestationResults takes the result of each claim of AppendAttestationClaims, and names the first invalid attestation.
+func CheckAttestationResults(manifest *pb.Manifest, results []bool) error {
+	for _, item := range manifest.GetItems() {
+		if item.GetAttestation() == nil {
+			continue
+		}
+		if !results[0] {
 			return fmt.Errorf("evidence item %q has an invalid signature of attestor %q", item.GetName(), item.GetAttestation().GetAttestor())
 		}
+		results = results[1:]
 	}
 	return nil
 }

@@ -139,7 +139,7 @@ func (b *chainBuilder) judgeAttempts(height uint64, batch *ledger.Batch, ordered
 			judgment, _ := judge.Decide(judged)
 			b.statements[validator] = append(b.statements[validator], ballot.Statement{
 				Position: ballot.Position{Height: height, Offset: uint32(offset)}, AttemptID: attempt.ID,
-				Stored: true, Checked: evidence.IsChecker(b.fixture.Log, nil, attempt.ID, validator), Vote: judgment.Vote,
+				Stored: true, Checked: evidence.IsChecker(b.fixture.Log, nil, attempt.Attempt, validator), Vote: judgment.Vote,
 			})
 		}
 	}

@@ -128,7 +128,7 @@ func (c *cluster) getAllValidators() validatorset.Set { return validatorset.NewR
 
 // findNode returns the first node after node 0 that is, or is not, a checker of s.
 func (c *cluster) findNode(s submission, isChecker bool) *node {
-	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return IsChecker(c.fixture.Log, nil, s.id, n.index) == isChecker })
+	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return IsChecker(c.fixture.Log, nil, s.attempt, n.index) == isChecker })
 	return c.nodes[1+index]
 }
 
@@ -239,7 +239,7 @@ func (n *node) expectNotifications(s submission, expected ...string) {
 func (n *node) expectComplete(s submission) {
 	n.cluster.t.Helper()
 	expected := []string{"bundle", "shard"}
-	if IsChecker(n.config.Log, nil, s.id, n.index) {
+	if IsChecker(n.config.Log, nil, s.attempt, n.index) {
 		expected = append(expected, "check")
 	}
 	n.expectNotifications(s, expected...)

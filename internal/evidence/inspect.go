@@ -1,12 +1,14 @@
 package evidence
 
 import (
+	"errors"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -19,12 +21,49 @@ func Inspect(log *genesis.Log, b *bundle.Bundle) error {
 }
 
 func inspectWithVerifier(log *genesis.Log, verifier signing.Verifier, b *bundle.Bundle) error {
-	for _, item := range b.Manifest.GetItems() {
+	if err := checkItemKinds(log, b.Manifest); err != nil {
+		return err
+	}
+	return b.VerifyAttestations(log.ID, verifier, log.FindAttestorKey)
+}
+
+func checkItemKinds(log *genesis.Log, manifest *pb.Manifest) error {
+	for _, item := range manifest.GetItems() {
 		if item.GetKind() == bundle.KindErrorInjection && !log.Genesis.GetSimulation() {
 			return fmt.Errorf("evidence item %q has kind %q, which only a simulation log admits", item.GetName(), item.GetKind())
 		}
 	}
-	return b.VerifyAttestations(log.ID, verifier, log.FindAttestorKey)
+	return nil
+}
+
+// completeChecks is Inspect, with one batch of signatures, for the verifications that need a check and have confirmed
+// their shard root. It runs outside the loop.
+func (s *Service) completeChecks(verifications []*verification) {
+	type inspection struct {
+		outcome    *result
+		firstClaim int
+	}
+	var inspections []inspection
+	var claims []signing.Claim
+	for _, v := range verifications {
+		outcome, firstClaim := &v.result, len(claims)
+		if !v.needsCheck || outcome.verified == nil || !outcome.isRootConfirmed {
+			continue
+		}
+		manifest := outcome.verified.bundle.Manifest
+		if outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), checkItemKinds(v.log, manifest)); outcome.err == nil {
+			claims, outcome.err = bundle.AppendAttestationClaims(claims, manifest, v.log.ID, v.log.FindAttestorKey)
+		}
+		if outcome.isInvalid = outcome.err != nil; !outcome.isInvalid {
+			inspections = append(inspections, inspection{outcome: outcome, firstClaim: firstClaim})
+		}
+	}
+	results := s.verifier.Verify(claims...)
+	for _, inspected := range inspections {
+		outcome := inspected.outcome
+		outcome.err = bundle.CheckAttestationResults(outcome.verified.bundle.Manifest, results[inspected.firstClaim:])
+		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
+	}
 }
 
 // cachingVerifier remembers valid signatures, because a shared item has the same attestation in many bundles.

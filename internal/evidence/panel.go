@@ -1,7 +1,7 @@
 package evidence
 
 import (
-	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
@@ -13,26 +13,27 @@ import (
 // spareCheckerCount checkers may be faulty or slow before an attempt has to wait for the other readers' checks.
 const spareCheckerCount = 2
 
+// checkerRotationMs is the range of expiries that have the same first checker. The attempts of a burst therefore
+// have the same checkers, which verify their attestations in one batch.
+const checkerRotationMs = 32
+
 // IsChecker reports whether validator checks the attempt without being asked. An attempt needs f+1 checks and
 // has f+3 checkers where the committee allows. They are members of panel, unless that is nil, and among those
 // consecutive in the leader order, which alternates lineages.
-func IsChecker(log *genesis.Log, panel *policy.Panel, attemptID signing.Digest, validator int) bool {
-	candidates := log.Leaders
-	if panel != nil {
-		if !panel.Members.Contains(validator) {
-			return false
-		}
-		candidates = make([]int, 0, validatorset.MaxValidators)
-		for _, leader := range log.Leaders {
-			if panel.Members.Contains(leader) {
-				candidates = append(candidates, leader)
-			}
-		}
+func IsChecker(log *genesis.Log, panel *policy.Panel, attempt *pb.Attempt, validator int) bool {
+	if panel != nil && !panel.Members.Contains(validator) {
+		return false
 	}
-	first := int(binary.BigEndian.Uint32(attemptID[:]) % uint32(len(candidates)))
-	for offset := range log.ByzantineCount + 1 + spareCheckerCount {
-		if candidates[(first+offset)%len(candidates)] == validator {
+	rotation := uint64(attempt.GetSignedProposal().GetExpiresAtMs() / checkerRotationMs)
+	first := int(rand.NewPCG(rotation, 0).Uint64() % uint64(len(log.Leaders)))
+	remainingCount := log.ByzantineCount + 1 + spareCheckerCount
+	for offset := 0; offset < len(log.Leaders) && remainingCount > 0; offset++ {
+		candidate := log.Leaders[(first+offset)%len(log.Leaders)]
+		if candidate == validator {
 			return true
+		}
+		if panel == nil || panel.Members.Contains(candidate) {
+			remainingCount--
 		}
 	}
 	return false
@@ -46,7 +47,7 @@ func (s *Service) setAttempt(r *record, attempt *pb.Attempt) {
 			r.panel = domain.Rule.SelectPanel(signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 		}
 	}
-	r.needsCheck = r.needsCheck || IsChecker(s.config.Log, r.panel, r.id, s.config.Self)
+	r.needsCheck = r.needsCheck || IsChecker(s.config.Log, r.panel, attempt, s.config.Self)
 }
 
 // findBundleHolders returns the holders of a shard that were also sent the bundle.

@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
@@ -243,17 +242,17 @@ func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
 	log := genesistest.New(64, signingtest.Verifier{}).Log
 	assignmentCounts := make([]int, 64)
 	for index := range 6400 {
-		id := signing.Digest(generateRandomBytes(index, 32))
+		attempt := &pb.Attempt{SignedProposal: &pb.SignedProposal{ExpiresAtMs: int64(index) * checkerRotationMs}}
 		checkerCount, lineages := 0, map[string]bool{}
 		for validator := range assignmentCounts {
-			if IsChecker(log, nil, id, validator) {
+			if IsChecker(log, nil, attempt, validator) {
 				checkerCount++
 				assignmentCounts[validator]++
 				lineages[log.Validators[validator].GetLineage()] = true
 			}
 		}
 		if checkerCount != 8 || len(lineages) != 8 {
-			t.Fatalf("attempt %s has %d checkers from %d lineages, expected 8 from 8", id, checkerCount, len(lineages))
+			t.Fatalf("attempt %d has %d checkers from %d lineages, expected 8 from 8", index, checkerCount, len(lineages))
 		}
 	}
 	if slices.Min(assignmentCounts) < 690 || slices.Max(assignmentCounts) > 910 {
@@ -313,4 +312,27 @@ func TestMalformedPushDoesNotAffectItsBatch(t *testing.T) {
 	c.runFor(time.Millisecond)
 	c.nodes[1].expectNotifications(corrupt)
 	c.nodes[1].expectComplete(valid)
+}
+
+func TestInvalidAttestationFailsOnlyItsOwnCheck(t *testing.T) {
+	c := newCluster(t, 4)
+	unknown, forged := c.newBundle(), c.newBundle()
+	unknown.Manifest.Items[0].Attestation.Attestor = "stranger"
+	forged.Manifest.Items[0].Attestation.Signature[0] ^= 1
+	var submissions []submission
+	var pushes []*pb.Push
+	for _, b := range []*bundle.Bundle{unknown, c.newBundle(), forged, c.newBundle()} {
+		verified, _ := c.nodes[0].codec.packBundle(b)
+		submissions = append(submissions, c.nodes[0].forgeSubmission(b, verified.complete))
+	}
+	checker := c.findNode(submissions[0], true)
+	for _, s := range submissions {
+		pushes = append(pushes, getFirstPush(s.buildPush(checker.index)))
+	}
+	checker.HandleMessage(0, wrapPushes(pushes...))
+	c.runFor(time.Millisecond)
+	for index := 0; index < len(submissions); index += 2 {
+		checker.expectNotifications(submissions[index], "bundle", "shard")
+		checker.expectNotifications(submissions[index+1], "bundle", "check", "shard")
+	}
 }

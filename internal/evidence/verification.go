@@ -81,6 +81,7 @@ func (s *Service) submitVerifications(verifications ...*verification) {
 			for _, v := range verifications {
 				v.computeResult()
 			}
+			s.completeChecks(verifications)
 		},
 		done: func() {
 			for _, v := range verifications {
@@ -108,7 +109,7 @@ func (v *verification) readNeeds() {
 	}
 }
 
-// computeResult runs outside the loop.
+// computeResult runs outside the loop. It leaves the rest of the check to completeChecks.
 func (v *verification) computeResult() {
 	s, encoding, outcome := v.service, v.encoding, &v.result
 	outcome.isRootConfirmed = v.input.isRootConfirmed
@@ -128,10 +129,6 @@ func (v *verification) computeResult() {
 			return
 		}
 		outcome.shard, outcome.isRootConfirmed = shard, true
-	}
-	if v.needsCheck {
-		outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), inspectWithVerifier(v.log, s.verifier, outcome.verified.bundle))
-		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
 	}
 }
 

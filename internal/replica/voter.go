@@ -251,5 +251,5 @@ func (v *voter) requireEvidence(t *task, age time.Duration) {
 
 // isChecker reports whether this validator is a checker of an admitted attempt.
 func (v *voter) isChecker(t *task) bool {
-	return evidence.IsChecker(v.config.Log, t.admitted.GetPanel(), t.id, v.config.Self)
+	return evidence.IsChecker(v.config.Log, t.admitted.GetPanel(), t.admitted.Header, v.config.Self)
 }
