@@ -43,6 +43,11 @@ type checkedCitation struct {
 	err error
 }
 
+// WithBundle returns a copy of c that has b and no memoized results.
+func (c *Case) WithBundle(b *bundle.Bundle) *Case {
+	return &Case{ProposalID: c.ProposalID, Change: c.Change, Bundle: b, Policy: c.Policy, ExpiresAtMs: c.ExpiresAtMs, JudgeVersion: c.JudgeVersion}
+}
+
 // ParseItem returns the JSON document in the item with the given 1-based number, which must exist.
 // The document has valid UTF-8 and no duplicate keys.
 func (c *Case) ParseItem(item uint32) (gjson.Result, error) {

@@ -113,6 +113,7 @@ func BenchmarkReceive(b *testing.B) {
 				b.Fatalf("push %d was not accepted", index)
 			}
 			setup.Retain(id)
+			setup.RecycleBundle(id)
 			setup.Release(id)
 		}
 		b.ReportMetric(float64(messageBytes)/benchmarkBundleCount, "push-bytes")

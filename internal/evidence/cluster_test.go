@@ -188,7 +188,7 @@ func (n *node) prepareSubmission(b *bundle.Bundle) submission {
 func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 	verified, _ := n.codec.packBundle(b)
 	encoding, shards := n.coder.Encode(committed)
-	return newSubmission(b, &Encoded{Encoding: encoding, verified: verified, pushed: verified.complete, shards: shards})
+	return newSubmission(b, &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b}, pushed: verified.complete, shards: shards})
 }
 
 // pushSubmission pushes s and runs the cluster until an undisturbed push has been processed.

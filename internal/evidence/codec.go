@@ -18,14 +18,23 @@ type codec struct {
 	cache          *itemCache
 }
 
-// verifiedBundle is a bundle that matches its manifest digest. It is immutable.
+// verifiedBundle is the packed form of a bundle that matches its manifest digest. It is immutable.
 type verifiedBundle struct {
-	bundle *bundle.Bundle
-	// packed has all items and unpacks to bundle. Only re-encoding shows that it is what a shard root commits to.
+	manifest *pb.Manifest
+	// packed has all items. Only re-encoding shows that it is what a shard root commits to.
 	packed packedBundle
 	// complete is packed.marshal(), or nil if some items were omitted in transit.
 	complete []byte
 	// heldBytes is the memory that the value keeps alive, cached items included.
+	heldBytes uint64
+}
+
+// contents is the readable form of a verifiedBundle.
+type contents struct {
+	bundle *bundle.Bundle
+	// buffer holds the decompressed items. It may be nil.
+	buffer *[]byte
+	// heldBytes is the memory that the value keeps alive in addition to that of its verifiedBundle.
 	heldBytes uint64
 }
 
@@ -38,7 +47,7 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 
 // checkManifestEncoding refuses a manifest that a reader would re-encode to another digest.
 func (v *verifiedBundle) checkManifestEncoding() error {
-	if !bytes.Equal(signing.Marshal(v.bundle.Manifest), v.packed.manifest) {
+	if !bytes.Equal(signing.Marshal(v.manifest), v.packed.manifest) {
 		return errors.New("manifest is not in canonical encoding")
 	}
 	return nil
@@ -62,8 +71,8 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 			sparse.items[index] = packed.items[index]
 		}
 	}
-	verified = &verifiedBundle{bundle: b, packed: packed, complete: packed.marshal()}
-	verified.heldBytes = packed.contentSize + uint64(len(verified.complete))
+	verified = &verifiedBundle{manifest: b.Manifest, complete: packed.marshal()}
+	verified.packed, verified.heldBytes = mustCreate(parsePacked(verified.complete)), uint64(len(verified.complete))
 	// A small saving is not worth a second copy at each checker and the risk of a cache miss.
 	if savedSize := len(verified.complete) - sparse.getSize(); savedSize < len(verified.complete)/16 {
 		return verified, verified.complete
@@ -72,37 +81,41 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 }
 
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,
-// or returns errItemOmitted. Uncompressed items share the memory of data; all others share one new buffer.
-func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, error) {
+// or returns errItemOmitted. Uncompressed items share the memory of data.
+func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
 	packed, err := parsePacked(data)
 	if err != nil {
-		return nil, err
+		return nil, contents{}, err
 	}
 	manifest, err := c.verifyManifest(packed, manifestDigest)
 	if err != nil {
-		return nil, err
+		return nil, contents{}, err
 	}
-	verified := &verifiedBundle{
-		bundle: &bundle.Bundle{Manifest: manifest, Contents: make([][]byte, len(packed.items))},
-		packed: packed, complete: data, heldBytes: uint64(len(data)),
+	verified := &verifiedBundle{manifest: manifest, packed: packed, complete: data, heldBytes: uint64(len(data))}
+	unpacked := verified.newContents()
+	if err := c.resolveCachedItems(verified, &unpacked); err != nil {
+		return nil, contents{}, err
 	}
-	bufferSize, err := c.resolveCachedItems(verified)
+	err = verified.decodeRemainingItems(&unpacked, func(item *pb.Item, content []byte) error {
+		err := bundle.VerifyContent(item, content)
+		if err == nil {
+			c.cache.observeItem(signing.Digest(item.GetDigest()), content)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, contents{}, err
 	}
-	if err := c.decodeRemainingItems(verified, bufferSize); err != nil {
-		return nil, err
-	}
-	return verified, nil
+	return verified, unpacked, nil
 }
 
 // unpackStoredBundle is unpackBundle for bytes that a shard root commits to, which must not depend on any cache.
-func (c *codec) unpackStoredBundle(data, manifestDigest []byte) (*verifiedBundle, error) {
-	verified, err := c.unpackBundle(data, manifestDigest)
+func (c *codec) unpackStoredBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
+	verified, unpacked, err := c.unpackBundle(data, manifestDigest)
 	if err == nil && verified.complete == nil {
-		return nil, errItemOmitted
+		return nil, contents{}, errItemOmitted
 	}
-	return verified, err
+	return verified, unpacked, err
 }
 
 func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.Manifest, error) {
@@ -128,39 +141,54 @@ func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.
 	return manifest, nil
 }
 
-// resolveCachedItems fills in the cached items and returns the total size of the compressed items that remain.
-func (c *codec) resolveCachedItems(verified *verifiedBundle) (bufferSize uint64, err error) {
-	for index, item := range verified.bundle.Manifest.GetItems() {
+// resolveCachedItems fills in the cached items.
+func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents) error {
+	for index, item := range verified.manifest.GetItems() {
 		section := verified.packed.items[index]
 		isOmitted := len(section) == 0 && item.GetSize() > 0
 		cached, isCached := c.cache.findItem(signing.Digest(item.GetDigest()), item.GetSize())
 		switch {
 		case isCached && isOmitted:
 			verified.packed.items[index], verified.complete = cached.packed, nil
+			verified.heldBytes += uint64(len(cached.packed))
 			fallthrough
 		// Other bytes than the cached ones must be decoded, because a check vouches that the shards restore the item.
 		case isCached && bytes.Equal(section, cached.packed):
-			verified.bundle.Contents[index] = cached.content
-			verified.heldBytes += item.GetSize()
+			unpacked.bundle.Contents[index] = cached.content
+			unpacked.heldBytes += item.GetSize()
 		case isOmitted:
-			return 0, fmt.Errorf("%w: %q is not cached", errItemOmitted, item.GetName())
+			return fmt.Errorf("%w: %q is not cached", errItemOmitted, item.GetName())
 		case uint64(len(section)) > item.GetSize():
-			return 0, fmt.Errorf("item %q of %d bytes is packed into %d", item.GetName(), item.GetSize(), len(section))
-		case uint64(len(section)) < item.GetSize():
-			bufferSize += item.GetSize()
+			return fmt.Errorf("item %q of %d bytes is packed into %d", item.GetName(), item.GetSize(), len(section))
 		}
 	}
-	return bufferSize, nil
+	return nil
 }
 
-func (c *codec) decodeRemainingItems(verified *verifiedBundle, bufferSize uint64) error {
-	buffer := make([]byte, bufferSize+decompressionSlack)
-	verified.heldBytes += bufferSize
-	for index, item := range verified.bundle.Manifest.GetItems() {
-		if verified.bundle.Contents[index] != nil {
+// newContents returns contents that lack all items.
+func (v *verifiedBundle) newContents() contents {
+	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, len(v.packed.items))}}
+}
+
+// decodeRemainingItems fills in the items that unpacked lacks. It passes each to verify while it is in the processor's cache.
+func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, verify func(*pb.Item, []byte) error) error {
+	items, bufferSize := v.manifest.GetItems(), 0
+	for index, item := range items {
+		if size := int(item.GetSize()); unpacked.bundle.Contents[index] == nil && len(v.packed.items[index]) < size {
+			bufferSize += size
+		}
+	}
+	var buffer []byte
+	if bufferSize > 0 {
+		unpacked.buffer = acquireBuffer(bufferSize + decompressionSlack)
+		buffer = *unpacked.buffer
+		unpacked.heldBytes += uint64(len(buffer))
+	}
+	for index, item := range items {
+		if unpacked.bundle.Contents[index] != nil {
 			continue
 		}
-		content := verified.packed.items[index]
+		content := v.packed.items[index]
 		if size := int(item.GetSize()); len(content) < size {
 			var err error
 			if content, err = decompressItem(content, buffer, size); err != nil {
@@ -168,11 +196,10 @@ func (c *codec) decodeRemainingItems(verified *verifiedBundle, bufferSize uint64
 			}
 			buffer = buffer[size:]
 		}
-		if err := bundle.VerifyContent(item, content); err != nil {
+		if err := verify(item, content); err != nil {
 			return err
 		}
-		verified.bundle.Contents[index] = content
-		c.cache.observeItem(signing.Digest(item.GetDigest()), content)
+		unpacked.bundle.Contents[index] = content
 	}
 	return nil
 }

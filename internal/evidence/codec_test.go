@@ -53,7 +53,7 @@ func TestUnpackRefusesMalformedBundles(t *testing.T) {
 		verified, _ := newTestCodec().packBundle(b)
 		alter(&verified.packed)
 		digest := signing.Hash("manifest", verified.packed.manifest)
-		if _, err := codec.unpackBundle(verified.packed.marshal(), digest[:]); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, _, err := codec.unpackBundle(verified.packed.marshal(), digest[:]); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected it to contain %q", err, expectedText)
 		}
 	}
@@ -123,7 +123,7 @@ func FuzzUnpackBundle(f *testing.F) {
 			t.Fatal("parsing and marshaling are not inverse")
 		}
 		digest := signing.Hash("manifest", packed.manifest)
-		if unpacked, err := newTestCodec().unpackBundle(data, digest[:]); err == nil {
+		if _, unpacked, err := newTestCodec().unpackBundle(data, digest[:]); err == nil {
 			if _, err := bundle.Open(unpacked.bundle.GetEvidence(), digest[:], 1<<20); err != nil {
 				t.Fatalf("unpacked bundle is invalid: %v", err)
 			}

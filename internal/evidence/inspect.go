@@ -50,7 +50,7 @@ func (s *Service) completeChecks(verifications []*verification) {
 		if !v.needsCheck || outcome.verified == nil || !outcome.isRootConfirmed {
 			continue
 		}
-		manifest := outcome.verified.bundle.Manifest
+		manifest := outcome.verified.manifest
 		if outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), checkItemKinds(v.log, manifest)); outcome.err == nil {
 			claims, outcome.err = bundle.AppendAttestationClaims(claims, manifest, v.log.ID, v.log.FindAttestorKey)
 		}
@@ -61,7 +61,7 @@ func (s *Service) completeChecks(verifications []*verification) {
 	results := s.verifier.Verify(claims...)
 	for _, inspected := range inspections {
 		outcome := inspected.outcome
-		outcome.err = bundle.CheckAttestationResults(outcome.verified.bundle.Manifest, results[inspected.firstClaim:])
+		outcome.err = bundle.CheckAttestationResults(outcome.verified.manifest, results[inspected.firstClaim:])
 		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
 	}
 }

@@ -15,6 +15,7 @@ type Encoded struct {
 	Encoding *pb.Encoding
 
 	verified *verifiedBundle
+	contents contents
 	pushed   []byte
 	shards   []*pb.Shard
 }
@@ -30,7 +31,7 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	}
 	verified, pushed := s.codec.packBundle(b)
 	encoding, shards := s.coder.Encode(verified.getPackedBytes())
-	return &Encoded{Encoding: encoding, verified: verified, pushed: pushed, shards: shards}, nil
+	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }
 
 // outgoingPush is an attempt that waits for others to share its messages.
@@ -59,7 +60,9 @@ func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validators
 	r.pendingPushCount++
 	s.config.Scheduler.RunAfter(0, func() {
 		r.pendingPushCount--
-		s.applyResult(r, self, result{verified: encoded.verified, shard: encoded.shards[self], isRootConfirmed: true, isChecked: true})
+		s.applyResult(r, self, result{
+			verified: encoded.verified, contents: encoded.contents, shard: encoded.shards[self], isRootConfirmed: true, isChecked: true,
+		})
 	})
 }
 

@@ -23,7 +23,9 @@ type record struct {
 	expiresAt         time.Duration
 	isRemoved         bool
 
-	verified   *verifiedBundle
+	verified *verifiedBundle
+	// contents is what the Handler received, until RecycleBundle.
+	contents   contents
 	hasShard   bool
 	needsCheck bool
 	isChecked  bool
@@ -114,7 +116,7 @@ func (s *Service) removeRecord(r *record) {
 	}
 	s.memory.refundReservation(r.reservation)
 	// Timers and jobs may still refer to the record, and must not keep its buffers alive.
-	r.isRemoved, r.verified, r.deferredShard = true, nil, nil
+	r.isRemoved, r.verified, r.contents, r.deferredShard = true, nil, contents{}, nil
 	s.cancelFetch(r)
 }
 

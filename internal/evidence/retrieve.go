@@ -28,17 +28,13 @@ func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []b
 				fail(err)
 				return
 			}
-			var verified *verifiedBundle
+			var unpacked *bundle.Bundle
 			s.computeJobs.submitJob(s.config.Self, &job{
 				cost: s.estimateMemory(input{packed: packed}),
-				work: func() { verified, err = s.codec.unpackStoredBundle(packed, manifestDigest) },
+				work: func() { unpacked, err = s.Unpack(packed, manifestDigest) },
 				done: func() {
 					finish()
-					if err != nil {
-						fail(err)
-						return
-					}
-					done(verified.bundle, nil)
+					done(unpacked, err)
 				},
 			})
 		})

@@ -41,6 +41,7 @@ type Handler interface {
 	// It follows the other events of the same push, so a CPU backlog delays it.
 	HandleShard(attemptID signing.Digest)
 	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
+	// The Handler should call RecycleBundle once it has read the bundle.
 	HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
 	// HandleCheck reports that the shard root commits to the bundle and that Inspect passed.
 	HandleCheck(attemptID signing.Digest)

@@ -19,8 +19,10 @@ type input struct {
 
 // result is what a verification established.
 type result struct {
-	shard           *pb.Shard
-	verified        *verifiedBundle
+	shard    *pb.Shard
+	verified *verifiedBundle
+	// contents is empty if verified is the one that the record held.
+	contents        contents
 	isRootConfirmed bool
 	isChecked       bool
 	// isShardStored means that shard was read from this validator's store.
@@ -143,12 +145,12 @@ func (v *verification) unpackInput() bool {
 	if v.input.isRootConfirmed {
 		unpack = v.service.codec.unpackStoredBundle
 	}
-	verified, err := unpack(v.input.packed, v.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+	verified, unpacked, err := unpack(v.input.packed, v.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
 	if err != nil {
 		outcome.err, outcome.needsAllItems, outcome.isInvalid = err, errors.Is(err, errItemOmitted), v.input.isRootConfirmed
 		return false
 	}
-	outcome.verified = verified
+	outcome.verified, outcome.contents = verified, unpacked
 	return true
 }
 
@@ -171,6 +173,10 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 		r.verified = outcome.verified
 		s.resizeRecord(r, sender, outcome.verified.heldBytes)
 	}
+	if isNewBundle {
+		r.contents = outcome.contents
+		s.resizeRecord(r, sender, r.contents.heldBytes)
+	}
 	if outcome.verified != nil && outcome.verified == r.verified {
 		r.hasWrongPacking = outcome.hasWrongPacking
 	}
@@ -183,7 +189,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 
 	// Each call may release the record.
 	if isNewBundle {
-		s.config.Handler.HandleBundle(r.id, r.attempt, outcome.verified.bundle)
+		s.config.Handler.HandleBundle(r.id, r.attempt, outcome.contents.bundle)
 	}
 	if isNewCheck && !r.isRemoved {
 		s.config.Handler.HandleCheck(r.id)

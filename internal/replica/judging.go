@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -25,6 +26,10 @@ const (
 type judgment struct {
 	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
 	judged *justification.Case
+	// isBundleRead is set once the judge and the check of its vote have ended.
+	isBundleRead bool
+	// unpackBundle is set, and judged has no bundle, once that was recycled.
+	unpackBundle func() (*bundle.Bundle, error)
 	// isOnStandby is set at an ingress outside the panel, which has the bundle but judges only if it is asked.
 	isOnStandby    bool
 	isJudgeStarted bool
@@ -78,6 +83,8 @@ func (v *voter) startJudging(t *task) {
 		}
 		judged := t.judged
 		v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+			t.isBundleRead = true
+			v.recycleBundle(t)
 			if err != nil {
 				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
 				return
@@ -85,6 +92,13 @@ func (v *voter) startJudging(t *task) {
 			v.setVote(t, v.storeRationale(result))
 		})
 	})
+}
+
+// recycleBundle frees the decompressed evidence unless it is being read. A later confirmation unpacks it again.
+func (v *voter) recycleBundle(t *task) {
+	if t.isBundleRead && !t.isConfirming && !t.isRemoved && t.unpackBundle == nil {
+		t.judged, t.unpackBundle = t.judged.WithBundle(nil), v.evidence.RecycleBundle(t.id)
+	}
 }
 
 func (v *voter) cancelJudging(t *task) {
@@ -141,13 +155,11 @@ func (v *voter) startConfirming(t *task) {
 	}
 	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
 	t.isConfirming = true
-	judged, errs := t.judged, make([]error, len(candidates))
-	v.config.Scheduler.RunJob(runloop.PoolEvidence, func() {
-		for index, candidate := range candidates {
-			errs[index] = justification.CheckCitation(judged, candidate.Verdict, candidate.Citation)
-		}
-	}, func() {
+	judged, unpackBundle := t.judged, t.unpackBundle
+	var errs []error
+	v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
 		t.isConfirming = false
+		v.recycleBundle(t)
 		if t.failedCitations == nil {
 			t.failedCitations = map[citationKey]bool{}
 		}
@@ -160,4 +172,20 @@ func (v *voter) startConfirming(t *task) {
 		}
 		v.markUnsent(t)
 	})
+}
+
+// checkCitations returns the result of each check. unpackBundle is nil if judged has its bundle.
+func checkCitations(judged *justification.Case, unpackBundle func() (*bundle.Bundle, error), candidates []ballot.Confirmation) []error {
+	if unpackBundle != nil {
+		unpacked, err := unpackBundle()
+		if err != nil {
+			return slices.Repeat([]error{err}, len(candidates))
+		}
+		judged = judged.WithBundle(unpacked)
+	}
+	errs := make([]error, len(candidates))
+	for index, candidate := range candidates {
+		errs[index] = justification.CheckCitation(judged, candidate.Verdict, candidate.Citation)
+	}
+	return errs
 }

@@ -26,6 +26,7 @@ const maintenanceInterval = 200 * time.Millisecond
 
 // JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
 // The replica applies the judge timeout and checks the justification.
+// After done without an error, the judge must not read the case, because its memory is reused.
 type JudgeFunc func(judged *justification.Case, done func(judge.Judgment, error))
 
 // Config holds a replica's identity and environment.

@@ -79,7 +79,7 @@ func (v *voter) ensureTask(id signing.Digest) *task {
 func (v *voter) removeTask(id signing.Digest) {
 	if t := v.tasks[id]; t != nil {
 		v.cancelJudging(t)
-		t.isRemoved, t.judged, t.earlyBundle = true, nil, nil
+		t.isRemoved, t.judged, t.earlyBundle, t.unpackBundle = true, nil, nil, nil
 		delete(v.tasks, id)
 	}
 }
