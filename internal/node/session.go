@@ -137,10 +137,11 @@ func runOnLoop(loop *runloop.Loop, callback func()) {
 
 // newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
 func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) replica.JudgeFunc {
+	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		var judgment judge.Judgment
 		var latency time.Duration
-		scheduler.RunJob(runloop.PoolEvidence, func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
+		batcher.RunJob(func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
 			if latency == 0 {
 				done(judgment, nil)
 				return

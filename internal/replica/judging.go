@@ -7,7 +7,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
-	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -82,7 +81,7 @@ func (v *voter) startJudging(t *task) {
 			return
 		}
 		judged := t.judged
-		v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+		v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
 			t.isBundleRead = true
 			v.recycleBundle(t)
 			if err != nil {
@@ -157,7 +156,7 @@ func (v *voter) startConfirming(t *task) {
 	t.isConfirming = true
 	judged, unpackBundle := t.judged, t.unpackBundle
 	var errs []error
-	v.config.Scheduler.RunJob(runloop.PoolEvidence, func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
+	v.checks.RunJob(func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
 		t.isConfirming = false
 		v.recycleBundle(t)
 		if t.failedCitations == nil {

@@ -33,8 +33,9 @@ type voter struct {
 	// orderedTasks lists the tasks by age, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
 	// unsent lists the tasks that may have something new to state.
-	unsent         []*task
-	judgeCallCount uint64
+	unsent             []*task
+	judgeCallCount     uint64
+	checks, keyLookups *runloop.Batcher
 }
 
 // task is this validator's work on one attempt.
@@ -64,7 +65,12 @@ type task struct {
 	isRemoved    bool
 }
 
-func newVoter(r *Replica) *voter { return &voter{Replica: r, tasks: map[signing.Digest]*task{}} }
+func newVoter(r *Replica) *voter {
+	return &voter{
+		Replica: r, tasks: map[signing.Digest]*task{},
+		checks: runloop.NewBatcher(r.config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(r.config.Scheduler, runloop.PoolDisk),
+	}
+}
 
 func (v *voter) ensureTask(id signing.Digest) *task {
 	t := v.tasks[id]
@@ -131,7 +137,7 @@ func (v *voter) completeCheck(t *task) {
 	}
 	t.isLookingUpKey = true
 	signed, isUnused := t.signed, false
-	v.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+	v.keyLookups.RunJob(func() {
 		index, err := v.checkIdempotencyKey(signed)
 		isUnused = index == nil && err == nil
 	}, func() {
