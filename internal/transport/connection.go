@@ -17,7 +17,7 @@ const (
 	// so that a paused or starved process does not blame its peers.
 	tickInterval = 250 * time.Millisecond
 	// keepaliveTicks is the number of ticks without a write after which a keepalive is sent.
-	keepaliveTicks = 2
+	keepaliveTicks = 4
 	// A connection that has received nothing for deadPathTicks is closed if TCP is retransmitting, because its
 	// backoff would outlast the outage. Otherwise the peer is paused or starved, and gets maxSilentTicks.
 	deadPathTicks  = 6
