@@ -273,13 +273,10 @@ func TestSuccessorCopiesTheShardsOfItsPredecessor(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		successor := s.startGrowingCluster(committee{validatorCount: 4}, 1)[0]
 		s.checkHistoryIsComplete()
+		s.trackFault(applyFault(s.nodes[1:4], func(n *node) { n.dropsPullRequests = true }, func(n *node) { n.dropsPullRequests = false }))
 		s.operator.changeMembership([]*node{successor}, s.nodes[:1])
 		s.runUntilChanged()
-		s.trackFault(applyFault(s.nodes[1:4], func(n *node) { n.evidenceDelay = time.Hour }, func(n *node) { n.evidenceDelay = 0 }))
 		encoding := s.checker.entries[0].Entry.GetDecision().GetEncoding()
-		if successor.process.hasShard(successor.process.store, 1, encoding) {
-			s.failf("the successor has its shard before the others are cut off")
-		}
 		s.runUntil(repairTimeout, pollInterval, func() error {
 			if !successor.process.hasShard(successor.process.store, 1, encoding) {
 				return errors.New("the successor lacks the shard of entry 0")

@@ -60,6 +60,9 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	if receiver.validator == p.validator || !p.isConnectedTo(target) || route.blockCount > 0 || p.drawChance(conditions.lossRate) {
 		return
 	}
+	if receiver.dropsPullRequests && message.GetEvidence().GetPullRequest() != nil {
+		return
+	}
 	if conditions.encodesMessages {
 		encoded := signing.Marshal(message)
 		if message = (&pb.PeerMessage{}); signing.Unmarshal(encoded, message) != nil {

@@ -53,6 +53,8 @@ type node struct {
 	judgeLatency  time.Duration
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
+	// dropsPullRequests keeps the node from serving bundles and shards.
+	dropsPullRequests bool
 	// blockDelay holds back fetched blocks. Executing them takes no simulated time, so they would otherwise outrun a snapshot.
 	blockDelay time.Duration
 }
