@@ -52,8 +52,11 @@ func newBenchmarkSetup(b *testing.B, shape workload.Shape, cacheCapacity int) *b
 	setup.codec.cache = newItemCache(cacheCapacity)
 	for index := range uint64(2 * benchmarkBundleCount) { // The first half warms the caches.
 		generated := mustCreate(generator.Generate(index, workload.Options{}))
-		s := newSubmission(generated.Bundle, mustCreate(setup.Encode(fixture.Log, generated.Bundle)))
-		s.attempt.SignedProposal.Proposal.Change = generated.Change
+		s := newSubmission(fixture, generated.Bundle, mustCreate(setup.Encode(fixture.Log, generated.Bundle)))
+		proposal := s.attempt.GetSignedProposal().GetProposal()
+		proposal.Change = generated.Change
+		s = s.withProposal(fixture.SignProposal(proposal, int64(index)*checkerRotationMs))
+		s.attempt.PolicyDigest = fixture.Log.FindDomain(generated.Domain).GetPolicyDigest()
 		s.id = signing.HashAttempt(s.attempt)
 		setup.submissions = append(setup.submissions, s)
 	}

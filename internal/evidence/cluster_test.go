@@ -170,10 +170,20 @@ func (c *cluster) newBundle(extraItems ...bundle.Item) *bundle.Bundle {
 	return b
 }
 
-func newSubmission(b *bundle.Bundle, encoded *Encoded) submission {
+func newSubmission(fixture *genesistest.Fixture, b *bundle.Bundle, encoded *Encoded) submission {
 	digest := b.GetDigest()
-	attempt := &pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{ManifestDigest: digest[:]}}, Encoding: encoded.Encoding}
-	return submission{id: signing.HashAttempt(attempt), attempt: attempt, encoded: encoded, bundle: b}
+	proposal := &pb.Proposal{
+		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", ManifestDigest: digest[:],
+		Change: &pb.Change{Action: "dns.update_record", Resource: "zone", Content: "{}"},
+	}
+	return submission{encoded: encoded, bundle: b}.withProposal(fixture.SignProposal(proposal, int64(digest[0])*checkerRotationMs))
+}
+
+// withProposal returns another attempt with the same evidence.
+func (s submission) withProposal(signed *pb.SignedProposal) submission {
+	s.attempt = &pb.Attempt{SignedProposal: signed, Encoding: s.encoded.Encoding}
+	s.id = signing.HashAttempt(s.attempt)
+	return s
 }
 
 func (n *node) prepareSubmission(b *bundle.Bundle) submission {
@@ -181,14 +191,14 @@ func (n *node) prepareSubmission(b *bundle.Bundle) submission {
 	if err != nil {
 		n.cluster.t.Fatal(err)
 	}
-	return newSubmission(b, encoded)
+	return newSubmission(n.cluster.fixture, b, encoded)
 }
 
 // forgeSubmission pushes b under the shards of committed, without any inspection.
 func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 	verified, _ := n.codec.packBundle(b)
 	encoding, shards := n.coder.Encode(committed)
-	return newSubmission(b, &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b}, pushed: verified.complete, shards: shards})
+	return newSubmission(n.cluster.fixture, b, &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b}, pushed: verified.complete, shards: shards})
 }
 
 // pushSubmission pushes s and runs the cluster until an undisturbed push has been processed.

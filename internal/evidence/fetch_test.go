@@ -138,8 +138,8 @@ func TestInvalidAttemptIsNeverCheckedNorRetried(t *testing.T) {
 			s := c.nodes[0].forgeSubmission(b, verified.packed.marshal())
 			digest := signing.Hash("manifest", verified.packed.manifest)
 			s.attempt.SignedProposal.Proposal.ManifestDigest = digest[:]
-			s.id, s.encoded.pushed = signing.HashAttempt(s.attempt), verified.packed.marshal()
-			return s
+			s.encoded.pushed = verified.packed.marshal()
+			return c.renewSubmission(s, 0)
 		},
 		"forged attestation": func(c *cluster) submission {
 			b := c.newBundle()

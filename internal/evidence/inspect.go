@@ -14,6 +14,8 @@ import (
 
 const cachedSignatureCount = 4096
 
+var errInvalidClientSignature = errors.New("proposal's signature does not verify under its client's key")
+
 // Inspect checks what the manifest digest does not show: that every attestation is signed by a registered attestor,
 // and that error-injection items occur only in a simulation log.
 func Inspect(log *genesis.Log, b *bundle.Bundle) error {
@@ -36,8 +38,8 @@ func checkItemKinds(log *genesis.Log, manifest *pb.Manifest) error {
 	return nil
 }
 
-// completeChecks is Inspect, with one batch of signatures, for the verifications that need a check and have confirmed
-// their shard root. It runs outside the loop.
+// completeChecks inspects the attempts and bundles of the verifications that need a check and have confirmed
+// their shard root, with one batch of signatures. It runs outside the loop.
 func (s *Service) completeChecks(verifications []*verification) {
 	type inspection struct {
 		outcome    *result
@@ -50,20 +52,31 @@ func (s *Service) completeChecks(verifications []*verification) {
 		if !v.needsCheck || outcome.verified == nil || !outcome.isRootConfirmed {
 			continue
 		}
-		manifest := outcome.verified.manifest
-		if outcome.err = errors.Join(outcome.verified.checkManifestEncoding(), checkItemKinds(v.log, manifest)); outcome.err == nil {
-			claims, outcome.err = bundle.AppendAttestationClaims(claims, manifest, v.log.ID, v.log.FindAttestorKey)
-		}
-		if outcome.isInvalid = outcome.err != nil; !outcome.isInvalid {
+		claims, outcome.err = v.appendClaims(claims)
+		if outcome.isInvalid = outcome.err != nil; outcome.isInvalid {
+			claims = claims[:firstClaim]
+		} else {
 			inspections = append(inspections, inspection{outcome: outcome, firstClaim: firstClaim})
 		}
 	}
 	results := s.verifier.Verify(claims...)
 	for _, inspected := range inspections {
 		outcome := inspected.outcome
-		outcome.err = bundle.CheckAttestationResults(outcome.verified.manifest, results[inspected.firstClaim:])
+		if outcome.err = errInvalidClientSignature; results[inspected.firstClaim] {
+			outcome.err = bundle.CheckAttestationResults(outcome.verified.manifest, results[inspected.firstClaim+1:])
+		}
 		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
 	}
+}
+
+// appendClaims makes the checks that need no signature, and appends the client's signature and then the attestors'.
+func (v *verification) appendClaims(claims []signing.Claim) ([]signing.Claim, error) {
+	verified := v.result.verified
+	clientClaim, err := v.log.InspectAttempt(v.attempt)
+	if err := errors.Join(err, verified.checkManifestEncoding(), checkItemKinds(v.log, verified.manifest)); err != nil {
+		return claims, err
+	}
+	return bundle.AppendAttestationClaims(append(claims, clientClaim), verified.manifest, v.log.ID, v.log.FindAttestorKey)
 }
 
 // cachingVerifier remembers valid signatures, because a shared item has the same attestation in many bundles.

@@ -13,11 +13,8 @@ import (
 )
 
 // renewSubmission returns another attempt with the same evidence.
-func renewSubmission(s submission, expiresAtMs int) submission {
-	renewed := newSubmission(s.bundle, s.encoded)
-	renewed.attempt.SignedProposal.ExpiresAtMs = int64(expiresAtMs)
-	renewed.id = signing.HashAttempt(renewed.attempt)
-	return renewed
+func (c *cluster) renewSubmission(s submission, expiresAtMs int) submission {
+	return s.withProposal(c.fixture.SignProposal(s.attempt.GetSignedProposal().GetProposal(), int64(expiresAtMs)))
 }
 
 func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
@@ -27,7 +24,7 @@ func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 	earlier := c.nodes[0].pushNewBundle()
 	flood := c.nodes[6].prepareSubmission(c.newBundle())
 	for index := range 10_000 {
-		target.HandleMessage(5+index%2, renewSubmission(flood, index).buildPush(1))
+		target.HandleMessage(5+index%2, c.renewSubmission(flood, index).buildPush(1))
 	}
 	heldBytes, jobCount := target.GetBacklog()
 	if heldBytes > target.memory.unordered.capacity*81/100 || jobCount < 1000 {
@@ -65,7 +62,7 @@ func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
 	s := c.nodes[0].prepareSubmission(c.newBundle(bundle.Item{Name: "log", Kind: "blob", Content: generateRandomBytes(0, 45_000)}))
 	const pendingCount = 5 * 4000
 	for index := range pendingCount {
-		renewed := renewSubmission(s, index)
+		renewed := c.renewSubmission(s, index)
 		push := &pb.Push{Attempt: signing.Marshal(renewed.attempt), Shard: s.encoded.shards[1], Packed: s.encoded.pushed}
 		n.HandleMessage(0, wrapPushes(push))
 		c.runFor(250 * time.Microsecond)
@@ -83,7 +80,7 @@ func TestUnorderedShardsCannotFillTheDisk(t *testing.T) {
 	flood.encoded.pushed = nil
 	var last submission
 	for index := range 100 {
-		last = renewSubmission(flood, index)
+		last = c.renewSubmission(flood, index)
 		target.HandleMessage(3, last.buildPush(1))
 		c.runFor(time.Millisecond)
 	}
@@ -147,7 +144,7 @@ func TestNonexistentEvidenceDoesNotDelayOtherFetches(t *testing.T) {
 	s := c.nodes[0].pushNewBundle()
 	missing := c.nodes[6].prepareSubmission(c.newBundle())
 	for index := range 2 * maxWaitingPulls {
-		renewed := renewSubmission(missing, index)
+		renewed := c.renewSubmission(missing, index)
 		target.Require(renewed.id, renewed.attempt, validatorset.New(6), false)
 	}
 	c.requireFor(2*requireInterval, s, validatorset.NewRange(6), false, target)

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
@@ -67,7 +68,9 @@ func TestEncodeIsSafeForConcurrentUse(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range submissions {
 		b := c.newBundle(sharedItem)
-		group.Go(func() { submissions[index] = newSubmission(b, mustCreate(c.nodes[0].Encode(c.fixture.Log, b))) })
+		group.Go(func() {
+			submissions[index] = newSubmission(c.fixture, b, mustCreate(c.nodes[0].Encode(c.fixture.Log, b)))
+		})
 	}
 	group.Wait()
 	for _, s := range submissions {
@@ -314,18 +317,25 @@ func TestMalformedPushDoesNotAffectItsBatch(t *testing.T) {
 	c.nodes[1].expectComplete(valid)
 }
 
-func TestInvalidAttestationFailsOnlyItsOwnCheck(t *testing.T) {
+func TestInvalidAttemptFailsOnlyItsOwnCheck(t *testing.T) {
 	c := newCluster(t, 4)
-	unknown, forged := c.newBundle(), c.newBundle()
-	unknown.Manifest.Items[0].Attestation.Attestor = "stranger"
-	forged.Manifest.Items[0].Attestation.Signature[0] ^= 1
 	var submissions []submission
-	var pushes []*pb.Push
-	for _, b := range []*bundle.Bundle{unknown, c.newBundle(), forged, c.newBundle()} {
+	for _, alter := range []func(*pb.Attestation, *pb.Attempt){
+		func(attestation *pb.Attestation, _ *pb.Attempt) { attestation.Attestor = "stranger" },
+		func(attestation *pb.Attestation, _ *pb.Attempt) { attestation.Signature[0] ^= 1 },
+		func(_ *pb.Attestation, attempt *pb.Attempt) { attempt.SignedProposal.ExpiresAtMs++ },
+		func(_ *pb.Attestation, attempt *pb.Attempt) { attempt.PolicyDigest = []byte{1} },
+	} {
+		b := c.newBundle()
+		alter(b.Manifest.Items[0].Attestation, &pb.Attempt{SignedProposal: &pb.SignedProposal{}})
 		verified, _ := c.nodes[0].codec.packBundle(b)
-		submissions = append(submissions, c.nodes[0].forgeSubmission(b, verified.complete))
+		invalid := c.renewSubmission(c.nodes[0].forgeSubmission(b, verified.complete), 0)
+		alter(&pb.Attestation{Signature: []byte{0}}, invalid.attempt)
+		invalid.id = signing.HashAttempt(invalid.attempt)
+		submissions = append(submissions, invalid, c.renewSubmission(c.nodes[0].prepareSubmission(c.newBundle()), 0))
 	}
 	checker := c.findNode(submissions[0], true)
+	var pushes []*pb.Push
 	for _, s := range submissions {
 		pushes = append(pushes, getFirstPush(s.buildPush(checker.index)))
 	}

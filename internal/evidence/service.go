@@ -43,7 +43,8 @@ type Handler interface {
 	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
 	// The Handler should call RecycleBundle once it has read the bundle.
 	HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
-	// HandleCheck reports that the shard root commits to the bundle and that Inspect passed.
+	// HandleCheck reports that the shard root commits to the bundle, that Inspect and genesis.Log.InspectAttempt
+	// passed, and that the client's signature is valid.
 	HandleCheck(attemptID signing.Digest)
 	// HandleExpiry reports that an attempt was forgotten because it was not retained within the evidence timeout.
 	HandleExpiry(attemptID signing.Digest)
