@@ -17,3 +17,33 @@ func TestLaggingLedgerTimeDoesNotShortenTheWaitForALineage(t *testing.T) {
 	h.runFor(1)
 	requireEqual(t, "awaited set after the window", h.ledger.awaited, h.online)
 }
+
+func TestOnlyAQuorumCancelsTheRenewalOfAWindow(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		missingReportCount int
+		bitmap             []byte
+		awaitedForMs       int64
+	}{
+		"quorum":           {0, firstLineage.Encode(), 3_000},
+		"one report short": {1, firstLineage.Encode(), 5_500},
+		"malformed bitmap": {0, append(firstLineage.Encode(), 0), 5_500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.online = everyone.Subtract(firstLineage)
+			h.runFor(1_000)
+			h.term++
+			h.executeBlock(0)
+			h.disconnected = map[int][]byte{}
+			for validator := range h.online.All() {
+				if len(h.disconnected) < h.Log.Committee.GetQuorumSize()-testCase.missingReportCount {
+					h.disconnected[validator] = testCase.bitmap
+				}
+			}
+			h.runFor(testCase.awaitedForMs - 1_000)
+			requireEqual(t, "awaited set at the end of the window", h.ledger.awaited, everyone)
+			h.runFor(1)
+			requireEqual(t, "awaited set after the window", h.ledger.awaited, h.online)
+		})
+	}
+}

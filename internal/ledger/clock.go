@@ -34,6 +34,8 @@ type validatorClock struct {
 	orderedAtMs int64
 	// orderedAtSteadyMs is the start of the window in which the validator is awaited. It can lie ahead of steadyMs.
 	orderedAtSteadyMs int64
+	// renewedAtSteadyMs is the start of the window that the latest term granted, or 0.
+	renewedAtSteadyMs int64
 }
 
 // domain holds the clock and the timers of one domain's available proposals.
@@ -74,11 +76,13 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
 	var heard validatorset.Set
+	var reports disconnectionReports
 	for _, record := range batch.Ballots {
 		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {
 			l.validators[validator].sequence = record.Ballot.GetSequence()
 			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
 			heard.Add(validator)
+			reports.addBallot(record.Ballot, len(l.validators))
 		}
 	}
 	if heard.IsEmpty() {
@@ -91,6 +95,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		l.validators[validator].orderedAtMs = l.timeMs
 		l.restartWindow(&l.validators[validator])
 	}
+	l.cancelRenewals(reports)
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
@@ -135,7 +140,7 @@ func (l *Ledger) updateResponsive() {
 			l.responsive.Add(index)
 		}
 		// At genesis every validator is awaited, so that the first decisions also hear a lineage that starts late.
-		if l.steadyMs-validator.orderedAtSteadyMs <= windowMs {
+		if l.steadyMs-max(validator.orderedAtSteadyMs, validator.renewedAtSteadyMs) <= windowMs {
 			l.awaited.Add(index)
 		}
 	}

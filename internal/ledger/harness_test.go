@@ -43,12 +43,14 @@ func newSpan(first, end int) validatorset.Set {
 type chain struct {
 	*genesistest.Fixture
 	// current is the configuration under which newAttempt prepares attempts.
-	current    *genesis.Log
-	height     uint64
-	nowMs      int64
-	online     validatorset.Set
-	attempts   [][]*pb.Attempt
-	statements [][]ballot.Statement
+	current      *genesis.Log
+	term, height uint64
+	nowMs        int64
+	online       validatorset.Set
+	attempts     [][]*pb.Attempt
+	statements   [][]ballot.Statement
+	// disconnected holds, by validator, the bitmap that its ballots report.
+	disconnected map[int][]byte
 	// extraBallots go first in the next block.
 	extraBallots []*pb.SignedBallot
 	// positions holds each attempt's latest position.
@@ -107,6 +109,7 @@ func (c *chain) queueVote(validators validatorset.Set, id signing.Digest, vote *
 // signBallot consumes what is queued for the validator.
 func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *pb.SignedBallot {
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
+	body.DisconnectedValidators = c.disconnected[validator]
 	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
 	c.attempts[validator], c.statements[validator] = nil, nil
 	return signed
@@ -123,7 +126,7 @@ func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
 	for offset, attempt := range DecodeBatch(payload).Attempts {
 		c.positions[attempt.ID] = ballot.Position{Height: c.height, Offset: uint32(offset)}
 	}
-	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Height: c.height}, payload
+	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Term: c.term, Height: c.height}, payload
 }
 
 func newEndorsement(location string) *pb.Vote {

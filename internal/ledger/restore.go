@@ -126,6 +126,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
+			renewedAtSteadyMs: validator.GetRenewedAtSteadyClockMs(),
 		}
 	}
 	l.updateResponsive()

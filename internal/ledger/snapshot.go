@@ -113,6 +113,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
+			RenewedAtSteadyClockMs: validator.renewedAtSteadyMs,
 		})
 	}
 	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {

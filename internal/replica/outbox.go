@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // ballotContentBytes leaves room in a ballot for its fixed fields.
@@ -27,6 +28,8 @@ type outbox struct {
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
 	// otherwise the leader could satisfy the watchers with a later ballot.
 	overdue *pb.SignedBallot
+	// disconnected holds the peers whose ordering connection was lost, and that have sent nothing since.
+	disconnected validatorset.Set
 }
 
 type sentBallot struct {
@@ -39,6 +42,16 @@ type sentBallot struct {
 // isSettled reports whether the ballot with this sequence was finalized or given up.
 func (o *outbox) isSettled(sequence uint64) bool {
 	return len(o.inFlight) == 0 || sequence < o.inFlight[0].sequence
+}
+
+func (o *outbox) setDisconnected(peer int, isDisconnected bool) {
+	switch {
+	case peer < 0 || peer >= o.config.Log.Committee.GetSize(): // Not a member of the committee.
+	case isDisconnected:
+		o.disconnected.Add(peer)
+	default:
+		o.disconnected.Remove(peer)
+	}
 }
 
 func (o *outbox) getHeartbeatInterval() time.Duration {
@@ -79,7 +92,14 @@ func (o *outbox) hasQueuedContent() bool {
 	return o.voter.hasUnsent() || o.governor.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
 }
 
-func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() }
+func (o *outbox) canSend() bool { return o.overdue == nil && o.isFollowingChain() }
+
+// isFollowingChain is false for a replica that has been cut off for longer than the responsive window. A ballot of it
+// that arrived after the heal would make commits wait for its votes while it catches up.
+func (o *outbox) isFollowingChain() bool {
+	window := time.Duration(o.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
+	return o.isParticipating() && o.getElapsed()-o.chain.finalizedAt <= max(window, 2*o.getOrderingTimeout())
+}
 
 // sendBallot sends the queued content, or a heartbeat if one is due.
 func (o *outbox) sendBallot() {
@@ -123,6 +143,8 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		Attempts:     attempts,
 		SignedAction: action,
 		Segment:      segment,
+
+		DisconnectedValidators: o.disconnected.Intersect(o.ledger.GetAwaited()).Encode(),
 	}, statements)
 }
 
@@ -149,7 +171,7 @@ func (o *outbox) restart() {
 
 // checkTimeouts sends a due heartbeat and reacts to a ballot that the leader has not finalized in time.
 func (o *outbox) checkTimeouts() {
-	if !o.isParticipating() {
+	if !o.isFollowingChain() {
 		o.inFlight, o.overdue = nil, nil
 		return
 	}

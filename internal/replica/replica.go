@@ -132,6 +132,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil && message.GetArchive().GetReadResponse() == nil {
 		return // A departed validator only serves shards.
 	}
+	r.outbox.setDisconnected(peer, false)
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
 		r.core.HandleMessage(r.getElapsed(), peer, body.Consensus)
@@ -155,6 +156,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 
 // HandleDisconnect reports that the ordering connection to peer was lost.
 func (r *Replica) HandleDisconnect(peer int) {
+	r.outbox.setDisconnected(peer, true)
 	r.core.HandleDisconnect(r.getElapsed(), peer)
 	r.tickCore()
 }

@@ -178,9 +178,11 @@ type Ballot struct {
 	// An encoded SignedAction, or empty.
 	SignedAction []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
 	// An encoded Segment of which the validator has stored its shard, or empty.
-	Segment       []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Segment []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Bitmap of the awaited validators to which the connection was lost, and from which nothing has arrived since.
+	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -272,6 +274,13 @@ func (x *Ballot) GetSignedAction() []byte {
 func (x *Ballot) GetSegment() []byte {
 	if x != nil {
 		return x.Segment
+	}
+	return nil
+}
+
+func (x *Ballot) GetDisconnectedValidators() []byte {
+	if x != nil {
+		return x.DisconnectedValidators
 	}
 	return nil
 }
@@ -1538,7 +1547,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbc\x02\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xf5\x02\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1550,7 +1559,9 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"statements\x12,\n" +
 	"\x12attempt_ids_digest\x18\a \x01(\fR\x10attemptIdsDigest\x12#\n" +
 	"\rsigned_action\x18\b \x01(\fR\fsignedAction\x12\x18\n" +
-	"\asegment\x18\t \x01(\fR\asegment\"\xa9\x01\n" +
+	"\asegment\x18\t \x01(\fR\asegment\x127\n" +
+	"\x17disconnected_validators\x18\n" +
+	" \x01(\fR\x16disconnectedValidators\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +

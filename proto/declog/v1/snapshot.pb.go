@@ -547,6 +547,7 @@ type SnapshotValidator struct {
 	TimestampMs            int64                  `protobuf:"varint,2,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	OrderedAtLedgerTimeMs  int64                  `protobuf:"varint,3,opt,name=ordered_at_ledger_time_ms,json=orderedAtLedgerTimeMs,proto3" json:"ordered_at_ledger_time_ms,omitempty"`
 	OrderedAtSteadyClockMs int64                  `protobuf:"varint,4,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
+	RenewedAtSteadyClockMs int64                  `protobuf:"varint,5,opt,name=renewed_at_steady_clock_ms,json=renewedAtSteadyClockMs,proto3" json:"renewed_at_steady_clock_ms,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -605,6 +606,13 @@ func (x *SnapshotValidator) GetOrderedAtLedgerTimeMs() int64 {
 func (x *SnapshotValidator) GetOrderedAtSteadyClockMs() int64 {
 	if x != nil {
 		return x.OrderedAtSteadyClockMs
+	}
+	return 0
+}
+
+func (x *SnapshotValidator) GetRenewedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.RenewedAtSteadyClockMs
 	}
 	return 0
 }
@@ -989,12 +997,13 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xc8\x01\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\x84\x02\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x03 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
-	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\"P\n" +
+	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\x12:\n" +
+	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\"P\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
