@@ -189,7 +189,7 @@ func (r *Reader) proveInclusion(index, logSize uint64) ([][]byte, error) {
 	return r.buildProof(nodes, index)
 }
 
-// ProveConsistency is storage.Store.ProveConsistency for both tiers.
+// ProveConsistency returns the RFC 6962 consistency proof between two log sizes.
 func (r *Reader) ProveConsistency(size1, size2 uint64) ([][]byte, error) {
 	nodes, err := proof.Consistency(size1, size2)
 	if err != nil {

@@ -110,7 +110,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		} else if !slices.Equal(encoded[0], signing.Marshal(decision.Entry)) {
 			n.failf("%v holds a wrong entry at index %d", n, index)
 		}
-		if _, err := p.store.ProveInclusion(uint64(index), status.GetLogSize()); err != nil && !errors.Is(err, storage.ErrArchived) {
+		if _, err := p.proveInclusion(uint64(index), status.GetLogSize()); err != nil && !errors.Is(err, storage.ErrArchived) {
 			lastErr = err
 		}
 		isSealed := uint64(index) < status.GetArchive().GetSealedLogSize()

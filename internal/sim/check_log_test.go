@@ -8,6 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/internal/workload"
@@ -60,6 +63,19 @@ func (c *checker) checkReadError(p *process, view *replica.View, err error) {
 	}
 }
 
+// proveInclusion uses only the local store, so that the archive cannot hide a missing tree node.
+func (p *process) proveInclusion(index, logSize uint64) ([][]byte, error) {
+	nodes, err := proof.Inclusion(index, logSize)
+	if err != nil {
+		return nil, err
+	}
+	hashes, err := p.store.GetNodes(nodes.IDs)
+	if err != nil {
+		return nil, err
+	}
+	return nodes.Rehash(hashes, rfc6962.DefaultHasher.HashChildren)
+}
+
 // checkReceipt verifies the receipt with which p answers r. It returns an error if p cannot build one.
 func (c *checker) checkReceipt(p *process, r *request, index uint64) error {
 	view := p.replica.GetView()
@@ -68,12 +84,12 @@ func (c *checker) checkReceipt(p *process, r *request, index uint64) error {
 	}
 	entry, readErr := p.readEntry(index)
 	configuration, configurationErr := c.operator.loadConfiguration(p, entry.GetConfiguration())
-	proof, proofErr := p.store.ProveInclusion(index, view.Certificate.GetHeader().GetCheckpoint().GetLogSize())
+	hashes, proofErr := p.proveInclusion(index, view.Certificate.GetHeader().GetCheckpoint().GetLogSize())
 	if err := errors.Join(readErr, configurationErr, proofErr); err != nil {
 		c.checkReadError(p, view, err)
 		return err
 	}
-	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: c.log.ID[:], Entry: entry, InclusionProof: proof, Checkpoint: view.Certificate}
+	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: c.log.ID[:], Entry: entry, InclusionProof: hashes, Checkpoint: view.Certificate}
 	configuration.AttachExcerpt(receipt)
 	decision, err := c.verifier.VerifyCertificate(receipt)
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/proof"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -76,7 +77,7 @@ func BenchmarkRead(b *testing.B) {
 	readReceipt := func(b *testing.B, index uint64) {
 		_, err := store.GetEntries(index, 1, 0)
 		require.NoError(b, err)
-		_, err = store.ProveInclusion(index, logSize)
+		_, err = buildProof(store, proof.Inclusion, index, logSize)
 		require.NoError(b, err)
 	}
 	b.Run("FindKeyMiss", func(b *testing.B) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/proof"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -147,13 +148,13 @@ func TestCorruptTreeNodeBecomesEntryGap(t *testing.T) {
 	const slotOfLeaves4To7 = 13
 	flipBit(t, fs, testDirectory+"/tree/0000000000", slotOfLeaves4To7*(len(slotValue{})+checksumBytes))
 	store, _ := openStore(t, makeOptions(fs, OpenMemoryIndex))
-	_, err := store.ProveInclusion(0, 8)
+	_, err := buildProof(store, proof.Inclusion, 0, 8)
 	require.ErrorIs(t, err, ErrCorrupt)
 	if gap, _ := store.GetEntryGap(); gap != (Gap{7, 8}) {
 		t.Fatalf("GetEntryGap = %v, expected {7 8}", gap)
 	}
 	require.NoError(t, store.RepairEntries(model.getEntryRange(7, 8, 8), 8))
-	_, err = store.ProveInclusion(0, 8)
+	_, err = buildProof(store, proof.Inclusion, 0, 8)
 	require.NoError(t, err)
 }
 

@@ -245,10 +245,10 @@ func (h *history) compareReads(t testing.TB, store *Store) (readErrors error) {
 		if errors.Is(err, ErrNotFound) && !hasGap {
 			t.Fatalf("FindKey of entry %d returned ErrNotFound without a gap", index)
 		}
-		hashes, err := store.ProveInclusion(index, logSize)
+		hashes, err := buildProof(store, proof.Inclusion, index, logSize)
 		compare("ProveInclusion", index,
 			proof.VerifyInclusion(rfc6962.DefaultHasher, index, logSize, h.tree.LeafHash(index), hashes, root) == nil, err)
-		hashes, err = store.ProveConsistency(index+1, logSize)
+		hashes, err = buildProof(store, proof.Consistency, index+1, logSize)
 		compare("ProveConsistency", index+1,
 			proof.VerifyConsistency(rfc6962.DefaultHasher, index+1, logSize, hashes, h.tree.HashAt(index+1), root) == nil, err)
 	}
@@ -324,4 +324,14 @@ func cloneFS(t testing.TB, source vfs.FS) *vfs.MemFS {
 		writeFile(t, clone, path, readFile(t, source, path))
 	}
 	return clone
+}
+
+// buildProof returns the proof whose nodes listNodes selects for subject in the tree of logSize entries.
+func buildProof(store *Store, listNodes func(uint64, uint64) (proof.Nodes, error), subject, logSize uint64) ([][]byte, error) {
+	nodes := require.Value(listNodes(subject, logSize))
+	hashes, err := store.GetNodes(nodes.IDs)
+	if err != nil {
+		return nil, err
+	}
+	return nodes.Rehash(hashes, rangeFactory.Hash)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/transparency-dev/merkle/proof"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -172,7 +173,7 @@ func TestGetEntryRangeMatchesModel(t *testing.T) {
 	if entries, err := store.GetEntries(1, 9, 2*len(model.entries[1].Encoded)); len(entries) != 2 {
 		t.Fatalf("GetEntries returned %d entries and error %v, expected 2 entries", len(entries), err)
 	}
-	_, err := store.ProveInclusion(0, model.tree.Size()+1)
+	_, err := buildProof(store, proof.Inclusion, 0, model.tree.Size()+1)
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
@@ -201,7 +202,7 @@ func TestSkipToLeavesGapsThatSurviveRestart(t *testing.T) {
 			t.Fatalf("skip to height %d: entry gap %v, block gap %v", skipHeight, entryGap, blockGap)
 		}
 		for index := entryGap.End; index < model.tree.Size(); index++ {
-			_, err := store.ProveInclusion(index, model.tree.Size())
+			_, err := buildProof(store, proof.Inclusion, index, model.tree.Size())
 			require.NoError(t, err)
 		}
 		require.ErrorIs(t, model.compareReads(t, store), ErrNotFound)

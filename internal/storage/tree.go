@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/transparency-dev/merkle/compact"
-	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -88,33 +87,6 @@ func (s *Store) checkLogSize(logSize uint64) error {
 		return fmt.Errorf("%w: log size %d exceeds the stored size %d", ErrNotFound, logSize, storedSize)
 	}
 	return nil
-}
-
-// ProveInclusion returns the RFC 6962 inclusion proof of entry index in the tree of logSize entries.
-func (s *Store) ProveInclusion(index, logSize uint64) ([][]byte, error) {
-	return s.buildProof(proof.Inclusion, index, logSize)
-}
-
-// ProveConsistency returns the RFC 6962 consistency proof between two log sizes.
-func (s *Store) ProveConsistency(size1, size2 uint64) ([][]byte, error) {
-	return s.buildProof(proof.Consistency, size1, size2)
-}
-
-func (s *Store) buildProof(listNodes func(uint64, uint64) (proof.Nodes, error), subject, logSize uint64) ([][]byte, error) {
-	return runRead(s, func() ([][]byte, error) {
-		if err := s.checkLogSize(logSize); err != nil {
-			return nil, err
-		}
-		nodes, err := listNodes(subject, logSize)
-		if err != nil {
-			return nil, err
-		}
-		hashes, err := s.readNodes(nodes.IDs)
-		if err != nil {
-			return nil, err
-		}
-		return nodes.Rehash(hashes, rangeFactory.Hash)
-	})
 }
 
 // GetEntryRange returns the result of GetEntries, limited to logSize, with the hashes that connect

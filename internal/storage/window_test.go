@@ -47,7 +47,7 @@ func (h *history) checkSuffix(t *testing.T, store *Store, firstHeight uint64) {
 		require.NoError(t, errors.Join(blockErr, shardErr))
 	}
 	for index := h.sizes[firstHeight-1]; index < h.tree.Size(); index++ {
-		hashes, err := store.ProveInclusion(index, h.tree.Size())
+		hashes, err := buildProof(store, proof.Inclusion, index, h.tree.Size())
 		require.NoError(t, err)
 		require.NoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, index, h.tree.Size(), h.tree.LeafHash(index), hashes, h.tree.Hash()))
 		if found, err := store.FindKey(h.entries[index].KeyID); err != nil || found != index {
