@@ -83,7 +83,10 @@ func HashManifest(manifest *pb.Manifest) Digest { return Hash("manifest", Marsha
 func HashChange(change *pb.Change) Digest { return Hash("change", Marshal(change)) }
 
 // HashProposal returns the proposal ID.
-func HashProposal(proposal *pb.Proposal) Digest { return Hash("proposal", Marshal(proposal)) }
+func HashProposal(proposal *pb.Proposal) Digest { return HashEncodedProposal(Marshal(proposal)) }
+
+// HashEncodedProposal is HashProposal for the result of Marshal.
+func HashEncodedProposal(encoded []byte) Digest { return Hash("proposal", encoded) }
 
 // HashIdempotencyKey returns the digest of the proposal's client and idempotency key.
 func HashIdempotencyKey(proposal *pb.Proposal) Digest {

@@ -12,6 +12,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/search"
@@ -34,8 +35,8 @@ func newSealedCluster(t testing.TB, validatorCount, blockCount int) *cluster {
 func (c *cluster) getModel() (*storage.Store, []*pb.Entry) {
 	store := c.nodes[len(c.nodes)-1].store
 	var entries []*pb.Entry
-	for _, decoded := range require.Value(decodeEntries(require.Value(store.GetEntries(0, c.getSealedSize(), 1<<30)))) {
-		entries = append(entries, decoded.Entry)
+	for _, encoded := range require.Value(store.GetEntries(0, c.getSealedSize(), 1<<30)) {
+		entries = append(entries, require.Value(decodeEntry(encoded)))
 	}
 	return store, entries
 }
@@ -161,6 +162,61 @@ func TestTooFewCorrectShardsGiveAnError(t *testing.T) {
 		if err := n.checkEvidence(index); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("reading the evidence of entry %d gives %v, expected ErrUnavailable", index, err)
 		}
+	}
+}
+
+// TestKnownMissingObjectRaisesNoAlarm has a partitioned validator that could neither build nor restore the last segment.
+func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	c := newSealedCluster(t, 4, 40)
+	n, last := c.nodes[0], Catalog(c.ledger.GetCatalog()).getLast()
+	for _, stopped := range c.nodes {
+		stopped.stop()
+	}
+	require.NoError(t, n.bucket.Delete(n.service.formatOwnKey(last)))
+	n.openStore()
+	missing := numberRange{last.GetNumber(), last.GetNumber() + 1}
+	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: missing.encode(), NextScrubbedSegment: missing.first})
+	c.waitUntil("the probe and the scrub have run", func() bool {
+		return callOnLoop(n, func() bool { return n.service.keeper.nextPassAt > 0 || n.errorLog.Len() > 0 })
+	})
+	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.keeper.getUnverified); logged != "" || unverified != missing {
+		t.Errorf("segments %v are unverified, expected %v; logged errors: %s", unverified, missing, logged)
+	}
+}
+
+func TestSummaryMatchesDecodedEntry(t *testing.T) {
+	t.Parallel()
+	_, entries := newSealedCluster(t, 4, 30).getModel()
+	resolution := &pb.Resolution{EscalationIndex: 3, Proposal: entries[3].GetDecision().GetSignedProposal().GetProposal()}
+	entries = append(entries,
+		&pb.Entry{Epoch: 2, Height: 9, Governance: &pb.Governance{Action: &pb.Action{Body: &pb.Action_Resolution{Resolution: resolution}}}},
+		&pb.Entry{LedgerTimeMs: -1, Decision: &pb.Decision{Outcome: pb.Outcome_OUTCOME_CANARY}})
+	for _, entry := range entries {
+		summary := require.Value(summarizeEntry(signing.Marshal(entry)))
+		if summary.epoch != entry.GetEpoch() || summary.height != entry.GetHeight() || summary.timeMs != entry.GetLedgerTimeMs() ||
+			!proto.Equal(summary.encoding, entry.GetDecision().GetEncoding()) || !slices.EqualFunc(summary.searchKeys, search.ListEntryKeys(entry), bytes.Equal) {
+			t.Errorf("entry {%v} has the summary %+v", entry, summary)
+		}
+	}
+}
+
+// TestRationalesAreFoundWithAndWithoutTheCache builds the same blocks as a validator that executed them and one that restarted.
+func TestRationalesAreFoundWithAndWithoutTheCache(t *testing.T) {
+	t.Parallel()
+	n := newSealedCluster(t, 4, 20).nodes[0]
+	executing, restarted := NewService(n.service.config, nil), NewService(n.service.config, nil)
+	for height := uint64(1); height <= 20; height++ {
+		executing.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
+	}
+	var cached, decoded rationaleBuffer
+	for height := uint64(1); height <= 20; height++ {
+		block := require.Value(n.store.GetBlock(height))
+		require.NoError(t, cached.addBlock(executing, &pb.Block{Header: block.GetHeader()}))
+		require.NoError(t, decoded.addBlock(restarted, block))
+	}
+	if expectedCount := 19 * n.attemptsPerBlock; len(cached.texts) != expectedCount || !slices.EqualFunc(cached.texts, decoded.texts, bytes.Equal) {
+		t.Errorf("the cache gives %q and decoding gives %q, expected the same %d rationales", cached.texts, decoded.texts, expectedCount)
 	}
 }
 

@@ -1,65 +1,20 @@
 package archive
 
 import (
-	"bytes"
-	"flag"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
-
-var maxEntryCount = flag.Int("archive.entries", 1_000_000, "log size at which BenchmarkHistory ends")
 
 func getProcessTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func measureHeap() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc) / (1 << 20)
-}
-
-func measureDirectory(path string) (size int64) {
-	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, _ error) error {
-		if info, err := entry.Info(); err == nil && !entry.IsDir() { // A compaction may delete the file.
-			size += info.Size()
-		}
-		return nil
-	})
-	return size
-}
-
-// restart does what a replica does with its own data at a start, and returns the time that took.
-func (n *testNode) restart() time.Duration {
-	progress := callOnLoop(n, n.service.GetProgress)
-	n.stop()
-	start := time.Now()
-	recovered := n.openStore()
-	restored, _, err := ledger.Restore(n.fixture.Log, recovered.SnapshotParts)
-	require.NoError(n.t, err)
-	for _, block := range recovered.Blocks {
-		n.finalizeBlock(block, restored.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload())))
-	}
-	n.startService(progress)
-	if !bytes.Equal(restored.GetCheckpoint().GetLogRoot(), n.ledger.GetCheckpoint().GetLogRoot()) {
-		n.t.Fatalf("restarted at checkpoint {%v}, expected {%v}", restored.GetCheckpoint(), n.ledger.GetCheckpoint())
-	}
-	return time.Since(start)
 }
 
 // measureLatency returns the median and the 99th percentile of reads of random indexes below endIndex.
@@ -84,37 +39,6 @@ func (c *cluster) setDelays(network, bucket time.Duration) {
 	c.networkDelay.Store(int64(network))
 	for _, n := range c.nodes {
 		n.bucket.delay.Store(int64(bucket))
-	}
-}
-
-// BenchmarkHistory grows one log with the ledger, the stores and the archives of two of four validators, and prints the
-// costs that must not grow with it. Each stop is half a snapshot interval after a snapshot.
-func BenchmarkHistory(b *testing.B) {
-	const attemptsPerBlock, snapshotInterval, maxLagBlocks = 400, 50, 220
-	const measuredBlocks = 25 * snapshotInterval
-	c := newCluster(b, clusterOptions{
-		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: attemptsPerBlock, evidenceBytes: 16, isCompact: true},
-		runningCount:  2, segmentBytes: 16 << 20, hotBytes: 1 << 30, snapshotInterval: snapshotInterval, directory: b.TempDir(),
-	})
-	n := c.nodes[0]
-	for _, millionCount := range []int{1, 3, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100} {
-		if millionCount*1_000_000 > *maxEntryCount {
-			break
-		}
-		c.appendBlocks(millionCount*1_000_000/attemptsPerBlock+snapshotInterval/2-measuredBlocks-int(c.generator.height), maxLagBlocks)
-		start := getProcessTime(b)
-		c.appendBlocks(measuredBlocks, maxLagBlocks)
-		appendTime := (getProcessTime(b) - start) / (measuredBlocks * attemptsPerBlock)
-		heap := measureHeap()
-		restartTimes := []time.Duration{n.restart(), n.restart(), n.restart()}
-		slices.Sort(restartTimes)
-		evictedSize := c.ledger.GetCheckpoint().GetLogSize()
-		for _, err := n.store.GetEntries(evictedSize-1, 1, 0); err == nil && evictedSize > 1000; _, err = n.store.GetEntries(evictedSize-1, 1, 0) {
-			evictedSize -= 1000
-		}
-		fmt.Printf("%s entries %d: append %v, heap %.0f MiB, restart %v, disk %d MiB, objects %d MiB, catalog %d records, cold receipt below %d: %s\n",
-			time.Now().Format(time.TimeOnly), c.ledger.GetCheckpoint().GetLogSize(), appendTime, heap, restartTimes, measureDirectory(n.getPath("data"))>>20,
-			measureDirectory(n.getPath("bucket"))>>20, len(c.ledger.GetCatalog()), evictedSize, measureLatency(b, evictedSize, n.checkReceipt))
 	}
 }
 
@@ -171,7 +95,7 @@ func BenchmarkBuild(b *testing.B) {
 		for require.Value(builder.advance(n.state.Load().Finalized)) {
 			continue
 		}
-		require.Value(builder.finish([]*pb.Segment{}))
+		builder.finish(nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")
 }

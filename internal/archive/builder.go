@@ -1,17 +1,14 @@
 package archive
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/transparency-dev/merkle/compact"
-	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/search"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -31,6 +28,8 @@ const (
 	// maxStepItems entries and blocks take a few milliseconds.
 	maxStepItems  = 512
 	readAheadSize = 64
+	// maxReadAheadEvidenceBytes bounds the packed bundles whose shards are read at once.
+	maxReadAheadEvidenceBytes = 16 << 20
 )
 
 // missingShardsError lists evidence of which the store has no valid shard.
@@ -40,9 +39,10 @@ func (e *missingShardsError) Error() string {
 	return fmt.Sprintf("the shard of entry %d is missing", e.entries[0].GetIndex())
 }
 
-type decodedEntry struct {
-	*pb.Entry
-	encoded []byte
+// queuedEntry is an entry that the builder has read. shard is nil if the store lacks it.
+type queuedEntry struct {
+	entrySummary
+	shard *pb.Shard
 }
 
 // builder turns the store's entries, blocks and shards into this validator's object of one segment.
@@ -51,13 +51,14 @@ type builder struct {
 	service *Service
 	// segment describes the history added so far.
 	segment *pb.Segment
-	layout  layout
-	// tree is nil until the first item has determined the epoch.
-	tree *compact.Range
+	// layout has no Coder until the first item has determined the epoch.
+	layout layout
 	// weight estimates the size of the object without relying on the compressor.
-	weight     uint64
-	isComplete bool
-	readAhead  []decodedEntry
+	weight uint64
+	// isFull means that the segment takes no more items, and isComplete that its stripes are closed too.
+	isFull, isComplete bool
+	readAhead          []queuedEntry
+	packer             packer
 
 	// rows are joined only once, in finish, because a growing buffer would copy a segment five times.
 	rows       [][]byte
@@ -67,11 +68,10 @@ type builder struct {
 	rationales rationaleBuffer
 
 	// The remaining fields hold the open stripes.
-	entries       *pb.EntryRange
+	entries       [][]byte
 	entryBytes    uint64
 	evidence      [][]byte
 	evidenceBytes uint64
-	nodes         []*pb.TreeNode
 	keys          map[string]bool
 	filter        pebble.FilterWriter
 	blocks        pb.BlockList
@@ -97,7 +97,14 @@ func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
 			return false, err
 		}
 		switch {
-		case len(b.readAhead) > 0 && b.readAhead[0].GetHeight() < b.segment.EndHeight:
+		case b.isFull:
+			if err = b.closeEntryStripe(); err == nil {
+				b.closeBlockStripe()
+				b.isComplete = true
+			}
+		case b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || b.evidenceBytes >= maxEvidenceRunBytes:
+			err = b.closeEntryStripe()
+		case len(b.readAhead) > 0 && b.readAhead[0].height < b.segment.EndHeight:
 			err = b.addEntry()
 		case b.segment.EndHeight < limit.Height:
 			err = b.addBlock()
@@ -108,103 +115,93 @@ func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
 			return false, err
 		}
 		log := b.service.config.Log
-		b.isComplete = b.isComplete || b.weight >= log.GetArchiveParameters().GetSegmentBytes() ||
+		b.isFull = b.isFull || b.weight >= log.GetArchiveParameters().GetSegmentBytes() ||
 			b.segment.EndIndex-b.segment.FirstIndex >= maxSegmentEntries ||
 			b.segment.EndHeight-b.segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
 	}
 	return true, nil
 }
 
-func (b *builder) fillReadAhead(endIndex uint64) (err error) {
-	if first := b.segment.EndIndex; len(b.readAhead) == 0 && first < endIndex {
-		var encoded [][]byte
-		if encoded, err = b.service.config.Store.GetEntries(first, min(readAheadSize, endIndex-first), maxEntryStripeBytes); err == nil {
-			b.readAhead, err = decodeEntries(encoded)
+func (b *builder) fillReadAhead(endIndex uint64) error {
+	store, first := b.service.config.Store, b.segment.EndIndex
+	if b.isFull || len(b.readAhead) > 0 || first >= endIndex {
+		return nil
+	}
+	encoded, err := store.GetEntries(first, min(readAheadSize, endIndex-first), maxEntryStripeBytes)
+	if err != nil {
+		return err
+	}
+	entries, roots := make([]queuedEntry, 0, len(encoded)), make([]signing.Digest, 0, len(encoded))
+	for evidenceBytes := uint64(0); len(entries) < len(encoded) && evidenceBytes < maxReadAheadEvidenceBytes; {
+		summary, err := summarizeEntry(encoded[len(entries)])
+		if err != nil {
+			return err
+		}
+		if entries = append(entries, queuedEntry{entrySummary: summary}); summary.encoding != nil {
+			roots, evidenceBytes = append(roots, signing.Digest(summary.encoding.GetShardRoot())), evidenceBytes+summary.encoding.GetPackedSize()
 		}
 	}
-	return err
-}
-
-func decodeEntries(encoded [][]byte) ([]decodedEntry, error) {
-	entries := make([]decodedEntry, len(encoded))
+	shards := store.GetShards(roots)
 	for offset := range entries {
-		entries[offset] = decodedEntry{&pb.Entry{}, encoded[offset]}
-		if err := signing.Unmarshal(encoded[offset], entries[offset].Entry); err != nil {
-			return nil, fmt.Errorf("decode an entry: %w", err)
+		if entries[offset].encoding != nil {
+			entries[offset].shard, shards = shards[0], shards[1:]
 		}
 	}
-	return entries, nil
+	b.readAhead = entries
+	return nil
 }
 
-// enterEpoch prepares for an item of epoch. It completes the segment instead if that belongs to another epoch.
-func (b *builder) enterEpoch(epoch uint64) error {
-	if b.tree != nil {
-		b.isComplete = epoch != b.segment.Epoch
+// enterEpoch prepares for an item of epoch. It ends the segment instead if that belongs to another epoch.
+func (b *builder) enterEpoch(epoch uint64) (err error) {
+	if b.layout.Coder != nil {
+		b.isFull = epoch != b.segment.Epoch
 		return nil
 	}
 	shards := genesis.NewShardLayout(len(b.service.config.Log.FindEpoch(epoch).Validators))
 	b.segment.Epoch, b.segment.ShardCount, b.segment.DataShardCount = epoch, uint32(shards.Count), uint32(shards.DataCount)
-	frontier, err := b.service.config.Store.GetNodes(compact.RangeNodes(0, b.segment.FirstIndex, nil))
-	if err == nil {
-		b.layout, err = b.service.getLayout(b.segment)
-	}
-	if err == nil {
-		b.tree, err = rangeFactory.NewRange(0, b.segment.FirstIndex, frontier)
-	}
+	b.layout, err = b.service.getLayout(b.segment)
 	return err
 }
 
-// readShard returns the verified shard of an entry's evidence, which is empty if the entry has none.
-func (b *builder) readShard(entry *pb.Entry) (data []byte, isValid bool) {
-	encoding := entry.GetDecision().GetEncoding()
-	if encoding == nil {
-		return nil, true
-	}
-	shard, err := b.service.config.Store.GetShard(signing.Digest(encoding.GetShardRoot()))
-	return shard.GetData(), err == nil && b.layout.VerifyShard(encoding, shard, b.layout.shardIndex) == nil
+func (b *builder) lacksShard(entry queuedEntry) bool {
+	return entry.encoding != nil && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
 }
 
+// listMissingShards drops the entries that were read ahead, so that the next call of advance reads their shards again.
 func (b *builder) listMissingShards() error {
-	missing := &missingShardsError{entries: []*pb.Entry{b.readAhead[0].Entry}}
-	for _, entry := range b.readAhead[1:] {
-		if _, isValid := b.readShard(entry.Entry); !isValid && entry.GetEpoch() == b.segment.Epoch {
-			missing.entries = append(missing.entries, entry.Entry)
+	missing := &missingShardsError{}
+	for _, queued := range b.readAhead {
+		if queued.epoch == b.segment.Epoch && b.lacksShard(queued) {
+			entry, err := decodeEntry(queued.encoded)
+			if err != nil {
+				return err
+			}
+			missing.entries = append(missing.entries, entry)
 		}
 	}
+	b.readAhead = nil
 	return missing
 }
 
 func (b *builder) addEntry() error {
 	entry := b.readAhead[0]
-	if err := b.enterEpoch(entry.GetEpoch()); err != nil || b.isComplete {
+	if err := b.enterEpoch(entry.epoch); err != nil || b.isFull {
 		return err
 	}
-	shard, isValid := b.readShard(entry.Entry)
-	if !isValid {
+	if b.lacksShard(entry) {
 		return b.listMissingShards()
 	}
-	if b.entries == nil {
-		b.entries = &pb.EntryRange{FirstIndex: b.tree.End(), LeftHashes: slices.Clone(b.tree.Hashes())}
-	}
-	err := b.tree.Append(rfc6962.DefaultHasher.HashLeaf(entry.encoded), func(id compact.NodeID, hash []byte) {
-		b.nodes = append(b.nodes, &pb.TreeNode{Level: uint32(id.Level), Index: id.Index, Hash: hash})
-	})
-	if err != nil {
-		return err
-	}
-	for _, key := range search.ListEntryKeys(entry.Entry) {
+	for _, key := range entry.searchKeys {
 		if !b.keys[string(key)] {
 			b.keys[string(key)] = true
 			b.filter.AddKey(key)
 		}
 	}
-	b.readAhead, b.entries.Entries, b.evidence = b.readAhead[1:], append(b.entries.Entries, entry.encoded), append(b.evidence, shard)
-	b.segment.EndIndex, b.segment.EndTimeMs = b.tree.End(), entry.GetLedgerTimeMs()
+	shard := entry.shard.GetData()
+	b.readAhead, b.entries, b.evidence = b.readAhead[1:], append(b.entries, entry.encoded), append(b.evidence, shard)
+	b.segment.EndIndex, b.segment.EndTimeMs = b.segment.EndIndex+1, entry.timeMs
 	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+uint64(len(shard))
 	b.weight += uint64(len(shard)) + b.layout.GetShardSize(uint64(len(entry.encoded)))
-	if b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || b.evidenceBytes >= maxEvidenceRunBytes {
-		return b.closeEntryStripe()
-	}
 	return nil
 }
 
@@ -213,10 +210,10 @@ func (b *builder) addBlock() error {
 	if err == nil {
 		err = b.enterEpoch(stored.GetHeader().GetEpoch())
 	}
-	if err != nil || b.isComplete {
+	if err != nil || b.isFull {
 		return err
 	}
-	if err := b.rationales.addBlock(&b.service.config, stored); err != nil {
+	if err := b.rationales.addBlock(b.service, stored); err != nil {
 		return err
 	}
 	block := &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
@@ -225,7 +222,7 @@ func (b *builder) addBlock() error {
 	b.segment.EndHeight++
 	b.weight += b.layout.GetShardSize(size)
 	if b.exceedsStripe(b.blockBytes, maxBlockStripeBytes) {
-		return b.closeBlockStripe()
+		b.closeBlockStripe()
 	}
 	return nil
 }
@@ -234,47 +231,46 @@ func (b *builder) exceedsStripe(size, maxSize uint64) bool {
 	return size >= min(maxSize, b.service.config.Log.GetArchiveParameters().GetSegmentBytes()/4)
 }
 
-func (b *builder) closeEntryStripe() (err error) {
-	if b.entries == nil {
+// closeEntryStripe takes the tree nodes from the store, so that no entry is hashed again.
+func (b *builder) closeEntryStripe() error {
+	if len(b.entries) == 0 {
 		return nil
 	}
-	stripe := &pb.EntryStripe{
-		EndIndex: b.segment.EndIndex, EndTimeMs: b.segment.EndTimeMs, EvidenceOffset: b.rowBytes,
-		Nodes: selectLargeNodes(b.nodes, uint64(len(b.entries.Entries))),
+	first := b.segment.EndIndex - uint64(len(b.entries))
+	largeNodes := listLargeNodes(first, b.segment.EndIndex)
+	hashes, err := b.service.config.Store.GetNodes(append(largeNodes, compact.RangeNodes(0, first, nil)...))
+	if err != nil {
+		return err
 	}
-	b.rows, b.rowBytes = append(b.rows, b.evidence...), b.rowBytes+b.evidenceBytes
-	stripe.Entries, err = b.appendUnit(b.entries)
+	stripe := &pb.EntryStripe{EndIndex: b.segment.EndIndex, EndTimeMs: b.segment.EndTimeMs, EvidenceOffset: b.rowBytes}
+	for position, id := range largeNodes {
+		stripe.Nodes = append(stripe.Nodes, &pb.TreeNode{Level: uint32(id.Level), Index: id.Index, Hash: hashes[position]})
+	}
+	b.rows, b.rowBytes = append(b.rows, bytes.Join(b.evidence, nil)), b.rowBytes+b.evidenceBytes
+	stripe.Entries = b.appendUnit(&pb.EntryRange{FirstIndex: first, Entries: b.entries, LeftHashes: hashes[len(largeNodes):]})
 	b.header.EntryStripes, b.filters.Filters = append(b.header.EntryStripes, stripe), append(b.filters.Filters, b.filter.Finish(nil))
 	clear(b.keys)
-	b.entries, b.entryBytes, b.evidence, b.evidenceBytes, b.nodes = nil, 0, nil, 0, nil
-	return err
+	b.entries, b.entryBytes, b.evidence, b.evidenceBytes = nil, 0, nil, 0
+	return nil
 }
 
-func (b *builder) closeBlockStripe() error {
-	if len(b.blocks.Blocks) == 0 {
-		return nil
+func (b *builder) closeBlockStripe() {
+	if len(b.blocks.Blocks) > 0 {
+		b.header.BlockStripes = append(b.header.BlockStripes, &pb.BlockStripe{EndHeight: b.segment.EndHeight, Blocks: b.appendUnit(&b.blocks)})
+		b.blocks.Blocks, b.blockBytes = nil, 0
 	}
-	extent, err := b.appendUnit(&b.blocks)
-	b.header.BlockStripes = append(b.header.BlockStripes, &pb.BlockStripe{EndHeight: b.segment.EndHeight, Blocks: extent})
-	b.blocks.Blocks, b.blockBytes = nil, 0
-	return err
 }
 
-func (b *builder) appendUnit(message proto.Message) (*pb.Extent, error) {
-	packed, err := packMessage(message)
-	if err != nil {
-		return nil, err
-	}
-	encoding, shard := b.layout.EncodeShard(packed, b.layout.shardIndex)
+func (b *builder) appendUnit(message proto.Message) *pb.Extent {
+	encoding, shard := b.layout.EncodeShard(b.packer.packMessage(message), b.layout.shardIndex)
 	extent := &pb.Extent{Offset: b.rowBytes, Encoding: encoding}
 	row := b.layout.appendUnitRow(make([]byte, 0, b.layout.getUnitRowSize(extent)), shard)
 	b.rows, b.rowBytes = append(b.rows, row), b.rowBytes+uint64(len(row))
-	return extent, nil
+	return extent
 }
 
-// finish completes b.segment as the parent of children and returns the object. It must be called once.
-func (b *builder) finish(children []*pb.Segment) ([]byte, error) {
-	stripeErr := errors.Join(b.closeEntryStripe(), b.closeBlockStripe())
+// finish makes b.segment the parent of children and returns the object. It must be called once, when b.isComplete.
+func (b *builder) finish(children []*pb.Segment) []byte {
 	segment := b.segment
 	segment.SubtreeFirstNumber, segment.SubtreeFirstIndex = segment.Number, segment.FirstIndex
 	if len(children) > 0 {
@@ -288,9 +284,9 @@ func (b *builder) finish(children []*pb.Segment) ([]byte, error) {
 	}
 	segment.Nodes = selectLargeNodes(segment.Nodes, segment.EndIndex-segment.SubtreeFirstIndex)
 
-	var filterErr, headerErr error
-	b.header.Children = children
-	b.header.Filters, filterErr = b.appendUnit(&b.filters)
-	segment.Header, headerErr = b.appendUnit(&b.header)
-	return b.layout.finishObject(b.rows, b.service.config.Log.ID, segment), errors.Join(stripeErr, filterErr, headerErr)
+	b.header.Children, b.header.Filters = children, b.appendUnit(&b.filters)
+	segment.Header = b.appendUnit(&b.header)
+	object := b.layout.finishObject(b.rows, b.service.config.Log.ID, segment)
+	b.rows, b.packer = nil, packer{}
+	return object
 }

@@ -66,22 +66,36 @@ type generator struct {
 	workloadShape
 	fixture *genesistest.Fixture
 	coder   *erasure.Coder
-	random  *rand.Rand
-	signer  randomSigner
 	height  uint64
-	// previous holds the attempt IDs of the last block by offset.
-	previous []signing.Digest
+	// previousIDs yields the attempt IDs of the last block by offset.
+	previousIDs chan []signing.Digest
 }
 
 func newGenerator(shape workloadShape, fixture *genesistest.Fixture) *generator {
 	g := &generator{
-		workloadShape: shape, fixture: fixture, random: rand.New(rand.NewPCG(1, 2)),
+		workloadShape: shape, fixture: fixture, previousIDs: make(chan []signing.Digest, 1),
 		coder: require.Value(erasure.NewCoder(shape.validatorCount, fixture.Log.Committee.GetFaultTolerance()+1)),
 	}
-	if !shape.isCompact {
-		g.signer.source = rand.NewChaCha8([32]byte{})
-	}
+	g.previousIDs <- nil
 	return g
+}
+
+// blockGenerator produces one block, concurrently with the others.
+type blockGenerator struct {
+	generator
+	ids    chan<- []signing.Digest
+	random *rand.Rand
+	signer randomSigner
+}
+
+func (g *generator) startBlock() *blockGenerator {
+	g.height++
+	ids := make(chan []signing.Digest, 1)
+	block := &blockGenerator{generator: *g, ids: ids, random: rand.New(rand.NewPCG(g.height, 2))}
+	if g.previousIDs = ids; !g.isCompact {
+		block.signer.source = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "block ", g.height)))
+	}
+	return block
 }
 
 // makeEvidence returns the packed bundle of the proposal that becomes entry index.
@@ -95,7 +109,7 @@ func makeRationale(index uint64) []byte { return fmt.Appendf(nil, "the rationale
 
 func makeResource(index uint64) string { return fmt.Sprint("network/", index%50_000) }
 
-func (g *generator) makeAttempt(index uint64, timeMs int64) (*pb.Attempt, []*pb.Shard) {
+func (g *blockGenerator) makeAttempt(index uint64, timeMs int64) (*pb.Attempt, []*pb.Shard) {
 	encoding, shards := g.coder.Encode(g.makeEvidence(index))
 	content := fmt.Sprintf(`{"cidr":"10.0.%d.0/24","direction":"ingress","from_port":443,"protocol":"tcp","reason":"release","to_port":443}`, index%256)
 	proposal := &pb.Proposal{
@@ -113,7 +127,7 @@ func (g *generator) makeAttempt(index uint64, timeMs int64) (*pb.Attempt, []*pb.
 }
 
 // makeVote rejects every hundredth proposal. An endorsement cites one of three locations for each obligation.
-func (g *generator) makeVote(index uint64) *pb.Vote {
+func (g *blockGenerator) makeVote(index uint64) *pb.Vote {
 	if index%100 == 99 {
 		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 4, Location: "/findings/0"}}}
 	}
@@ -128,9 +142,8 @@ func (g *generator) makeVote(index uint64) *pb.Vote {
 	return vote
 }
 
-func (g *generator) buildDraft() *draftBlock {
-	firstIndex := g.height * uint64(g.attemptsPerBlock)
-	g.height++
+func (g *blockGenerator) buildDraft() *draftBlock {
+	firstIndex := (g.height - 1) * uint64(g.attemptsPerBlock)
 	draft := &draftBlock{height: g.height, timeMs: startTimeMs + int64(firstIndex)*1000/proposalsPerSecond}
 	if g.height >= g.jumpHeight && g.height < g.correctionHeight {
 		draft.timeMs += 24 * 3_600_000
@@ -138,14 +151,20 @@ func (g *generator) buildDraft() *draftBlock {
 		draft.timeMs += 3_600_000
 	}
 	var ids []signing.Digest
-	for validator := range g.validatorCount {
+	bodies := make([]*pb.Ballot, g.validatorCount)
+	for validator := range bodies {
 		body := &pb.Ballot{Validator: uint32(validator), Sequence: g.height, TimestampMs: draft.timeMs}
 		for len(ids) < g.attemptsPerBlock*(validator+1)/g.validatorCount {
 			attempt, shards := g.makeAttempt(firstIndex+uint64(len(ids)), draft.timeMs)
 			body.Attempts, draft.shards, ids = append(body.Attempts, attempt), append(draft.shards, shards), append(ids, signing.HashAttempt(attempt))
 		}
-		statements := make([]ballot.Statement, len(g.previous))
-		for offset, id := range g.previous {
+		bodies[validator] = body
+	}
+	g.ids <- ids
+	previousIDs := <-g.previousIDs
+	for validator, body := range bodies {
+		statements := make([]ballot.Statement, len(previousIDs))
+		for offset, id := range previousIDs {
 			index := firstIndex - uint64(g.attemptsPerBlock-offset)
 			statements[offset] = ballot.Statement{
 				Position: ballot.Position{Height: g.height - 1, Offset: uint32(offset)}, AttemptID: id,
@@ -158,7 +177,6 @@ func (g *generator) buildDraft() *draftBlock {
 		}
 		draft.ballots = append(draft.ballots, ballot.Sign(g.fixture.Log.Committee.Scope, g.signer, body, statements))
 	}
-	g.previous = ids
 	return draft
 }
 
@@ -166,6 +184,7 @@ func (g *generator) buildDraft() *draftBlock {
 type executedBlock struct {
 	*draftBlock
 	block             *pb.Block
+	batch             *ledger.Batch
 	result            *ledger.Result
 	catalog           Catalog
 	steadyClockMs     int64

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -61,6 +62,8 @@ type testNode struct {
 	store   *storage.Store
 	loop    *runloop.Loop
 	service *Service
+	// errorLog is written on the loop.
+	errorLog strings.Builder
 	// running is the node's loop while it takes messages.
 	running         atomic.Pointer[runloop.Loop]
 	state           atomic.Pointer[State]
@@ -126,7 +129,7 @@ func (n *testNode) startService(progress *pb.ArchiveProgress) {
 	loop := runloop.Start()
 	service := NewService(Config{
 		Options: Options{ScrubRate: 1, RepairRate: 1 << 40}, Log: n.fixture.Log, Self: n.index, Scheduler: loop, Network: n,
-		Store: n.store, Bucket: n.bucket, Logger: slog.New(slog.DiscardHandler),
+		Store: n.store, Bucket: n.bucket, Logger: slog.New(slog.NewTextHandler(&n.errorLog, &slog.HandlerOptions{Level: slog.LevelError})),
 		RepairShard: func(entry *pb.Entry, done func(error)) {
 			loop.RunAfter(0, func() { done(fmt.Errorf("no peer has the shard of entry %d", entry.GetIndex())) })
 		},
@@ -224,7 +227,7 @@ func (n *testNode) readReceipt(index uint64, checkpoint *pb.Checkpoint) (*pb.Ent
 func (n *testNode) finalizeBlock(block *pb.Block, result *ledger.Result) {
 	entries := make([]storage.Entry, len(result.Entries))
 	for offset, entry := range result.Entries {
-		entries[offset] = storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
+		entries[offset] = storage.Entry{Encoded: entry.Encoded, LeafHash: entry.LeafHash, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
 	}
 	n.store.Finalize(block.GetHeader().GetHeight(), signing.HashBlockHeader(block.GetHeader()), result.Checkpoint.GetLogSize()-uint64(len(entries)), entries)
 }
@@ -251,6 +254,7 @@ func (n *testNode) storeBlock(executed executedBlock) {
 		n.t.Error(err)
 	}
 	n.service.SetCatalog(executed.catalog)
+	n.service.HandleExecuted(executed.height, executed.batch)
 	n.service.SetCorrectionIndexes(executed.correctionIndexes)
 	n.state.Store(&State{Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, SteadyClockMs: executed.steadyClockMs})
 }
@@ -281,21 +285,25 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 		payload []byte
 		batch   *ledger.Batch
 	}
-	drafts := make(chan decodedDraft, 8)
+	drafts := make(chan chan decodedDraft, 8)
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		defer close(drafts)
 		for range blockCount {
-			draft := c.generator.buildDraft()
-			payload := ballot.EncodePayload(draft.ballots)
-			batch := ledger.DecodeBatch(payload)
-			stages.Go(func() { batch.VerifySignatures(c.fixture.Log) })
-			drafts <- decodedDraft{draft, payload, batch}
+			generator, result := c.generator.startBlock(), make(chan decodedDraft, 1)
+			drafts <- result
+			stages.Go(func() {
+				draft := generator.buildDraft()
+				payload := ballot.EncodePayload(draft.ballots)
+				batch := ledger.DecodeBatch(payload)
+				batch.VerifySignatures(c.fixture.Log)
+				result <- decodedDraft{draft, payload, batch}
+			})
 		}
 	})
 	var queues []chan executedBlock
 	for _, n := range c.nodes {
-		queue := make(chan executedBlock, 8)
+		queue := make(chan executedBlock, 32)
 		queues = append(queues, queue)
 		stages.Go(func() {
 			for executed := range queue {
@@ -303,7 +311,8 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 			}
 		})
 	}
-	for draft := range drafts {
+	for result := range drafts {
+		draft := <-result
 		if draft.height >= Catalog(c.ledger.GetCatalog()).GetEnd().Height+maxLagBlocks {
 			c.waitUntil("the next segment is acknowledged", func() bool { return c.findAcknowledgement() != nil })
 		}
@@ -320,7 +329,10 @@ func (c *cluster) appendBlocks(blockCount int, maxLagBlocks uint64) {
 		header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: c.fixture.Log.GetEpoch(), Height: draft.height, PayloadDigest: digest[:], Checkpoint: c.ledger.GetCheckpoint()}
 		result := c.ledger.Execute(header, draft.batch)
 		for _, queue := range queues {
-			queue <- executedBlock{draft.draftBlock, &pb.Block{Header: header, Payload: draft.payload}, result, c.ledger.GetCatalog(), c.ledger.GetSteadyClockMs(), c.ledger.ListCorrectionIndexes()}
+			queue <- executedBlock{
+				draft.draftBlock, &pb.Block{Header: header, Payload: draft.payload}, draft.batch, result,
+				c.ledger.GetCatalog(), c.ledger.GetSteadyClockMs(), c.ledger.ListCorrectionIndexes(),
+			}
 		}
 	}
 	for _, queue := range queues {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"slices"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/golang/snappy"
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
@@ -38,31 +38,24 @@ var (
 
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	rangeFactory    = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
-
-	// The options are part of the format: a segment is sealed only if a quorum produces the same bytes.
-	getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
-	})
-	getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(maxUnitBytes))
-	})
 )
 
-func packMessage(message proto.Message) ([]byte, error) {
-	compressor, err := getCompressor()
-	if err != nil {
-		return nil, err
-	}
-	return compressor.EncodeAll(signing.Marshal(message), nil), nil
+// packer compresses messages in buffers that it reuses. The compressor's output is part of the format: a segment is
+// sealed only if a quorum produces the same bytes. The zero value is ready to use.
+type packer struct{ encoded, packed []byte }
+
+// packMessage's result is valid until the next call.
+func (p *packer) packMessage(message proto.Message) []byte {
+	p.encoded, _ = proto.MarshalOptions{}.MarshalAppend(p.encoded[:0], message) // It fails only for strings, which no unit has.
+	p.packed = snappy.Encode(p.packed[:cap(p.packed)], p.encoded)
+	return p.packed
 }
 
 func unpackMessage(packed []byte, message proto.Message) error {
-	decompressor, err := getDecompressor()
-	if err != nil {
-		return err
+	if size, err := snappy.DecodedLen(packed); err == nil && size > maxUnitBytes {
+		return fmt.Errorf("a compressed %s has %d bytes, limit is %d", proto.MessageName(message).Name(), size, maxUnitBytes)
 	}
-	encoded, err := decompressor.DecodeAll(packed, nil)
+	encoded, err := snappy.Decode(nil, packed)
 	if err != nil {
 		return fmt.Errorf("decompress a %s: %w", proto.MessageName(message).Name(), err)
 	}
@@ -141,6 +134,17 @@ func getHeaderRoot(segment *pb.Segment) []byte {
 // selectLargeNodes returns the nodes that cover more than half of entryCount entries.
 func selectLargeNodes(nodes []*pb.TreeNode, entryCount uint64) []*pb.TreeNode {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.TreeNode) bool { return 2<<node.GetLevel() <= entryCount })
+}
+
+// listLargeNodes returns the nodes that the entries from first to end complete and that cover more than half as many entries.
+func listLargeNodes(first, end uint64) (ids []compact.NodeID) {
+	minLevel := uint(bits.Len64(end-first) - 1)
+	for size := (first>>minLevel + 1) << minLevel; size <= end; size += 1 << minLevel {
+		for level := minLevel; level <= uint(bits.TrailingZeros64(size)); level++ {
+			ids = append(ids, compact.NewNodeID(level, size>>level-1))
+		}
+	}
+	return ids
 }
 
 // findNode returns the hash of id, or nil.

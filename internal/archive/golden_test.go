@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -42,7 +43,8 @@ func TestGoldenSegment(t *testing.T) {
 		store.AppendBlock(signing.Digest{byte(index)}, &pb.Block{
 			Header: &pb.BlockHeader{Epoch: 1, Height: index + 1}, Payload: makeRationale(index), ParentCertificate: &pb.QuorumCertificate{Signers: []byte{1}},
 		})
-		store.Finalize(index+1, signing.Digest{byte(index)}, index, []storage.Entry{{Encoded: signing.Marshal(entry)}})
+		encoded := signing.Marshal(entry)
+		store.Finalize(index+1, signing.Digest{byte(index)}, index, []storage.Entry{{Encoded: encoded, LeafHash: rfc6962.DefaultHasher.HashLeaf(encoded)}})
 	}
 	const goldenDirectory = "testdata/bucket"
 	actual := storage.NewObjectDirectory(vfs.NewMem(), "/")
@@ -52,7 +54,7 @@ func TestGoldenSegment(t *testing.T) {
 	for !builder.isComplete {
 		require.Value(builder.advance(storage.Position{Index: 20, Height: 21}))
 	}
-	object := require.Value(builder.finish([]*pb.Segment{child}))
+	object := builder.finish([]*pb.Segment{child})
 	require.NoError(t, actual.Put(service.formatOwnKey(builder.segment), object))
 	builder.rationales.texts = [][]byte{makeRationale(3)}
 	require.NoError(t, builder.rationales.upload(&service.config, 31))

@@ -78,7 +78,7 @@ func countMaxOverlap(sets [][]numberRange) (maxCount int) {
 		}
 		count := 0
 		for _, set := range sets {
-			if slices.ContainsFunc(set, func(r numberRange) bool { return r.first <= candidate.first && candidate.first < r.end }) {
+			if slices.ContainsFunc(set, func(r numberRange) bool { return r.contains(candidate.first) }) {
 				count++
 			}
 		}

@@ -31,6 +31,8 @@ func (r numberRange) encode() *pb.IndexRange { return &pb.IndexRange{First: r.fi
 
 func (r numberRange) isEmpty() bool { return r.first >= r.end }
 
+func (r numberRange) contains(value uint64) bool { return r.first <= value && value < r.end }
+
 // join returns the smallest range that contains both.
 func (r numberRange) join(other numberRange) numberRange {
 	switch {
@@ -159,10 +161,22 @@ func (k *keeper) sweepSegment(number uint64) {
 	})
 }
 
-// probeBucket checks the first and the last object. Without one of them, any other may be lost too.
+// probeBucket checks the first and the last object that are not known to be missing. Without one of them, any other
+// may be lost too.
 func (k *keeper) probeBucket(stored numberRange) {
-	k.inspectObject(stored.first, k.checkTrailer, func(_ *pb.Segment, firstErr error) {
-		k.inspectObject(stored.end-1, k.checkTrailer, func(_ *pb.Segment, lastErr error) {
+	probed, missing := stored, k.getUnverified()
+	if missing.contains(probed.first) {
+		probed.first = missing.end
+	}
+	if missing.contains(probed.end - 1) {
+		probed.end = missing.first
+	}
+	if probed.isEmpty() {
+		k.resumeAfter(0)
+		return
+	}
+	k.inspectObject(probed.first, k.checkTrailer, func(_ *pb.Segment, firstErr error) {
+		k.inspectObject(probed.end-1, k.checkTrailer, func(_ *pb.Segment, lastErr error) {
 			if err := errors.Join(firstErr, lastErr); isLoss(err) {
 				k.config.Logger.Error("the object store has lost data; checking all objects", "error", err)
 				k.addUnverified(stored)
@@ -202,6 +216,10 @@ func (k *keeper) scrubSegment(stored numberRange) {
 	}, func(segment *pb.Segment, err error) {
 		if !isLoss(err) {
 			finish(err)
+			return
+		}
+		if errors.Is(err, fs.ErrNotExist) && k.deferred.contains(segment.GetNumber()) {
+			finish(nil)
 			return
 		}
 		k.config.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", segment.GetNumber(), "error", err)

@@ -3,25 +3,22 @@ package archive
 import pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 
 // MeasureStripes returns the compressed size of encoded entries and of blocks in a segment, before erasure coding.
-func MeasureStripes(entries [][]byte, blocks []*pb.Block) (size int, err error) {
-	for len(entries) > 0 && err == nil {
+func MeasureStripes(entries [][]byte, blocks []*pb.Block) (size int) {
+	var packer packer
+	for len(entries) > 0 {
 		stripe, stripeBytes := &pb.EntryRange{}, 0
 		for ; len(entries) > 0 && stripeBytes < maxEntryStripeBytes; entries = entries[1:] {
 			stripe.Entries, stripeBytes = append(stripe.Entries, entries[0]), stripeBytes+len(entries[0])
 		}
-		var packed []byte
-		packed, err = packMessage(stripe)
-		size += len(packed)
+		size += len(packer.packMessage(stripe))
 	}
-	for len(blocks) > 0 && err == nil {
+	for len(blocks) > 0 {
 		stripe, stripeBytes := &pb.BlockList{}, 0
 		for ; len(blocks) > 0 && stripeBytes < maxBlockStripeBytes; blocks = blocks[1:] {
 			block := &pb.Block{Header: blocks[0].GetHeader(), Payload: blocks[0].GetPayload()}
 			stripe.Blocks, stripeBytes = append(stripe.Blocks, block), stripeBytes+len(block.GetPayload())
 		}
-		var packed []byte
-		packed, err = packMessage(stripe)
-		size += len(packed)
+		size += len(packer.packMessage(stripe))
 	}
-	return size, err
+	return size
 }

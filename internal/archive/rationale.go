@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const maxRationalePartBytes = 4 << 20
+const (
+	maxRationalePartBytes    = 4 << 20
+	maxCachedRationaleBlocks = 1024
+)
 
 // rationaleBuffer collects the texts behind this validator's votes in the blocks of one segment.
 // No other validator has them, so they go to the object store without erasure coding.
@@ -24,13 +29,14 @@ type rationaleBuffer struct {
 
 func (r *rationaleBuffer) isFull() bool { return r.size >= maxRationalePartBytes }
 
-func (r *rationaleBuffer) addBlock(config *Config, block *pb.Block) error {
+func (r *rationaleBuffer) addBlock(service *Service, block *pb.Block) error {
 	var texts [][]byte
-	validator, isMember := config.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(config.Log.Validators[config.Self].GetName())
-	if !isMember {
-		return nil
+	config := &service.config
+	digests, isCached := service.rationaleCache.findDigests(block.GetHeader().GetHeight())
+	if !isCached {
+		digests = decodeRationaleDigests(config, block)
 	}
-	for _, digest := range listRationaleDigests(block, validator) {
+	for _, digest := range digests {
 		text, err := config.Store.GetRationale(digest)
 		if err == nil {
 			texts = append(texts, text)
@@ -44,25 +50,83 @@ func (r *rationaleBuffer) addBlock(config *Config, block *pb.Block) error {
 	return nil
 }
 
-// listRationaleDigests skips what is malformed, as the ledger does.
-func listRationaleDigests(block *pb.Block, validator int) (digests []signing.Digest) {
+// decodeRationaleDigests skips what is malformed, as the ledger does.
+func decodeRationaleDigests(config *Config, block *pb.Block) (digests []signing.Digest) {
+	validator, isMember := config.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(config.Log.Validators[config.Self].GetName())
+	if !isMember {
+		return nil
+	}
+	var reader ballot.Reader
 	ballots, _ := ballot.DecodePayload(block.GetPayload())
 	for _, signed := range ballots {
 		if ballot.PeekValidator(signed) != uint32(validator) {
 			continue
 		}
-		body, err := ballot.Decode(signed)
-		if err != nil {
-			continue
-		}
-		statements, _ := ballot.DecodeStatements(body)
-		for _, statement := range statements {
-			if digest := statement.Vote.GetRationaleDigest(); len(digest) == sha256.Size {
-				digests = append(digests, signing.Digest(digest))
-			}
+		if body, err := ballot.Decode(signed); err == nil {
+			digests = appendRationaleDigests(digests, &reader, body)
 		}
 	}
 	return digests
+}
+
+func appendRationaleDigests(digests []signing.Digest, reader *ballot.Reader, body *pb.Ballot) []signing.Digest {
+	records, _ := reader.Read(body.GetStatements())
+	for index := range records {
+		if digest := reader.GetRationaleDigest(&records[index]); digest != nil {
+			digests = append(digests, signing.Digest(digest))
+		}
+	}
+	return digests
+}
+
+// rationaleCache holds the digests in this validator's ballots of the latest executed blocks, so that the builder need
+// not decompress those blocks again. It is safe for concurrent use, and the zero value is empty.
+type rationaleCache struct {
+	mutex   sync.Mutex
+	reader  ballot.Reader
+	heights numberRange
+	// blocks has the blocks in heights that have a digest, in ascending order.
+	blocks []blockRationales
+}
+
+type blockRationales struct {
+	height  uint64
+	digests []signing.Digest
+}
+
+// HandleExecuted notes this validator's rationales in the block that the ledger has executed.
+func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
+	c := &s.rationaleCache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if height != c.heights.end || len(c.blocks) >= maxCachedRationaleBlocks {
+		c.heights.first, c.blocks = height, nil
+	}
+	var digests []signing.Digest
+	for _, included := range batch.Ballots {
+		if included.Ballot.GetValidator() == uint32(s.config.Self) {
+			digests = appendRationaleDigests(digests, &c.reader, included.Ballot)
+		}
+	}
+	if c.heights.end = height + 1; len(digests) > 0 {
+		c.blocks = append(c.blocks, blockRationales{height, digests})
+	}
+}
+
+// findDigests also drops the blocks below height.
+func (c *rationaleCache) findDigests(height uint64) (digests []signing.Digest, isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.heights.contains(height) {
+		return nil, false
+	}
+	for c.heights.first = height; len(c.blocks) > 0 && c.blocks[0].height < height; {
+		c.blocks = c.blocks[1:]
+	}
+	if len(c.blocks) > 0 && c.blocks[0].height == height {
+		return c.blocks[0].digests, true
+	}
+	return nil, true
 }
 
 // upload stores the buffered texts, if there are any, as the next part of the segment.
@@ -70,10 +134,8 @@ func (r *rationaleBuffer) upload(config *Config, segmentNumber uint64) error {
 	if len(r.texts) == 0 {
 		return nil
 	}
-	packed, err := packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: r.texts})
-	if err == nil {
-		err = config.Bucket.Put(formatRationaleKey(config.Log.ID, segmentNumber, r.partNumber), packed)
-	}
+	packed := new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: r.texts})
+	err := config.Bucket.Put(formatRationaleKey(config.Log.ID, segmentNumber, r.partNumber), packed)
 	if err == nil {
 		*r = rationaleBuffer{partNumber: r.partNumber + 1}
 	}

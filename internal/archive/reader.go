@@ -92,14 +92,14 @@ func (r *Reader) GetEntries(first, maxCount uint64, maxBytes int) ([][]byte, err
 // GetEntry returns the decoded entry at index.
 func (r *Reader) GetEntry(index uint64) (*pb.Entry, error) {
 	encoded, err := r.GetEntries(index, 1, 0)
-	var entries []decodedEntry
+	var entry *pb.Entry
 	if err == nil {
-		entries, err = decodeEntries(encoded)
+		entry, err = decodeEntry(encoded[0])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read entry %d: %w", index, err)
 	}
-	return entries[0].Entry, nil
+	return entry, nil
 }
 
 func (r *Reader) locateEntryStripe(index uint64) (*pb.Segment, *pb.EntryStripe, error) {
@@ -157,10 +157,8 @@ func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	evidence, err := layout.makeEvidenceRun(segment, stripe, content, index, index+1)
-	if err != nil {
-		return nil, err
-	} else if len(evidence.encodings) == 0 {
+	evidence := layout.makeEvidenceRun(segment, stripe, content, index, index+1)
+	if len(evidence.encodings) == 0 {
 		return nil, fmt.Errorf("%w: entry %d has no evidence", storage.ErrNotFound, index)
 	}
 	decoded, err := r.loadRun(evidence)

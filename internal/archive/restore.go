@@ -69,8 +69,8 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 		if err := decodeEntryStripe(decoded.contents[0], &content); err != nil {
 			return 0, err
 		}
-		evidence, err := r.layout.makeEvidenceRun(r.segment, stripe, &content, content.firstIndex, stripe.GetEndIndex())
-		if err == nil && len(evidence.encodings) > 0 {
+		evidence := r.layout.makeEvidenceRun(r.segment, stripe, &content, content.firstIndex, stripe.GetEndIndex())
+		if len(evidence.encodings) > 0 {
 			_, err = r.copyRun(reader, evidence)
 		}
 		return stripe.GetEntries().GetOffset() - stripe.GetEvidenceOffset() + uint64(len(decoded.row)), err

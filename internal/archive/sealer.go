@@ -13,6 +13,10 @@ import (
 const (
 	// lagSampleCount calls of Advance pass before the builder reads what was finalized, so that late shards can arrive.
 	lagSampleCount = 8
+	// The backlog of samples that accrues while a segment awaits its seal shrinks by 1/catchUpDivisor and one sample per call,
+	// because all validators resume at the same block. Above maxBacklogSamples the builder runs at full speed.
+	catchUpDivisor    = 16
+	maxBacklogSamples = 32
 	// stepPause keeps a builder that is behind from occupying a core.
 	stepPause = time.Millisecond
 	// uploadStaggerRate, in bytes per second, spreads the uploads of one segment by all validators over time.
@@ -60,7 +64,13 @@ func (s *sealer) getFirstUnstored() uint64 {
 func (s *sealer) isSealed() bool { return s.nextNumber < s.getCatalog().getSealedCount() }
 
 func (s *sealer) advance(finalized storage.Position) {
-	s.samples = append(s.samples[max(len(s.samples)+1-lagSampleCount, 0):], finalized)
+	s.samples = append(s.samples, finalized)
+	backlogCount := max(len(s.samples)-lagSampleCount, 0)
+	droppedCount := max(backlogCount-maxBacklogSamples, 0)
+	if !s.isBusy && !s.isUploaded {
+		droppedCount = min(backlogCount, 2+backlogCount/catchUpDivisor)
+	}
+	s.samples = s.samples[droppedCount:]
 	s.runStep()
 }
 
@@ -220,16 +230,11 @@ func (s *sealer) finishSegment() {
 		return header.GetChildren(), err
 	}, func(children []*pb.Segment) {
 		var object []byte
-		var err error
-		s.config.Scheduler.RunJob(runloop.PoolDisk, func() { object, err = builder.finish(children) }, func() {
-			if builder.rows = nil; err != nil {
-				s.config.Logger.Error("encoding a segment failed", "segment", number, "error", err)
-				s.builder = nil
-				s.resumeAfter(retryDelay)
-				return
-			}
-			s.object = object
-			s.resumeAfter(s.getUploadDelay())
+		s.config.Scheduler.RunAfter(s.getUploadDelay(), func() {
+			s.config.Scheduler.RunJob(runloop.PoolDisk, func() { object = builder.finish(children) }, func() {
+				s.object = object
+				s.resumeAfter(0)
+			})
 		})
 	})
 }
@@ -240,7 +245,7 @@ func (s *sealer) getUploadDelay() time.Duration {
 		return 0
 	}
 	validatorCount := uint64(s.config.Log.Committee.GetSize())
-	period := min(time.Duration(uint64(len(s.object))*validatorCount)*time.Second/uploadStaggerRate, maxUploadDelay)
+	period := min(time.Duration(s.builder.rowBytes*validatorCount)*time.Second/uploadStaggerRate, maxUploadDelay)
 	return period * time.Duration((uint64(s.config.Self)+s.nextNumber)%validatorCount) / time.Duration(validatorCount)
 }
 

@@ -136,21 +136,24 @@ func (s *searcher) searchSegment(segment *pb.Segment, stripeBudget *int) (firstE
 }
 
 // scanEntries examines the entries from s.NextIndex on.
-func (s *searcher) scanEntries(encoded [][]byte) error {
-	entries, err := decodeEntries(encoded)
-	for _, entry := range entries {
+func (s *searcher) scanEntries(entries [][]byte) error {
+	for _, encoded := range entries {
+		entry, err := decodeEntry(encoded)
+		if err != nil {
+			return err
+		}
 		if s.isAfterRange(entry.GetLedgerTimeMs()) {
 			s.NextIndex = s.endIndex
 		}
 		if s.isDone() {
 			break
 		}
-		if search.Matches(s.query, entry.Entry) {
+		if search.Matches(s.query, entry) {
 			s.Indexes = append(s.Indexes, s.NextIndex)
 		}
 		s.NextIndex++
 	}
-	return err
+	return nil
 }
 
 // SearchLocally is Search without the archive. It scans the store, and so also works while the object stores are down.

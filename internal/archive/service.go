@@ -76,6 +76,7 @@ type Service struct {
 	catalog           atomic.Pointer[Catalog]
 	correctionIndexes atomic.Pointer[[]uint64]
 	caches            unitCaches
+	rationaleCache    rationaleCache
 	coders            sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
 
 	fetcher  *fetcher

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	cachedHeaderCount = 256
+	// A decoded header has about 100 KB.
+	cachedHeaderCount = 32
 	cachedStripeCount = 16
 )
 
@@ -133,17 +134,16 @@ func decodeEntryStripe(packed []byte, stripe *entryStripe) error {
 }
 
 // makeEvidenceRun returns the run of the bundles of the stripe's entries from index first to end.
-func (l layout) makeEvidenceRun(segment *pb.Segment, stripe *pb.EntryStripe, content *entryStripe, first, end uint64) (run, error) {
-	entries, err := decodeEntries(content.entries[:end-content.firstIndex])
+func (l layout) makeEvidenceRun(segment *pb.Segment, stripe *pb.EntryStripe, content *entryStripe, first, end uint64) run {
 	evidence := run{segment: segment, offset: stripe.GetEvidenceOffset()}
-	for _, entry := range entries {
-		switch encoding := entry.GetDecision().GetEncoding(); {
+	for offset, encoded := range content.entries[:end-content.firstIndex] {
+		switch encoding := findEncoding(encoded); {
 		case encoding == nil:
-		case entry.GetIndex() < first:
+		case content.firstIndex+uint64(offset) < first:
 			evidence.offset += l.GetShardSize(encoding.GetPackedSize())
 		default:
 			evidence.encodings = append(evidence.encodings, encoding)
 		}
 	}
-	return evidence, err
+	return evidence
 }

@@ -75,13 +75,13 @@ func (s *sample) measureChain() (err error) {
 	if expected := countBefore(blockCount); len(b.entries) != expected {
 		return fmt.Errorf("the ledger decided %d of %d proposals", len(b.entries), expected)
 	}
-	sealedBytes, err := archive.MeasureStripes(b.entries, b.blocks)
+	sealedBytes := archive.MeasureStripes(b.entries, b.blocks)
 	seconds := float64(blockCount) / blockRate
 	s.chain = chainRates{
 		blockBytes: b.totals.blockBytes / seconds, ballotBytes: b.totals.ballotBytes / seconds,
 		storedBytes: float64(b.store.GetStoredBytes()) / seconds, sealedBytes: float64(sealedBytes) / seconds,
 	}
-	return err
+	return nil
 }
 
 // addBlock orders the proposals from first to end, and the statements on those of the previous block.
@@ -118,7 +118,7 @@ func (b *chainBuilder) executeBlock(height uint64, payload []byte, batch *ledger
 	id, firstIndex := signing.HashBlockHeader(block.GetHeader()), uint64(len(b.entries))
 	var entries []storage.Entry
 	for _, entry := range b.ledger.Execute(block.GetHeader(), batch).Entries {
-		b.entries, entries = append(b.entries, entry.Encoded), append(entries, storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID})
+		b.entries, entries = append(b.entries, entry.Encoded), append(entries, storage.Entry{Encoded: entry.Encoded, LeafHash: entry.LeafHash, ProposalID: entry.ProposalID, KeyID: entry.KeyID})
 	}
 	b.store.AppendBlock(id, block)
 	b.store.AppendSafety(&pb.SafetyState{Certificates: &pb.CertificateSet{HighestCertificate: b.certificate}})

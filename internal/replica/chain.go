@@ -159,13 +159,14 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	}
 	entries := make([]storage.Entry, len(result.Entries))
 	for offset, entry := range result.Entries {
-		entries[offset] = storage.Entry{Encoded: entry.Encoded, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
+		entries[offset] = storage.Entry{Encoded: entry.Encoded, LeafHash: entry.LeafHash, ProposalID: entry.ProposalID, KeyID: entry.KeyID}
 	}
 	c.config.Store.Finalize(header.GetHeight(), id, executed.parent.Checkpoint.GetLogSize(), entries)
 	c.finalizedAt = c.getElapsed()
 
 	c.archiver.publishCatalog()
 	c.archiver.settlePartitions()
+	c.archiver.service.HandleExecuted(header.GetHeight(), batch)
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
 	c.governor.handleExecuted(result)

@@ -13,10 +13,14 @@ import (
 )
 
 // ListQueryKeys returns the keys of the query's fields other than the time range. Archived filters hold such keys.
-func ListQueryKeys(query *pb.SearchQuery) (keys [][]byte) {
+func ListQueryKeys(query *pb.SearchQuery) [][]byte {
+	const maxKeyCount, fixedValueBytes = 5, 1 + 8
+	keys := make([][]byte, 0, maxKeyCount)
+	joined := make([]byte, 0, maxKeyCount+fixedValueBytes+len(query.GetProposalId())+len(query.GetResource())+len(query.GetClient()))
 	addKey := func(tag byte, value []byte) {
-		if len(value) > 0 {
-			keys = append(keys, append([]byte{tag}, value...))
+		if start := len(joined); len(value) > 0 {
+			joined = append(append(joined, tag), value...)
+			keys = append(keys, joined[start:])
 		}
 	}
 	addKey('p', query.GetProposalId())

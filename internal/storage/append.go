@@ -14,7 +14,9 @@ import (
 
 // Entry is an encoded pb.Entry with the digests by which it is found.
 type Entry struct {
-	Encoded           []byte
+	Encoded []byte
+	// LeafHash is the RFC 6962 leaf hash of Encoded.
+	LeafHash          []byte
 	ProposalID, KeyID signing.Digest
 }
 
@@ -45,14 +47,16 @@ func (s *Store) AppendShard(shard *pb.Shard) {
 	}
 	appended := s.appendMessage(kindShard, root, shard)
 	s.putRecordKey(keyShard, root, appended)
-	s.recentShards.putLocation(root, appended)
+	s.recentRecords.putLocation(root, appended)
 }
 
 // AppendRationale buffers a judge's free text under its digest.
 func (s *Store) AppendRationale(digest signing.Digest, text []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.putRecordKey(keyRationale, digest, s.appendBytes(kindRationale, digest[:], text))
+	appended := s.appendBytes(kindRationale, digest[:], text)
+	s.putRecordKey(keyRationale, digest, appended)
+	s.recentRecords.putLocation(digest, appended)
 }
 
 // Finalize records the block at height and the entries that its execution appended; they are
@@ -77,7 +81,7 @@ func (s *Store) Finalize(height uint64, blockID signing.Digest, firstIndex uint6
 	s.height = height
 	for i := range entries {
 		s.putEntry(s.tree.End(), &entries[i])
-		s.recordFailure(s.tree.Append(hashLeaf(entries[i].Encoded), s.putNode))
+		s.recordFailure(s.tree.Append(entries[i].LeafHash, s.putNode))
 	}
 	if len(entries) > 0 {
 		s.recordFrontier()
@@ -132,7 +136,7 @@ func (s *Store) appendMessage(kind recordKind, key signing.Digest, message proto
 }
 
 func (s *Store) putEntry(index uint64, entry *Entry) {
-	var key [8]byte
+	var key [entryKeyBytes]byte
 	binary.BigEndian.PutUint64(key[:], index)
 	s.putLocation(entryTable, index, s.appendBytes(kindEntry, key[:], entry.Encoded))
 	s.putEntryKeys(index, entry)
@@ -149,12 +153,5 @@ func (s *Store) putRecordKey(kind keyKind, digest signing.Digest, target locatio
 
 func (s *Store) putLocation(table tableID, number uint64, target location) {
 	encoded := target.encode()
-	s.putSlot(makeSlotID(table, number), encoded[:])
-}
-
-func (s *Store) putSlot(id slotID, content []byte) {
-	var value slotValue
-	copy(value[:], content)
-	s.slots.putValue(id, value)
-	s.storedBytes += uint64(len(content) + checksumBytes)
+	s.putSlot(table, number, encoded[:])
 }

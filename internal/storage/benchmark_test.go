@@ -39,7 +39,7 @@ func writeDecisions(b *testing.B, store *Store, decisionCount int) (logSize uint
 	for height := uint64(1); logSize < uint64(decisionCount); height++ {
 		for i := range entries {
 			digest := makeCounterDigest(logSize + uint64(i))
-			entries[i] = Entry{content[:700], digest, digest}
+			entries[i] = Entry{content[:700], digest[:], digest, digest}
 			store.AppendShard(&pb.Shard{ShardRoot: digest[:], Data: content[:1000]})
 		}
 		store.AppendBlock(makeCounterDigest(height), &pb.Block{Header: &pb.BlockHeader{Height: height}, Payload: content})

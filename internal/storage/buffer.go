@@ -1,46 +1,105 @@
 package storage
 
-import "slices"
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
 
-type update[K, V comparable] struct {
-	key   K
-	value V
+// indexPair is an update of the index.
+type indexPair struct {
+	key   indexKey
+	value indexValue
 }
 
-// writeBuffer queues updates of derived data and serves them to readers until they are written.
-// It keeps the latest written updates as a read cache. The zero value is an empty buffer.
-type writeBuffer[K, V comparable] struct {
-	values map[K]V
-	queue  []update[K, V]
-	// Each count is a prefix of all updates ever queued: evicted <= written <= writable.
-	// An update is writable once the record that it refers to is durable.
-	evictedCount, writtenCount, writableCount int
+// keyBuffer queues updates of the index and serves them to readers until they are written. The zero value is empty.
+type keyBuffer struct {
+	// values has the smallest value of each key in queue.
+	values map[indexKey]indexValue
+	queue  []indexPair
+	// Both counts are prefixes of all updates ever queued. An update is writable once its record is durable.
+	writtenCount, writableCount int
 }
 
-func (b *writeBuffer[K, V]) putValue(key K, value V) {
-	if b.values == nil {
-		b.values = map[K]V{}
+// putValue reports whether value is smaller than the buffered ones of key, and queues it only then.
+func (b *keyBuffer) putValue(key indexKey, value indexValue) bool {
+	if existing, isBuffered := b.values[key]; isBuffered && !isLess(value, existing) {
+		return false
 	}
-	b.values[key] = value
-	b.queue = append(b.queue, update[K, V]{key, value})
+	if b.values == nil {
+		b.values = map[indexKey]indexValue{}
+	}
+	b.values[key], b.queue = value, append(b.queue, indexPair{key, value})
+	return true
 }
 
-func (b *writeBuffer[K, V]) countQueued() int { return b.evictedCount + len(b.queue) }
+func (b *keyBuffer) countQueued() int { return b.writtenCount + len(b.queue) }
 
 // listWritable returns the updates to write. They stay valid until the next markWritten.
-func (b *writeBuffer[K, V]) listWritable() []update[K, V] {
-	return b.queue[b.writtenCount-b.evictedCount : b.writableCount-b.evictedCount]
+func (b *keyBuffer) listWritable() []indexPair { return b.queue[:b.writableCount-b.writtenCount] }
+
+// markWritten drops the first count updates. It rebuilds the map, because few updates remain.
+func (b *keyBuffer) markWritten(count int) {
+	b.queue, b.writtenCount = append(b.queue[:0], b.queue[count:]...), b.writtenCount+count
+	clear(b.values)
+	for _, pair := range b.queue {
+		b.values[pair.key] = pair.value
+	}
 }
 
-// markWritten records that count more updates were written, and keeps at most cachedCount of all written ones.
-func (b *writeBuffer[K, V]) markWritten(count, cachedCount int) {
-	b.writtenCount += count
-	excessCount := max(0, b.writtenCount-b.evictedCount-cachedCount)
-	for _, evicted := range b.queue[:excessCount] {
-		if b.values[evicted.key] == evicted.value {
-			delete(b.values, evicted.key)
+// sortPairs returns the pair with the smallest value of each key, sorted by key. It does not modify pairs.
+func sortPairs(pairs []indexPair) []indexPair {
+	pairs = slices.Clone(pairs)
+	slices.SortFunc(pairs, func(a, b indexPair) int {
+		if order := cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:])); order != 0 {
+			return order
+		}
+		return cmp.Or(slices.Compare(a.key[:], b.key[:]), slices.Compare(a.value[:], b.value[:]))
+	})
+	return slices.CompactFunc(pairs, func(a, b indexPair) bool { return a.key == b.key })
+}
+
+// slotRun holds adjacent encoded slots of one file. Its data is only appended to.
+type slotRun struct {
+	// offset is the position of data in the concatenation of the table's files.
+	offset uint64
+	data   []byte
+}
+
+func (r slotRun) getEnd() uint64 { return r.offset + uint64(len(r.data)) }
+
+// slotBuffer queues the slots of one table and serves them to readers until they are written. The zero value is empty.
+type slotBuffer struct {
+	// runs is in the order of the updates, so a later run overrides an earlier one.
+	runs []slotRun
+	// Each count is a prefix of all bytes ever queued. A slot is writable once its record is durable.
+	writtenBytes, writableBytes, queuedBytes int
+}
+
+// listOverlapping returns the runs that have a byte from offset to end.
+func (b *slotBuffer) listOverlapping(offset, end uint64) (runs []slotRun) {
+	for _, run := range b.runs {
+		if run.offset < end && offset < run.getEnd() {
+			runs = append(runs, run)
 		}
 	}
-	b.queue = slices.Delete(b.queue, 0, excessCount)
-	b.evictedCount += excessCount
+	return runs
+}
+
+func (b *slotBuffer) listWritable() (runs []slotRun) {
+	for remainingBytes := b.writableBytes - b.writtenBytes; remainingBytes > 0; {
+		run := b.runs[len(runs)]
+		run.data = run.data[:min(len(run.data), remainingBytes)]
+		runs, remainingBytes = append(runs, run), remainingBytes-len(run.data)
+	}
+	return runs
+}
+
+// markWritten drops an earlier result of listWritable.
+func (b *slotBuffer) markWritten(written []slotRun) {
+	for i, run := range written {
+		b.runs[i] = slotRun{run.getEnd(), b.runs[i].data[len(run.data):]}
+		b.writtenBytes += len(run.data)
+	}
+	b.runs = slices.DeleteFunc(b.runs, func(run slotRun) bool { return len(run.data) == 0 })
 }

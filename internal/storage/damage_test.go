@@ -146,7 +146,7 @@ func TestCorruptTreeNodeBecomesEntryGap(t *testing.T) {
 	fs, model := vfs.NewMem(), newHistory(testHeight)
 	model.writeDirectory(t, makeOptions(fs, OpenMemoryIndex))
 	const slotOfLeaves4To7 = 13
-	flipBit(t, fs, testDirectory+"/tree/0000000000", slotOfLeaves4To7*(len(slotValue{})+checksumBytes))
+	flipBit(t, fs, testDirectory+"/tree/0000000000", slotOfLeaves4To7*(tableValueBytes[nodeTable]+checksumBytes))
 	store, _ := openStore(t, makeOptions(fs, OpenMemoryIndex))
 	_, err := buildProof(store, proof.Inclusion, 0, 8)
 	require.ErrorIs(t, err, ErrCorrupt)

@@ -63,7 +63,8 @@ func makeDigest(kind string, number uint64) signing.Digest {
 func makeEntry(index uint64) Entry {
 	proposal := &pb.Proposal{Client: "client", IdempotencyKey: string(makeContent("entry", index))}
 	entry := &pb.Entry{Index: index, Decision: &pb.Decision{SignedProposal: &pb.SignedProposal{Proposal: proposal}}}
-	return Entry{signing.Marshal(entry), signing.HashProposal(proposal), signing.HashIdempotencyKey(proposal)}
+	encoded := signing.Marshal(entry)
+	return Entry{encoded, hashLeaf(encoded), signing.HashProposal(proposal), signing.HashIdempotencyKey(proposal)}
 }
 
 func makeShard(height uint64) *pb.Shard {

@@ -24,11 +24,12 @@ func isLess(a, b indexValue) bool { return bytes.Compare(a[:], b[:]) < 0 }
 // idempotent and commute. Implementations are safe for concurrent use.
 type Index interface {
 	findValue(indexKey) (value indexValue, isFound bool, err error)
-	writeValues([]update[indexKey, indexValue]) error
+	// writeValues writes pairs atomically and durably. Their keys are strictly ascending.
+	writeValues(pairs []indexPair) error
 	// removeBelow deletes the keys that are smaller than end.
 	removeBelow(end indexKey) error
-	// sync makes all earlier writes durable. A crash keeps a prefix of the later ones.
-	sync() error
+	// getFailure returns the first error of a background operation, after which every write fails.
+	getFailure() error
 	close() error
 }
 
@@ -62,10 +63,26 @@ func (s *Store) deriveKey(kind keyKind, digest signing.Digest) indexKey {
 // putKey queues an index update. The caller holds s.mutex.
 func (s *Store) putKey(kind keyKind, digest signing.Digest, value indexValue) {
 	key := makePartitionKey(s.window.Partitions[len(s.window.Partitions)-1].Number, s.deriveKey(kind, digest))
-	if existing, isBuffered := s.keys.values[key]; !isBuffered || isLess(value, existing) {
-		s.keys.putValue(key, value)
+	if s.keys.putValue(key, value) {
 		s.storedBytes += uint64(len(key) + len(value))
 	}
+}
+
+// flushKeys writes the writable keys if there are at least minCount. The caller holds s.flushMutex.
+func (s *Store) flushKeys(minCount int) error {
+	s.mutex.Lock()
+	pairs := s.keys.listWritable()
+	s.mutex.Unlock()
+	if len(pairs) < minCount {
+		return s.index.getFailure()
+	}
+	if err := s.index.writeValues(sortPairs(pairs)); err != nil {
+		return fmt.Errorf("write index: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keys.markWritten(len(pairs))
+	return nil
 }
 
 // makePartitionKey replaces the first 32 bits of key, so that the keys of one partition are adjacent.

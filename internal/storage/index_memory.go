@@ -45,16 +45,19 @@ func (m *memoryIndex) findValue(key indexKey) (indexValue, bool, error) {
 	return value, isFound, nil
 }
 
-func (m *memoryIndex) writeValues(updates []update[indexKey, indexValue]) error {
+func (m *memoryIndex) writeValues(pairs []indexPair) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, pending := range updates {
+	for _, pending := range pairs {
 		if existing, isFound := m.values[pending.key]; !isFound || isLess(pending.value, existing) {
 			m.values[pending.key] = pending.value
 			m.pairs = append(append(m.pairs, pending.key[:]...), pending.value[:]...)
 		}
 	}
-	return nil
+	if err := m.directory.writeChecksummed(memoryIndexFileName, m.pairs); err != nil {
+		return err
+	}
+	return m.directory.sync()
 }
 
 func (m *memoryIndex) removeBelow(end indexKey) error {
@@ -72,13 +75,6 @@ func (m *memoryIndex) removeBelow(end indexKey) error {
 	return nil
 }
 
-func (m *memoryIndex) sync() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.directory.writeChecksummed(memoryIndexFileName, m.pairs); err != nil {
-		return err
-	}
-	return m.directory.sync()
-}
+func (m *memoryIndex) getFailure() error { return nil }
 
 func (m *memoryIndex) close() error { return nil }

@@ -1,29 +1,31 @@
 package storage
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ingestedFileName is the table that is being written. The next write replaces one that a crash has left.
+const ingestedFileName = "ingested" + temporarySuffix
+
 type pebbleIndex struct {
-	directory directory
-	db        *pebble.DB
-	guard     *pebbleGuard
-	isCorrupt atomic.Bool
+	directory     directory
+	db            *pebble.DB
+	guard         *pebbleGuard
+	writerOptions sstable.WriterOptions
+	isCorrupt     atomic.Bool
 }
 
 // OpenPebbleIndex opens the production Index. Corruption that it finds later fails the store, and
@@ -52,15 +54,13 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 		Logger:                guard,
 		FormatMajorVersion:    pebble.FormatVirtualSSTables, // Its row blocks compact faster than columnar ones.
 		DisableWAL:            true,
-		CacheSize:             16 << 20, // Pebble subtracts the memtables from it.
-		MemTableSize:          4 << 20,
-		DisableTableStats:     true, // They only guide the compaction of deletions.
+		CacheSize:             8 << 20,
+		MemTableSize:          64 << 10, // It stays empty.
+		DisableTableStats:     true,     // They only guide the compaction of deletions.
 		MaxOpenFiles:          128,
-		L0CompactionThreshold: 48, // Only the ingress reads a key, but every validator writes it.
-		// A write stall never ends while flushes fail, so writes must not stall.
-		MemTableStopWritesThreshold: math.MaxInt32,
-		L0StopWritesThreshold:       math.MaxInt32,
-		Merger:                      &pebble.Merger{Name: "declog.minimum.v1", Merge: newMinimumMerger},
+		L0CompactionThreshold: 48,            // Only the ingress reads a key, but every validator writes it.
+		L0StopWritesThreshold: math.MaxInt32, // A write stall never ends while compactions fail.
+		Merger:                &pebble.Merger{Name: "declog.minimum.v1", Merge: newMinimumMerger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: guard.recordFailure,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = p.recordCorruption(info.Details) },
@@ -68,6 +68,8 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Later levels inherit these.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.EnsureDefaults()
+	p.writerOptions = options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat())
 	if p.db, err = pebble.Open(p.directory.path, options); err != nil {
 		return errors.Join(guard.getFailure(), err)
 	}
@@ -99,23 +101,25 @@ func (p *pebbleIndex) findValue(key indexKey) (indexValue, bool, error) {
 	return value, true, closer.Close()
 }
 
-func (p *pebbleIndex) writeValues(updates []update[indexKey, indexValue]) error {
-	if err := p.guard.getFailure(); err != nil || len(updates) == 0 {
+// writeValues ingests one table, which costs a fifth of inserting the keys into a memtable and flushing that.
+func (p *pebbleIndex) writeValues(pairs []indexPair) error {
+	path := p.directory.getPath(ingestedFileName)
+	file, err := p.guard.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	// Pebble inserts a sorted batch into its skip list with fewer comparisons.
-	updates = slices.Clone(updates)
-	slices.SortFunc(updates, func(a, b update[indexKey, indexValue]) int {
-		return cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:]))
-	})
-	batch := p.db.NewBatch()
-	defer batch.Close()
-	for i := range updates {
-		if err := batch.Merge(updates[i].key[:], updates[i].value[:], nil); err != nil {
-			return err
-		}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.writerOptions)
+	for i := 0; i < len(pairs) && err == nil; i++ {
+		err = writer.Merge(pairs[i].key[:], pairs[i].value[:])
 	}
-	return batch.Commit(pebble.NoSync)
+	// Close syncs the file, and Ingest the directory and the MANIFEST.
+	if err = errors.Join(err, writer.Close()); err == nil {
+		err = p.db.Ingest(context.Background(), []string{path})
+	}
+	if pebble.IsCorruptionError(err) {
+		return p.recordCorruption(err)
+	}
+	return errors.Join(p.getFailure(), err)
 }
 
 // removeBelow drops whole tables, and so frees their space without a compaction.
@@ -124,17 +128,7 @@ func (p *pebbleIndex) removeBelow(end indexKey) error {
 	return errors.Join(p.guard.getFailure(), err)
 }
 
-func (p *pebbleIndex) sync() error {
-	flushed, err := p.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-	case <-p.guard.failed:
-	}
-	return p.guard.getFailure()
-}
+func (p *pebbleIndex) getFailure() error { return p.guard.getFailure() }
 
 func (p *pebbleIndex) close() error {
 	err := p.db.Close()

@@ -15,10 +15,9 @@ func TestPebbleIndexSurvivesCrashDuringOpen(t *testing.T) {
 		require.NoError(t, err)
 		return index
 	}
-	fs, pair := vfs.NewCrashableMem(), update[indexKey, indexValue]{indexKey{1}, indexValue{2}}
+	fs, pair := vfs.NewCrashableMem(), indexPair{indexKey{1}, indexValue{2}}
 	index := openIndex(fs)
-	require.NoError(t, index.writeValues([]update[indexKey, indexValue]{pair}))
-	require.NoError(t, index.sync())
+	require.NoError(t, index.writeValues([]indexPair{pair}))
 	require.NoError(t, index.close())
 	// Each Open rotates the MANIFEST, and each crash keeps another subset of the directory entries.
 	recorder := &crashRecorder{current: crashState{fs: fs}, random: newRandom()}

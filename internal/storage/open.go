@@ -114,7 +114,7 @@ func newStore(options *Options) (*Store, error) {
 		blocks:    map[signing.Digest]storedBlock{},
 	}
 	for id := range tableCount {
-		store.tables[id] = slotTable{id, root.getChild(tableNames[id]), files, map[uint64]struct{}{}}
+		store.tables[id] = slotTable{id: id, directory: root.getChild(tableNames[id]), files: files, unsyncedFiles: map[uint64]struct{}{}}
 	}
 	return store, nil
 }

@@ -6,8 +6,15 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// entryKeyBytes is the size of the index that precedes an entry in its record.
+	entryKeyBytes   = 8
+	maxBatchEntries = 256
 )
 
 // GetBlock returns the finalized block at height.
@@ -28,11 +35,36 @@ func (s *Store) GetShard(root signing.Digest) (*pb.Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	shard := &pb.Shard{}
-	if err := signing.Unmarshal(encoded, shard); err != nil {
-		return nil, fmt.Errorf("%w: shard %s: %w", ErrCorrupt, root, err)
+	return decodeShard(encoded), nil
+}
+
+// GetShards is GetShard for many roots, with fewer system calls. A shard is nil if GetShard fails.
+func (s *Store) GetShards(roots []signing.Digest) []*pb.Shard {
+	targets := make([]location, len(roots))
+	s.mutex.Lock()
+	for i, root := range roots {
+		targets[i], _ = s.recentRecords.findLocation(root)
 	}
-	return shard, nil
+	s.mutex.Unlock()
+	shards := make([]*pb.Shard, len(roots))
+	payloads, _ := runRead(s, func() ([][]byte, error) { return s.log.readPayloads(targets, kindShard), nil })
+	for i, payload := range payloads {
+		if encoded, hasKey := bytes.CutPrefix(payload, roots[i][:]); hasKey {
+			shards[i] = decodeShard(encoded)
+		} else {
+			shards[i], _ = s.GetShard(roots[i])
+		}
+	}
+	return shards
+}
+
+// decodeShard returns a shard whose fields alias encoded.
+func decodeShard(encoded wire.View) *pb.Shard {
+	const rootField, indexField, dataField, proofField = 1, 2, 3, 4
+	return &pb.Shard{
+		ShardRoot: encoded.GetBytes(rootField), Index: uint32(encoded.GetVarint(indexField)),
+		Data: encoded.GetBytes(dataField), Proof: encoded.GetBytes(proofField),
+	}
 }
 
 // GetRationale returns the text that was appended for digest.
@@ -66,7 +98,7 @@ func (s *Store) findEntry(kind keyKind, digest signing.Digest) (uint64, error) {
 func (s *Store) readKeyedRecord(key keyKind, kind recordKind, digest signing.Digest) ([]byte, error) {
 	return runRead(s, func() ([]byte, error) {
 		s.mutex.Lock()
-		recent, isRecent := s.recentShards.findLocation(digest)
+		recent, isRecent := s.recentRecords.findLocation(digest)
 		s.mutex.Unlock()
 		if isRecent {
 			if content, err := s.readContent(recent, kind, digest); err == nil {
@@ -99,7 +131,7 @@ func (s *Store) readBlock(height uint64) (*pb.Block, error) {
 	if finalizedHeight, _ := s.getProgress(); height == 0 || height > finalizedHeight {
 		return nil, fmt.Errorf("%w: block %d, finalized height is %d", ErrNotFound, height, finalizedHeight)
 	}
-	payload, err := s.readSlotRecord(makeSlotID(blockTable, height), kindBlock)
+	payload, err := s.readSlotRecord(blockTable, height, kindBlock)
 	var block *pb.Block
 	if err == nil {
 		_, block, err = decodeBlock(payload)
@@ -126,9 +158,16 @@ func (s *Store) readEntries(first, maxCount uint64, maxBytes int) ([][]byte, err
 	if first >= logSize && maxCount > 0 {
 		return nil, fmt.Errorf("%w: entry %d, log size is %d", ErrNotFound, first, logSize)
 	}
-	var entries [][]byte
-	for index := first; index < logSize && index-first < maxCount; index++ {
-		encoded, err := s.readEntry(index)
+	var entries, batch [][]byte
+	for index, end := first, first+min(maxCount, logSize-first); index < end; index, batch = index+1, batch[1:] {
+		if len(batch) == 0 {
+			batch = s.readEntryBatch(index, min(end, index+maxBatchEntries), maxBytes)
+		}
+		var err error
+		encoded := batch[0]
+		if encoded == nil {
+			encoded, err = s.readEntry(index)
+		}
 		if index == first && err != nil {
 			return nil, err
 		}
@@ -140,9 +179,30 @@ func (s *Store) readEntries(first, maxCount uint64, maxBytes int) ([][]byte, err
 	return entries, nil
 }
 
+// readEntryBatch reads the entries from first until end, or until they exceed maxBytes, with few system calls.
+// It returns at least one element, and nil for each entry that is left to readEntry.
+func (s *Store) readEntryBatch(first, end uint64, maxBytes int) [][]byte {
+	targets := make([]location, 0, end-first)
+	slots, _ := s.readSlots(entryTable, first, end)
+	for index := first; index < end && (index == first || maxBytes >= 0); index++ {
+		var target location
+		if value := slots.getValue(index); value != nil {
+			target = decodeLocation(value)
+		}
+		targets, maxBytes = append(targets, target), maxBytes-int(target.length)
+	}
+	entries := s.log.readPayloads(targets, kindEntry)
+	for offset, payload := range entries {
+		if entries[offset] = nil; len(payload) >= entryKeyBytes && binary.BigEndian.Uint64(payload) == first+uint64(offset) {
+			entries[offset] = payload[entryKeyBytes:]
+		}
+	}
+	return entries
+}
+
 // readEntry returns the entry at index, which is below the log size.
 func (s *Store) readEntry(index uint64) ([]byte, error) {
-	payload, err := s.readSlotRecord(makeSlotID(entryTable, index), kindEntry)
+	payload, err := s.readSlotRecord(entryTable, index, kindEntry)
 	if err == nil {
 		payload, err = cutKey(payload, binary.BigEndian.AppendUint64(nil, index))
 	}
@@ -152,22 +212,12 @@ func (s *Store) readEntry(index uint64) ([]byte, error) {
 	return payload, nil
 }
 
-func (s *Store) readSlotRecord(id slotID, kind recordKind) ([]byte, error) {
-	value, err := s.readSlot(id)
+func (s *Store) readSlotRecord(table tableID, number uint64, kind recordKind) ([]byte, error) {
+	value, err := s.readSlot(table, number)
 	if err != nil {
 		return nil, err
 	}
-	return s.log.readPayload(decodeLocation(value[:]), kind)
-}
-
-func (s *Store) readSlot(id slotID) (slotValue, error) {
-	s.mutex.Lock()
-	value, isBuffered := s.slots.values[id]
-	s.mutex.Unlock()
-	if isBuffered {
-		return value, nil
-	}
-	return s.tables[id.getTable()].readSlot(id)
+	return s.log.readPayload(decodeLocation(value), kind)
 }
 
 // cutKey returns the payload of a record without the key that it must begin with.

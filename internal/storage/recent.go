@@ -6,23 +6,23 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// recentShardCount is half a minute of peak load, which covers slow judges and the archive's wait for a seal.
-const recentShardCount = 1 << 16
+// recentRecordCount is half a minute of peak load, which covers slow judges and the archive's wait for a seal.
+const recentRecordCount = 1 << 16
 
-// recentShards locates between one and two times recentShardCount of the latest shards. The archive reads each shard
-// once, and an index lookup would cost it more than all its other work. The zero value is empty.
-type recentShards struct{ current, previous map[uint64]location }
+// recentRecords locates between one and two times recentRecordCount of the latest shards and rationales. The archive reads
+// each once, and an index lookup would cost it more than all its other work. The zero value is empty.
+type recentRecords struct{ current, previous map[uint64]location }
 
-func (r *recentShards) putLocation(root signing.Digest, target location) {
-	if r.current == nil || len(r.current) >= recentShardCount {
+func (r *recentRecords) putLocation(digest signing.Digest, target location) {
+	if r.current == nil || len(r.current) >= recentRecordCount {
 		r.current, r.previous = map[uint64]location{}, r.current
 	}
-	r.current[binary.BigEndian.Uint64(root[:])] = target
+	r.current[binary.BigEndian.Uint64(digest[:])] = target
 }
 
-// findLocation may return the location of another root with the same prefix.
-func (r *recentShards) findLocation(root signing.Digest) (location, bool) {
-	prefix := binary.BigEndian.Uint64(root[:])
+// findLocation may return the location of another digest with the same prefix.
+func (r *recentRecords) findLocation(digest signing.Digest) (location, bool) {
+	prefix := binary.BigEndian.Uint64(digest[:])
 	if target, isFound := r.current[prefix]; isFound {
 		return target, true
 	}

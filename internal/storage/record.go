@@ -51,6 +51,8 @@ type location struct {
 
 const locationBytes = 12
 
+func (l location) getEnd() address { return l.address + address(l.length) }
+
 func (l location) encode() (encoded [locationBytes]byte) {
 	binary.BigEndian.PutUint64(encoded[:], uint64(l.address))
 	binary.BigEndian.PutUint32(encoded[8:], l.length)

@@ -25,7 +25,7 @@ func (s *Store) RepairEntries(entryRange *pb.EntryRange, logSize uint64) error {
 			s.putEntry(index, &entries[index-first])
 		}
 		for _, node := range nodes {
-			s.putSlot(node.key, node.value[:])
+			s.putNode(node.id, node.hash)
 		}
 		s.entryGaps.removeRange(first, end)
 		s.mutex.Unlock()
@@ -33,9 +33,14 @@ func (s *Store) RepairEntries(entryRange *pb.EntryRange, logSize uint64) error {
 	})
 }
 
+type treeNode struct {
+	id   compact.NodeID
+	hash []byte
+}
+
 // expandEntryRange decodes the entries and returns all tree nodes that the range contains or implies.
 // Those outside the entries let the store prove them while their neighbours are still missing.
-func expandEntryRange(entryRange *pb.EntryRange, logSize uint64) ([]Entry, []update[slotID, slotValue], error) {
+func expandEntryRange(entryRange *pb.EntryRange, logSize uint64) ([]Entry, []treeNode, error) {
 	first := entryRange.GetFirstIndex()
 	tree, err := newTree(first, entryRange.GetLeftHashes())
 	if err != nil {
@@ -45,9 +50,9 @@ func expandEntryRange(entryRange *pb.EntryRange, logSize uint64) ([]Entry, []upd
 	if err != nil {
 		return nil, nil, fmt.Errorf("right_hashes: %w", err)
 	}
-	var nodes []update[slotID, slotValue]
+	var nodes []treeNode
 	addNode := func(node compact.NodeID, hash []byte) {
-		nodes = append(nodes, update[slotID, slotValue]{getNodeSlot(node), slotValue(hash)})
+		nodes = append(nodes, treeNode{node, hash})
 	}
 	visitRangeNodes(tree, addNode)
 	visitRangeNodes(right, addNode)
@@ -56,7 +61,7 @@ func expandEntryRange(entryRange *pb.EntryRange, logSize uint64) ([]Entry, []upd
 		if entries[i], err = decodeEntry(encoded); err != nil {
 			return nil, nil, err
 		}
-		if err := tree.Append(hashLeaf(encoded), addNode); err != nil {
+		if err := tree.Append(entries[i].LeafHash, addNode); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -70,7 +75,7 @@ func decodeEntry(encoded []byte) (Entry, error) {
 		return Entry{}, fmt.Errorf("decode entry: %w", err)
 	}
 	id, keyID := signing.IdentifyEntry(decoded)
-	return Entry{encoded, id, keyID}, nil
+	return Entry{encoded, hashLeaf(encoded), id, keyID}, nil
 }
 
 // RepairBlocks stores finalized blocks that the caller has verified, in any order, and removes them

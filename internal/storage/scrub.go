@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/transparency-dev/merkle/compact"
@@ -28,7 +29,7 @@ func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	next, floor := cursor, s.GetFloor()
 	err := s.runWrite(func() error {
 		var entryErr, blockErr error
-		next.Index, entryErr = scrubRange(max(cursor.Index, floor.Index), logSize, scrubEntryCount, s.scrubEntry)
+		next.Index, entryErr = s.scrubEntries(max(cursor.Index, floor.Index), logSize)
 		next.Height, blockErr = scrubRange(max(cursor.Height, floor.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
 		return errors.Join(entryErr, blockErr, s.reindexSegment())
 	})
@@ -45,6 +46,31 @@ func scrubRange(first, end, maxCount uint64, scrub func(uint64) error) (next uin
 		}
 	}
 	return 0, nil
+}
+
+// scrubEntries reads entries and tree nodes in bulk, and passes only those in a gap or with a fault to scrubEntry.
+func (s *Store) scrubEntries(first, logSize uint64) (next uint64, err error) {
+	if first >= logSize {
+		return 0, nil
+	}
+	getLeafSlot := func(index uint64) uint64 { return getNodeSlot(compact.NewNodeID(0, index)) }
+	end := min(first+scrubEntryCount, logSize)
+	entries := s.readEntryBatch(first, end, math.MaxInt)
+	nodes, _ := s.readSlots(nodeTable, getLeafSlot(first), getLeafSlot(end))
+	s.mutex.Lock()
+	gaps := s.entryGaps.cloneBelow(end)
+	s.mutex.Unlock()
+	return scrubRange(first, logSize, scrubEntryCount, func(index uint64) error {
+		encoded, leafSlot := entries[index-first], getLeafSlot(index)
+		isIntact := encoded != nil && !gaps.containsValue(index) && bytes.Equal(nodes.getValue(leafSlot), hashLeaf(encoded))
+		for slot := leafSlot + 1; slot < getLeafSlot(index+1); slot++ {
+			isIntact = isIntact && nodes.getValue(slot) != nil
+		}
+		if isIntact {
+			return nil
+		}
+		return s.scrubEntry(index)
+	})
 }
 
 // scrubEntry verifies an entry and the tree nodes that it completes.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -22,18 +23,8 @@ const (
 
 var (
 	tableNames      = [tableCount]string{"entries", "blocks", "tree"}
-	tableValueBytes = [tableCount]int{locationBytes, locationBytes, len(slotValue{})}
+	tableValueBytes = [tableCount]int{locationBytes, locationBytes, sha256.Size}
 )
-
-// slotID holds a table in its two lowest bits and a slot number in the others.
-type slotID uint64
-
-func makeSlotID(table tableID, number uint64) slotID { return slotID(number<<2) | slotID(table) }
-func (id slotID) getTable() tableID                  { return tableID(id & 3) }
-func (id slotID) getNumber() uint64                  { return uint64(id >> 2) }
-
-// slotValue is a Merkle hash, or a location followed by zeros.
-type slotValue [32]byte
 
 // slotTable is an array of fixed-width slots, each a value and its checksum, in sparse files.
 // A slot that was never written fails its checksum.
@@ -41,62 +32,107 @@ type slotTable struct {
 	id        tableID
 	directory directory
 	files     *fileCache
-	// unsyncedFiles is guarded by Store.flushMutex.
+	// unsyncedFiles is guarded by Store.flushMutex, and buffer by Store.mutex.
 	unsyncedFiles map[uint64]struct{}
+	buffer        slotBuffer
 }
 
-func (t *slotTable) getSlotBytes() int { return tableValueBytes[t.id] + checksumBytes }
+func (t *slotTable) getSlotBytes() uint64 { return uint64(tableValueBytes[t.id] + checksumBytes) }
 
-func (t *slotTable) getOffset(number uint64) int64 {
-	return int64(number%slotsPerFile) * int64(t.getSlotBytes())
+// locateOffset returns the file and the offset in it of a byte of the table.
+func (t *slotTable) locateOffset(offset uint64) (fileNumber uint64, fileOffset int64) {
+	fileBytes := slotsPerFile * t.getSlotBytes()
+	return offset / fileBytes, int64(offset % fileBytes)
 }
 
-func (t *slotTable) readSlot(id slotID) (value slotValue, err error) {
-	data := make([]byte, t.getSlotBytes())
-	number := id.getNumber()
-	if err := t.files.readAt(fileID{t.directory.path, number / slotsPerFile}, data, t.getOffset(number)); err != nil {
-		return value, err
+func (t *slotTable) computeChecksum(number uint64, value []byte) uint32 {
+	return computeChecksum(number<<2|uint64(t.id), value)
+}
+
+// putSlot queues a slot. The caller holds s.mutex.
+func (s *Store) putSlot(id tableID, number uint64, value []byte) {
+	table := &s.tables[id]
+	buffer, slotBytes := &table.buffer, table.getSlotBytes()
+	if len(buffer.runs) == 0 || buffer.runs[len(buffer.runs)-1].getEnd() != number*slotBytes || number%slotsPerFile == 0 {
+		buffer.runs = append(buffer.runs, slotRun{offset: number * slotBytes})
 	}
-	valueBytes := tableValueBytes[t.id]
-	copy(value[:], data[:valueBytes])
-	if value == (slotValue{}) || binary.BigEndian.Uint32(data[valueBytes:]) != computeChecksum(uint64(id), data[:valueBytes]) {
-		return slotValue{}, fmt.Errorf("%w: slot %d of table %s", ErrCorrupt, number, tableNames[t.id])
-	}
-	return value, nil
+	run := &buffer.runs[len(buffer.runs)-1]
+	run.data = append(run.data, value...)
+	stored := run.data[len(run.data)-len(value):] // Unlike value, it is on the heap already.
+	run.data = binary.BigEndian.AppendUint32(run.data, table.computeChecksum(number, stored))
+	buffer.queuedBytes += int(slotBytes)
+	s.storedBytes += slotBytes
 }
 
-// writeSlots writes this table's share of updates in order, with one write per run of adjacent slots.
-func (t *slotTable) writeSlots(updates []update[slotID, slotValue]) error {
-	var run []byte
-	var first, next uint64
-	for _, pending := range updates {
-		if pending.key.getTable() != t.id {
-			continue
-		}
-		number := pending.key.getNumber()
-		if number != next || number%slotsPerFile == 0 {
-			if err := t.writeRun(first, run); err != nil {
-				return err
-			}
-			first, run = number, run[:0]
-		}
-		offset := len(run)
-		run = append(run, pending.value[:tableValueBytes[t.id]]...)
-		run = binary.BigEndian.AppendUint32(run, computeChecksum(uint64(pending.key), run[offset:]))
-		next = number + 1
-	}
-	return t.writeRun(first, run)
+// slotRange holds the unverified slots from number first on.
+type slotRange struct {
+	table *slotTable
+	first uint64
+	data  []byte
 }
 
-func (t *slotTable) writeRun(first uint64, run []byte) error {
-	if len(run) == 0 {
+// readSlots reads the slots from first to end with at most one system call. After an error, and beyond the file of
+// slot first, some or all of them are invalid.
+func (s *Store) readSlots(id tableID, first, end uint64) (slots slotRange, err error) {
+	table := &s.tables[id]
+	offset, endOffset := first*table.getSlotBytes(), end*table.getSlotBytes()
+	s.mutex.Lock()
+	runs := table.buffer.listOverlapping(offset, endOffset)
+	s.mutex.Unlock()
+	data := make([]byte, endOffset-offset)
+	if !slices.ContainsFunc(runs, func(run slotRun) bool { return run.offset <= offset && endOffset <= run.getEnd() }) {
+		fileNumber, fileOffset := table.locateOffset(offset)
+		err = table.files.readAt(fileID{table.directory.path, fileNumber}, data, fileOffset)
+	}
+	for _, run := range runs {
+		start := max(offset, run.offset)
+		copy(data[start-offset:], run.data[start-run.offset:])
+	}
+	return slotRange{table, first, data}, err
+}
+
+// getValue returns the value of a slot in the range, or nil if the slot is invalid.
+func (r slotRange) getValue(number uint64) []byte {
+	slot, valueBytes := r.data[(number-r.first)*r.table.getSlotBytes():], tableValueBytes[r.table.id]
+	value := slot[:valueBytes:valueBytes]
+	isZero := !slices.ContainsFunc(value, func(element byte) bool { return element != 0 })
+	if isZero || binary.BigEndian.Uint32(slot[valueBytes:]) != r.table.computeChecksum(number, value) {
 		return nil
 	}
-	t.unsyncedFiles[first/slotsPerFile] = struct{}{}
-	return t.directory.updateFile(formatFileNumber(first/slotsPerFile), func(file vfs.File) error {
-		_, err := file.WriteAt(run, t.getOffset(first))
-		return err
-	})
+	return value
+}
+
+func (s *Store) readSlot(id tableID, number uint64) ([]byte, error) {
+	slots, err := s.readSlots(id, number, number+1)
+	if err != nil {
+		return nil, err
+	}
+	if value := slots.getValue(number); value != nil {
+		return value, nil
+	}
+	return nil, fmt.Errorf("%w: slot %d of table %s", ErrCorrupt, number, tableNames[id])
+}
+
+// flushSlots writes the writable slots of a table. The caller holds s.flushMutex.
+func (s *Store) flushSlots(table *slotTable) error {
+	s.mutex.Lock()
+	runs := table.buffer.listWritable()
+	s.mutex.Unlock()
+	for _, run := range runs {
+		fileNumber, fileOffset := table.locateOffset(run.offset)
+		table.unsyncedFiles[fileNumber] = struct{}{}
+		err := table.directory.updateFile(formatFileNumber(fileNumber), func(file vfs.File) error {
+			_, err := file.WriteAt(run.data, fileOffset)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("write table %s: %w", tableNames[table.id], err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	table.buffer.markWritten(runs)
+	return nil
 }
 
 func (t *slotTable) sync() error {

@@ -83,7 +83,10 @@ func (s *Store) captureManifest(height, logSize uint64) (*manifest, error) {
 }
 
 func (s *Store) syncDerived() error {
-	if err := s.writeBuffered(); err != nil {
+	if err := s.syncLog(); err != nil {
+		return err
+	}
+	if err := s.flushDerived(1); err != nil {
 		return err
 	}
 	s.flushMutex.Lock()
@@ -93,5 +96,5 @@ func (s *Store) syncDerived() error {
 			return fmt.Errorf("sync table %s: %w", tableNames[i], err)
 		}
 	}
-	return s.index.sync()
+	return nil
 }

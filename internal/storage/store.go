@@ -25,8 +25,8 @@ var (
 	ErrClosed = errors.New("storage is closed")
 )
 
-// cachedSlotCount is the number of written slots that stay in memory: three per entry.
-const cachedSlotCount = 3 * 2048
+// maxBufferedKeys bounds the key buffer between snapshots. It exceeds the keys of one snapshot interval.
+const maxBufferedKeys = 1 << 17
 
 // storedBlock describes a block above the latest snapshot.
 type storedBlock struct {
@@ -64,9 +64,8 @@ type Store struct {
 	frontiers         map[uint64][][]byte // by log size, for each size since the latest snapshot
 	blocks            map[signing.Digest]storedBlock
 	safety            []byte // the latest encoded pb.SafetyState; nil if there is none
-	slots             writeBuffer[slotID, slotValue]
-	keys              writeBuffer[indexKey, indexValue]
-	recentShards      recentShards
+	keys              keyBuffer
+	recentRecords     recentRecords
 	keyScratch        indexKey
 	entryGaps         gapSet
 	blockGaps         gapSet
@@ -123,50 +122,50 @@ func (s *Store) syncLog() error {
 	defer s.syncMutex.Unlock()
 	return s.runSticky(func() error {
 		s.mutex.Lock()
-		slotCount, keyCount := s.slots.countQueued(), s.keys.countQueued()
+		var slotBytes [tableCount]int
+		for i := range s.tables {
+			slotBytes[i] = s.tables[i].buffer.queuedBytes
+		}
+		keyCount := s.keys.countQueued()
 		s.mutex.Unlock()
 		if err := s.log.sync(); err != nil {
 			return err
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.slots.writableCount, s.keys.writableCount = slotCount, keyCount
+		for i := range s.tables {
+			s.tables[i].buffer.writableBytes = slotBytes[i]
+		}
+		s.keys.writableCount = keyCount
 		return nil
 	})
 }
 
-// Flush writes the derived data of all synced records without fsync, and frees its buffers.
-func (s *Store) Flush() error { return s.runWrite(s.flushDerived) }
+// Flush writes the slots of all synced records without fsync. Their keys wait for the next snapshot unless they are many.
+func (s *Store) Flush() error {
+	return s.runWrite(func() error { return s.flushDerived(maxBufferedKeys) })
+}
 
-func (s *Store) flushDerived() error {
+// flushDerived writes the writable slots, and the writable keys if there are at least minKeyCount.
+func (s *Store) flushDerived(minKeyCount int) error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	return s.runSticky(func() error {
-		s.mutex.Lock()
-		slots, keys := s.slots.listWritable(), s.keys.listWritable()
-		s.mutex.Unlock()
 		for i := range s.tables {
-			if err := s.tables[i].writeSlots(slots); err != nil {
-				return fmt.Errorf("write table %s: %w", tableNames[i], err)
+			if err := s.flushSlots(&s.tables[i]); err != nil {
+				return err
 			}
 		}
-		if err := s.index.writeValues(keys); err != nil {
-			return fmt.Errorf("write index: %w", err)
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.slots.markWritten(len(slots), cachedSlotCount)
-		s.keys.markWritten(len(keys), 0)
-		return nil
+		return s.flushKeys(minKeyCount)
 	})
 }
 
-// writeBuffered empties the log buffer and the buffers of derived data.
+// writeBuffered syncs the log and then flushes.
 func (s *Store) writeBuffered() error {
 	if err := s.syncLog(); err != nil {
 		return err
 	}
-	return s.flushDerived()
+	return s.flushDerived(maxBufferedKeys)
 }
 
 // GetStoredBytes returns the bytes ever written to the log, the slots and the index pairs, without

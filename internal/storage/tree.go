@@ -37,13 +37,15 @@ func getLastLeaf(node compact.NodeID) uint64 {
 }
 
 // getNodeSlot numbers nodes in post-order, the order in which appends complete them.
-func getNodeSlot(node compact.NodeID) slotID {
+func getNodeSlot(node compact.NodeID) uint64 {
 	leaf := getLastLeaf(node)
-	return makeSlotID(nodeTable, 2*leaf-uint64(bits.OnesCount64(leaf))+uint64(node.Level))
+	return 2*leaf - uint64(bits.OnesCount64(leaf)) + uint64(node.Level)
 }
 
 // putNode queues a node. The caller holds s.mutex.
-func (s *Store) putNode(node compact.NodeID, hash []byte) { s.putSlot(getNodeSlot(node), hash) }
+func (s *Store) putNode(node compact.NodeID, hash []byte) {
+	s.putSlot(nodeTable, getNodeSlot(node), hash)
+}
 
 // visitRangeNodes visits the subtree roots of a compact range.
 func visitRangeNodes(subtrees *compact.Range, visit compact.VisitFn) {
@@ -53,11 +55,10 @@ func visitRangeNodes(subtrees *compact.Range, visit compact.VisitFn) {
 }
 
 func (s *Store) readNodes(nodes []compact.NodeID) ([][]byte, error) {
-	values, hashes := make([]slotValue, len(nodes)), make([][]byte, len(nodes))
+	hashes := make([][]byte, len(nodes))
 	for i, node := range nodes {
 		var err error
-		if values[i], err = s.readSlot(getNodeSlot(node)); err == nil {
-			hashes[i] = values[i][:]
+		if hashes[i], err = s.readSlot(nodeTable, getNodeSlot(node)); err == nil {
 			continue
 		}
 		s.mutex.Lock()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,9 @@ const (
 	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
 	// fdatasync (journal/storage.md). Each restart leaves up to one step unused.
 	preallocationBytes = 4 << 20
+	// One read covers at most maxCombinedBytes. Copying maxSkippedBytes between two records costs as much as a system call.
+	maxCombinedBytes = 64 << 10
+	maxSkippedBytes  = 4 << 10
 )
 
 // chunk is a run of records within one segment that is not yet durable.
@@ -49,6 +53,16 @@ func (w *writeAheadLog) getEnd() address {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.current.start + address(len(w.current.data))
+}
+
+// getDurableEnd returns the address of the first record that is not yet durable.
+func (w *writeAheadLog) getDurableEnd() address {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.sealed) > 0 {
+		return w.sealed[0].start
+	}
+	return w.current.start
 }
 
 // appendRecord buffers a record whose payload appendPayload appends to its argument.
@@ -166,6 +180,45 @@ func (w *writeAheadLog) readPayload(target location, kind recordKind) ([]byte, e
 			ErrCorrupt, target.address.getSegment(), target.address.getOffset())
 	}
 	return decoded.payload, nil
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([maxCombinedBytes]byte) }}
+
+// readPayloads reads records that lie close together with one system call. Its result is nil for each record that is
+// large, not yet durable or unreadable, and for a zero location; the caller passes those to readPayload.
+func (w *writeAheadLog) readPayloads(targets []location, kind recordKind) [][]byte {
+	durableEnd := w.getDurableEnd()
+	order, totalBytes := make([]int, 0, len(targets)), 0
+	for position, target := range targets {
+		if target.length > 0 && target.length <= maxCombinedBytes && target.address < durableEnd {
+			order, totalBytes = append(order, position), totalBytes+int(target.length)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(targets[a].address, targets[b].address) })
+	buffer := readBuffers.Get().(*[maxCombinedBytes]byte)
+	defer readBuffers.Put(buffer)
+	payloads, joined := make([][]byte, len(targets)), make([]byte, 0, totalBytes)
+	for len(order) > 0 {
+		start, end, count := targets[order[0]].address, targets[order[0]].getEnd(), 1
+		for ; count < len(order); count++ {
+			next := targets[order[count]]
+			if next.address > end+maxSkippedBytes || next.getEnd() > start+maxCombinedBytes {
+				break
+			}
+			end = max(end, next.getEnd())
+		}
+		if w.files.readAt(fileID{w.directory.path, uint64(start.getSegment())}, buffer[:end-start], start.getOffset()) == nil {
+			for _, position := range order[:count] {
+				target := targets[position]
+				if decoded, isValid := w.marker.decodeRecord(buffer[target.address-start:target.getEnd()-start], target.address); isValid && decoded.kind == kind {
+					joined = append(joined, decoded.payload...)
+					payloads[position] = slices.Clip(joined[len(joined)-len(decoded.payload):])
+				}
+			}
+		}
+		order = order[count:]
+	}
+	return payloads
 }
 
 // copyBuffered fills data from address start and reports true if that address is not yet durable.

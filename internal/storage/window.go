@@ -193,7 +193,7 @@ func (s *Store) removeDerived(end Position, firstPartition uint32) error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	firstSlots := [tableCount]uint64{
-		entryTable: end.Index, blockTable: end.Height, nodeTable: getNodeSlot(compact.NewNodeID(0, end.Index)).getNumber(),
+		entryTable: end.Index, blockTable: end.Height, nodeTable: getNodeSlot(compact.NewNodeID(0, end.Index)),
 	}
 	for id, firstSlot := range firstSlots {
 		numbers, err := s.tables[id].directory.listFilesBelow(firstSlot / slotsPerFile)

@@ -83,7 +83,7 @@ func TestEvictionBoundsTheDirectory(t *testing.T) {
 			}
 			treePath, evictedSize := testDirectory+"/tree/"+formatFileNumber(0), store.window.Evicted.End.Index
 			tree := readFile(t, crashed, treePath)
-			clear(tree[:store.tables[nodeTable].getOffset(2*evictedSize-16)])
+			clear(tree[:store.tables[nodeTable].getSlotBytes()*(2*evictedSize-16)])
 			writeFile(t, crashed, treePath, tree)
 			h.checkSuffix(t, store, windowTestHeight-8)
 			_, entryErr := store.GetEntries(0, 1, 0)

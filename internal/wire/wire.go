@@ -1,5 +1,5 @@
-// Package wire bounds the memory of decoding an untrusted protobuf message, in which a two-byte field can
-// become a struct of a hundred bytes.
+// Package wire reads the protobuf wire format. It bounds the memory of decoding an untrusted message, in which a
+// two-byte field can become a struct of a hundred bytes, and reads single fields of a trusted one.
 package wire
 
 import (
