@@ -72,7 +72,7 @@ func decodeRationaleDigests(config *Config, block *pb.Block) (digests []signing.
 func appendRationaleDigests(digests []signing.Digest, reader *ballot.Reader, body *pb.Ballot) []signing.Digest {
 	records, _ := reader.Read(body.GetStatements())
 	for index := range records {
-		if digest := reader.GetRationaleDigest(&records[index]); digest != nil {
+		if digest := reader.GetRationaleDigest(&records[index]); len(digest) == sha256.Size {
 			digests = append(digests, signing.Digest(digest))
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -147,6 +150,34 @@ func TestLossOfDisksAndObjectStores(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// TestSealedEvidenceIsRetrievableDuringReplay asks a node that has kept its floor but has lost the catalog with its snapshots.
+func TestSealedEvidenceIsRetrievableDuringReplay(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.startSteadyLoad(archiveLoadInterval)
+		s.runUntilEvicted(s.nodes)
+		s.runFor(10 * time.Second) // Until then, the log files may still have the first shards.
+		n, first := s.nodes[0], s.checker.entries[0]
+		n.kill()
+		for _, name := range listFiles(n.disk.files, dataDirectory) {
+			if strings.Contains(name, "/snapshots/part-") {
+				n.invertBits(name, 1)
+			}
+		}
+		n.start()
+		if floor, status := n.process.store.GetFloor(), n.getArchiveStatus(); floor.Index == 0 || status.GetSealedSegments() > 0 {
+			s.failf("%v has the floor %v and the status {%v}, expected a floor without a catalog", n, floor, status)
+		}
+		result := errors.New("the retrieval has not ended")
+		n.process.replica.RetrieveBundle(first.Entry, func(restored *bundle.Bundle, err error) {
+			if result = nil; err != nil || !proto.Equal(restored.GetEvidence(), s.requestsByID[first.ProposalID].source.Bundle.GetEvidence()) {
+				s.failf("the evidence of entry 0 is lost or wrong at %v: %v", n, err)
+			}
+		})
+		s.runUntil(repairTimeout, pollInterval, func() error { return result })
 	})
 }
 
