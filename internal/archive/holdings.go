@@ -54,6 +54,13 @@ func (h *holdings) addReport(validator int, message *pb.Holdings) {
 	h.reports[validator] = added
 }
 
+// HandleDisconnect discards a peer's report, because the peer may return without its data.
+func (s *Service) HandleDisconnect(peer int) {
+	if peer >= 0 && peer < len(s.holdings.reports) {
+		s.holdings.reports[peer] = report{}
+	}
+}
+
 // getLeastRedundancy returns nil until every running validator has had time to report.
 func (h *holdings) getLeastRedundancy() *int32 {
 	now := h.config.Scheduler.GetElapsed()

@@ -13,10 +13,13 @@ import (
 const (
 	// maxBlocksPerTick bounds the fetched blocks that one Tick verifies and executes.
 	maxBlocksPerTick = 4
+	// batchPause separates two such batches. Without it, the host would handle few other events until the replica has
+	// caught up, and under load the responses to its own requests would time out in its queues.
+	batchPause = time.Millisecond
 	// snapshotLagIntervals is the lag, in snapshot intervals, at which a snapshot is preferred to executing blocks.
 	snapshotLagIntervals = 2
-	// snapshotLagEntries is the same lag in entries, whose execution takes most of the time under load.
-	snapshotLagEntries = 1 << 16
+	// snapshotLagEntries is the same for the entries that the snapshot skips, whose execution takes most of the time under load.
+	snapshotLagEntries = 1 << 13
 	// snapshotRequestCount is the number of consecutive unsuccessful requests after which any newer snapshot is preferred.
 	snapshotRequestCount = 16
 )
@@ -41,6 +44,9 @@ type fetcher struct {
 	// A fetched block extends it and a proposal ends it, so a replica that the leader omits keeps polling.
 	pollUntil  time.Duration
 	snapshotAt time.Duration
+	// hasStoredBatch is set from a full batch until the next Tick, which then sets resumeAt: only its time shows when the batch ended.
+	hasStoredBatch bool
+	resumeAt       time.Duration
 }
 
 type fetchedBlock struct {
@@ -86,14 +92,17 @@ func (c *Core) isFetchQueueFull() bool {
 }
 
 func (c *Core) requestSnapshot() {
-	snapshotHeight, finalizedHeight := c.highest.certificate.GetHeader().GetCheckpoint().GetSnapshotHeight(), c.tree.root.getHeight()
+	certified := c.highest.certificate.GetHeader().GetCheckpoint()
+	snapshotHeight, finalizedHeight := certified.GetSnapshotHeight(), c.tree.root.getHeight()
 	if snapshotHeight <= finalizedHeight {
 		return
 	}
-	isFarBehind := snapshotHeight-finalizedHeight >= snapshotLagIntervals*c.config.SnapshotInterval ||
-		c.highest.certificate.GetHeader().GetCheckpoint().GetLogSize() >= c.executor.checkpoint.GetLogSize()+snapshotLagEntries
+	skippedBlocks := snapshotHeight - finalizedHeight
+	lagEntries := certified.GetLogSize() - min(c.executor.checkpoint.GetLogSize(), certified.GetLogSize())
+	entriesPerBlock := lagEntries / (max(certified.GetHeight(), snapshotHeight) - finalizedHeight)
+	isFarBehind := skippedBlocks >= snapshotLagIntervals*c.config.SnapshotInterval || skippedBlocks*entriesPerBlock >= snapshotLagEntries
 	if (isFarBehind || c.fetcher.unsuccessfulCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
-		c.host.RequestSnapshot(c.highest.certificate.GetHeader().GetCheckpoint())
+		c.host.RequestSnapshot(certified)
 	}
 }
 
@@ -188,13 +197,19 @@ func (c *Core) enqueueBlocks(peer int, response *pb.BlockResponse) bool {
 		f.queue = append(f.queue, fetchedBlock{peer: peer, block: block})
 	}
 	f.queue[len(f.queue)-1].certificate = response.GetCertificate()
+	if !c.isCaughtUp() {
+		c.host.PrefetchBlocks(blocks)
+	}
 	return true
 }
 
 // storeFetchedBlocks verifies and stores the first few blocks of the queue.
 func (c *Core) storeFetchedBlocks() {
 	f := &c.fetcher
-	if len(f.queue) == 0 {
+	if f.hasStoredBatch {
+		f.hasStoredBatch, f.resumeAt = false, c.now+batchPause
+	}
+	if len(f.queue) == 0 || !c.checkDeadline(f.resumeAt) {
 		return
 	}
 	tip := c.tree.tip
@@ -203,7 +218,7 @@ func (c *Core) storeFetchedBlocks() {
 		processedCount++
 	}
 	if processedCount == maxBlocksPerTick {
-		c.nextTick = c.now
+		f.hasStoredBatch, c.nextTick = true, c.now
 	}
 	if c.tree.tip != tip {
 		f.unsuccessfulCount = 0

@@ -44,6 +44,8 @@ type Host interface {
 	Certify(certificate *pb.QuorumCertificate)
 	// EnterTerm announces the initial term and each later one. Terms may be skipped.
 	EnterTerm(term uint64, leader int)
+	// PrefetchBlocks announces unverified blocks that a lagging replica expects to finalize next. The host may ignore it.
+	PrefetchBlocks(blocks []*pb.Block)
 	// RequestSnapshot asks the host to fetch the snapshot that the certified checkpoint names, and to call
 	// Core.InstallSnapshot. It is repeated while the snapshot is needed. Blocks may be finalized in the meantime.
 	RequestSnapshot(checkpoint *pb.Checkpoint)

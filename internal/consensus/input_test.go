@@ -97,11 +97,11 @@ func TestFetchStoresOnlyCertifiedBlocks(t *testing.T) {
 		t.Fatalf("stored %d uncertified blocks", len(r.stored))
 	}
 	answerRequest(wrapBlockResponse(nil, chain...))
-	if len(r.stored) != 2*maxBlocksPerTick {
-		t.Fatalf("stored %d blocks in two calls of Tick, expected %d", len(r.stored), 2*maxBlocksPerTick)
+	if len(r.stored) != maxBlocksPerTick {
+		t.Fatalf("stored %d blocks before the first pause, expected %d", len(r.stored), maxBlocksPerTick)
 	}
 	for range len(chain) {
-		r.core.Tick(r.now)
+		r.now = r.core.Tick(r.now)
 	}
 	if len(r.finalized) != 39 {
 		t.Errorf("finalized %d blocks, expected 39", len(r.finalized))

@@ -258,6 +258,8 @@ func (n *simulatedNode) EnterTerm(term uint64, leader int) {
 	}
 }
 
+func (n *simulatedNode) PrefetchBlocks([]*pb.Block) {}
+
 func (n *simulatedNode) RequestSnapshot(checkpoint *pb.Checkpoint) {
 	if n.isInstalling {
 		return

@@ -50,6 +50,8 @@ func (r *scriptedReplica) HasWork() bool                  { return true }
 func (r *scriptedReplica) BuildPayload() []byte           { return nil }
 func (r *scriptedReplica) EnterTerm(uint64, int)          {}
 func (r *scriptedReplica) RequestSnapshot(*pb.Checkpoint) {}
+
+func (r *scriptedReplica) PrefetchBlocks([]*pb.Block) {}
 func (r *scriptedReplica) Certify(certificate *pb.QuorumCertificate) {
 	r.certified = append(r.certified, certificate)
 }

@@ -81,6 +81,8 @@ func (c *chain) StoreBlock(id signing.Digest, block *pb.Block) {
 	c.undecoded = append(c.undecoded, storedBlock{id: id, block: block})
 }
 
+func (c *chain) PrefetchBlocks(blocks []*pb.Block) { c.prefetcher.addBlocks(blocks) }
+
 func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.config.Store.AppendSafety(state)
 	c.snapshots.runWhenDurable(func() {
@@ -138,7 +140,7 @@ func (c *chain) BuildPayload() []byte {
 func (c *chain) executeBlock(id signing.Digest, block *pb.Block) *execution {
 	executed := &execution{parent: c.getBase(), batch: c.decoded[id].batch}
 	if executed.batch == nil {
-		executed.batch = ledger.DecodeBatch(block.GetPayload())
+		executed.batch = c.prefetcher.takeBatch(block)
 	}
 	c.quotas.prepareBlock(c.ledger, block.GetHeader())
 	executed.result = c.ledger.Execute(block.GetHeader(), executed.batch)

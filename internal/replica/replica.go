@@ -65,6 +65,7 @@ type Replica struct {
 	ledger *ledger.Ledger
 
 	chain       *chain
+	prefetcher  *prefetcher
 	syncer      *syncer
 	pool        *ballotPool
 	outbox      *outbox
@@ -89,6 +90,7 @@ type Replica struct {
 func Start(config Config) (*Replica, error) {
 	r := &Replica{config: config}
 	r.chain = newChain(r)
+	r.prefetcher = &prefetcher{Replica: r}
 	r.syncer = &syncer{Replica: r}
 	r.pool = newBallotPool(config.Log.Committee.GetSize())
 	r.outbox = &outbox{Replica: r}
@@ -119,6 +121,7 @@ func Start(config Config) (*Replica, error) {
 		BlockInterval: r.getBlockInterval(), LeaderTimeout: r.getLeaderTimeout(),
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
 	}, r.chain, r.getBase())
+	r.prefetcher.addBlocks(config.Recovered.Blocks)
 	r.core.Restore(config.Recovered.Blocks, config.Recovered.Safety)
 	r.config.Recovered = nil
 	r.tickCore()
@@ -157,6 +160,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 // HandleDisconnect reports that the ordering connection to peer was lost.
 func (r *Replica) HandleDisconnect(peer int) {
 	r.outbox.setDisconnected(peer, true)
+	r.archiver.service.HandleDisconnect(peer)
 	r.core.HandleDisconnect(r.getElapsed(), peer)
 	r.tickCore()
 }
@@ -229,6 +233,7 @@ func (r *Replica) runMaintenance() {
 	r.outbox.checkTimeouts()
 	r.watcher.checkTimeouts()
 	r.syncer.flushDerivedData()
+	r.prefetcher.dropIfCaughtUp()
 	r.history.advance()
 	r.shardRepair.advance()
 	r.archiver.advance()
