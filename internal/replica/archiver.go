@@ -139,8 +139,9 @@ func (a *archiver) checkWindow() error {
 
 // RetrieveBundle restores the evidence of a decision from the shards in either tier, and runs done on the loop.
 func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	// A replica that lost its snapshots keeps its floor, and regains the catalog only as it catches up.
-	if index := entry.GetIndex(); index < r.config.Store.GetFloor().Index && index >= r.archiver.getSealedSize() {
+	// A replica that lost its snapshots, with or without its floor, regains the catalog only as it catches up.
+	index := entry.GetIndex()
+	if index >= r.archiver.getSealedSize() && (index < r.config.Store.GetFloor().Index || r.GetView() == nil) {
 		r.config.Scheduler.RunAfter(maintenanceInterval, func() { r.RetrieveBundle(entry, done) })
 		return
 	}
