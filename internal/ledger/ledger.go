@@ -136,7 +136,7 @@ func New(log *genesis.Log) *Ledger {
 	return l
 }
 
-// Execute applies the finalized block at the next height, whose payload decodes to batch.
+// Execute applies the block at the next height, whose payload decodes to batch.
 // It verifies the batch's signatures unless the caller has done so.
 func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	if expected := l.checkpoint.GetHeight() + 1; header.GetHeight() != expected {
