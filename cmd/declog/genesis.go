@@ -33,12 +33,12 @@ func newGenesisCommand(app *application) *cobra.Command {
 		Long: `Each validator's host writes its MEMBER.json with 'declog keygen' and 'declog member prepare', without --genesis.
 KEY is a public key as keygen prints it. No private key leaves its host. The log escalates everything until it is calibrated.`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, memberPaths []string) error {
+		RunE: func(command *cobra.Command, memberPaths []string) (err error) {
 			if err := checkValidatorCount("MEMBER.json", len(memberPaths)); err != nil {
 				return err
 			}
-			if !command.Flags().Changed("byzantine") {
-				f.byzantineCount = uint32(genesis.GetDefaultByzantineCount(len(memberPaths)))
+			if f.byzantineCount, err = selectByzantineCount(command.Flags(), len(memberPaths)); err != nil {
+				return err
 			}
 			if !command.Flags().Changed("operator-threshold") {
 				f.operatorThreshold = uint32(len(f.operators)/2 + 1)
@@ -69,7 +69,7 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 	flags.StringArrayVar(&f.admins, "admin", nil, "`NAME=KEY` of a client with all roles; 'declog governance' registers the others")
 	flags.StringArrayVar(&f.attestors, "attestor", nil, "`NAME=KEY` of an attestor; the shipped policies need "+strings.Join(domains.ListAttestors(), ", "))
 	flags.StringArrayVar(&f.policyPaths, "policy", nil, "policy `FILE` of a domain; repeat it for each (default the shipped policies)")
-	flags.Uint32Var(&f.byzantineCount, "byzantine", 0, "number `f` of validators that may lie (default one in twelve)")
+	flags.Uint32("byzantine", 0, byzantineUsage)
 	for _, name := range []string{"output", "operator", "admin"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

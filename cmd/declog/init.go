@@ -28,7 +28,13 @@ func newInitCommand(app *application) *cobra.Command {
 				if options.Judges, err = devnet.ReadJudges(judgesPath); err != nil {
 					return err
 				}
-				options.LoadClientCount = 0
+				byzantineCount, err := selectByzantineCount(command.Flags(), len(options.Hosts))
+				if err != nil {
+					return err
+				}
+				options.ByzantineCount, options.LoadClientCount = &byzantineCount, 0
+			} else if command.Flags().Changed("byzantine") {
+				return newUsageError("--byzantine requires --judges")
 			}
 			deployment, err := devnet.Create(command.Context(), options)
 			if err != nil {
@@ -55,6 +61,7 @@ func newInitCommand(app *application) *cobra.Command {
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "host name or IP address of each validator; a repeated host gets the next ports")
 	flags.IntVar(&options.BasePort, "base-port", 7400, "peer port on each host; the API port is the next one")
 	flags.StringVar(&judgesPath, "judges", "", "TOML `FILE` with the lineage and agent of each validator, in the order of --hosts")
+	flags.Uint32("byzantine", 0, "with --judges, "+byzantineUsage)
 	command.MarkFlagsMutuallyExclusive("judges", "scenario")
 	command.MarkFlagsMutuallyExclusive("judges", "load-clients")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))

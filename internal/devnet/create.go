@@ -43,6 +43,8 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// Judges, if set, gives each validator an agent instead of the scenario. The log is then no simulation and has no profiles.
 	Judges []Judge
+	// ByzantineCount is f. nil means one validator in twelve.
+	ByzantineCount *uint32
 }
 
 // secrets holds the private keys of a new log.
@@ -123,7 +125,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	}
 	configuration := &pb.Configuration{
 		Validators:     validators,
-		ByzantineCount: uint32(genesis.GetDefaultByzantineCount(len(validators))),
+		ByzantineCount: *cmp.Or(options.ByzantineCount, new(uint32(genesis.GetDefaultByzantineCount(len(validators))))),
 		Policies:       domains.ListPolicies(),
 		Parameters:     genesis.NewDefaultParameters(),
 	}
