@@ -92,3 +92,18 @@ the server did not call it yet.
 
 The Merkle library concatenates sibling hashes without checking their lengths, so a byte can move from one proof hash to the next with the same root.
 The verifier checks every length.
+
+## A lineage that could not veto
+
+At N = 64 one of the 24 default budgets `r_l` was 8 of 8, because one of 30,000 valid cases drew a unanimous rejection and `epsilon/8` allows none.
+That lineage could reject a change unanimously and see it commit. Splitting `epsilon` is only a union bound, and calibration has the joint votes. It now lowers
+such a budget by one, if the valid cases that exceed any budget stay within `epsilon`. The 24 budgets became 5 to 7, with the same `q` and panels.
+At N = 8, 16 and 32, calibrated on 3,000 cases, nothing changed: unanimous wrong rejections are too frequent there, so a veto needs `--max-rejection-share`.
+Below 5 of 8 the `f` lying validators could escalate any proposal.
+
+Renewing a profile also used to undo the operators' stricter choices: it brought panels back, and a budget could be tightened only by editing genesis.
+
+## Choosing a panel size
+
+Calibration tried up to 12 sizes and took the first that met `delta` on the harmful cases, so the 95% confidence held for each size but not for the choice.
+It now tests them in a fixed order, from the largest, and stops at the first failure. The default panels are the same at N = 16, 32 and 64.

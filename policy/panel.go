@@ -48,8 +48,8 @@ func (r *Rule) NewPanel(members validatorset.Set, slack uint64) (*Panel, error) 
 		}
 		panel.Lineages = append(panel.Lineages, PanelLineage{
 			Members:          present,
-			RejectionBudget:  scaleBudget(budgets.GetRejectionBudget(), weight, lineage.Weight),
-			AbstentionBudget: scaleBudget(budgets.GetAbstentionBudget(), weight, lineage.Weight),
+			RejectionBudget:  ScaleBudget(budgets.GetRejectionBudget(), weight, lineage.Weight),
+			AbstentionBudget: ScaleBudget(budgets.GetAbstentionBudget(), weight, lineage.Weight),
 		})
 	}
 	lowest, _ := FindThresholdRange(panel.Weight, panel.ByzantineWeight, r.findFaultDomainWeight(members), 0)
@@ -62,8 +62,8 @@ func (r *Rule) NewPanel(members validatorset.Set, slack uint64) (*Panel, error) 
 	return panel, nil
 }
 
-// scaleBudget returns floor(budget * part / whole) for a budget of at most whole.
-func scaleBudget(budget, part, whole uint64) uint64 {
+// ScaleBudget returns floor(budget * part / whole) for a budget of at most whole.
+func ScaleBudget(budget, part, whole uint64) uint64 {
 	high, low := bits.Mul64(budget, part)
 	quotient, _ := bits.Div64(high, low, whole)
 	return quotient

@@ -21,6 +21,7 @@ type calibrateFlags struct {
 	*pflag.FlagSet
 	byzantineCount           uint16
 	delta, epsilon, maxShare float64
+	maxRejectionShare        float64
 	outageReserve            uint64
 	genesisPath, outputPath  string
 	validity                 time.Duration
@@ -47,6 +48,7 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` that a harmful proposal exceeds the wrong-endorsement budget")
 	flags.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` that a valid proposal exceeds the unusable-vote budget")
 	flags.Float64Var(&flags.maxShare, "max-lineage-share", 0, "largest `share` of the effective weight for one lineage (default 1.5/L for L lineages)")
+	flags.Float64Var(&flags.maxRejectionShare, "max-rejection-share", 1, "escalate if more than this `share` of any lineage's weight rejects, even within its measured budget")
 	flags.Uint64Var(&flags.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: largest lineage plus up to the 99.5th percentile of the rest)")
 	flags.BoolVar(&flags.hasNoPanels, "no-panels", false, noPanelsUsage)
 	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
@@ -72,6 +74,8 @@ func (f *calibrateFlags) validateValues() error {
 	switch {
 	case f.Changed("max-lineage-share") && !isFraction(f.maxShare, 1):
 		return newUsageError("--max-lineage-share is %g, expected a fraction above 0 and up to 1", f.maxShare)
+	case !isFraction(f.maxRejectionShare, 1):
+		return newUsageError("--max-rejection-share is %g, expected a fraction above 0 and up to 1", f.maxRejectionShare)
 	case f.outputPath != "" && (f.genesisPath == "" || f.Changed("byzantine")):
 		return newUsageError("--output requires --genesis, and takes f from there instead of --byzantine")
 	case f.validity <= 0:
@@ -111,6 +115,9 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 	options := calibration.Options{DeltaPPB: calibration.ConvertToPPB(flags.delta), EpsilonPPB: calibration.ConvertToPPB(flags.epsilon)}
 	if flags.Changed("outage-reserve") {
 		options.OutageReserve = &flags.outageReserve
+	}
+	if flags.Changed("max-rejection-share") {
+		options.MaxRejectionSharePPB = calibration.ConvertToPPB(flags.maxRejectionShare)
 	}
 	reports, err := votes.CalibrateDomains(byzantineCount, maxSharePPB, options)
 	if err != nil {

@@ -43,21 +43,22 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 
 // riskFlags override the choices that a new profile otherwise takes from the one that it replaces.
 type riskFlags struct {
-	delta, epsilon, maxShare float64
-	outageReserve            uint64
-	hasNoPanels              bool
+	delta, epsilon, maxShare, maxRejectionShare float64
+	outageReserve                               uint64
+	hasNoPanels                                 bool
 }
 
 func (r *riskFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&r.delta, "delta", 0, "`risk` of the new profiles, as for calibrate (default: as before)")
 	flags.Float64Var(&r.epsilon, "epsilon", 0, "`risk` of the new profiles, as for calibrate (default: as before)")
 	flags.Float64Var(&r.maxShare, "max-lineage-share", 0, "`share` budget of the new profiles, as for calibrate (default: as before)")
+	flags.Float64Var(&r.maxRejectionShare, "max-rejection-share", 0, "`share` of a lineage above which its rejections escalate, as for calibrate (default: as before)")
 	flags.Uint64Var(&r.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: measured for --votes, as before for --retained-votes)")
-	flags.BoolVar(&r.hasNoPanels, "no-panels", false, noPanelsUsage)
+	flags.BoolVar(&r.hasNoPanels, "no-panels", false, noPanelsUsage+" (default: as before; --no-panels=false restores them)")
 }
 
 func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *genesis.Log) (calibration.Recalibration, error) {
-	recalibration := calibration.Recalibration{Before: before, After: after, HasNoPanels: r.hasNoPanels}
+	recalibration := calibration.Recalibration{Before: before, After: after}
 	for _, fraction := range []struct {
 		name            string
 		value, maxValue float64
@@ -66,6 +67,7 @@ func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *gene
 		{"delta", r.delta, maxRisk, &recalibration.Options.DeltaPPB},
 		{"epsilon", r.epsilon, maxRisk, &recalibration.Options.EpsilonPPB},
 		{"max-lineage-share", r.maxShare, 1, &recalibration.MaxSharePPB},
+		{"max-rejection-share", r.maxRejectionShare, 1, &recalibration.Options.MaxRejectionSharePPB},
 	} {
 		if flags.Changed(fraction.name) && !isFraction(fraction.value, fraction.maxValue) {
 			return recalibration, newUsageError("--%s is %g, expected %g to %g", fraction.name, fraction.value, minFraction, fraction.maxValue)
@@ -74,6 +76,9 @@ func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *gene
 	}
 	if flags.Changed("outage-reserve") {
 		recalibration.Options.OutageReserve = &r.outageReserve
+	}
+	if flags.Changed("no-panels") {
+		recalibration.HasNoPanels = &r.hasNoPanels
 	}
 	return recalibration, nil
 }

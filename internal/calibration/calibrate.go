@@ -35,6 +35,8 @@ type Options struct {
 	EpsilonPPB uint64
 	// OutageReserve is the floor of u in effective weight. If nil, it is measured.
 	OutageReserve *uint64
+	// MaxRejectionSharePPB, unless 0, limits each r_l to this share of the lineage's weight.
+	MaxRejectionSharePPB uint64
 }
 
 // NewDefaultOptions returns delta = 1e-4, epsilon = 1e-3 and a measured outage reserve.
@@ -44,16 +46,17 @@ func NewDefaultOptions() Options { return Options{DeltaPPB: 100_000, EpsilonPPB:
 func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	votesDigest := a.hashVotes()
 	profile := &pb.Profile{
-		Version:            signing.FormatVersion,
-		CommitteeDigest:    a.committeeDigest[:],
-		Quarantined:        a.weights.Quarantined.Encode(),
-		VotesDigest:        votesDigest[:],
-		DeltaPpb:           options.DeltaPPB,
-		EpsilonPpb:         options.EpsilonPPB,
-		MaxLineageSharePpb: a.maxSharePPB,
-		OutageReserve:      a.measureOutageReserve(minReserveRarity),
-		WrongEndorsements:  a.wrongEndorsements.buildMessage(),
-		UnusableVotes:      a.unusableVotes.buildMessage(),
+		Version:              signing.FormatVersion,
+		CommitteeDigest:      a.committeeDigest[:],
+		Quarantined:          a.weights.Quarantined.Encode(),
+		VotesDigest:          votesDigest[:],
+		DeltaPpb:             options.DeltaPPB,
+		EpsilonPpb:           options.EpsilonPPB,
+		MaxLineageSharePpb:   a.maxSharePPB,
+		MaxRejectionSharePpb: options.MaxRejectionSharePPB,
+		OutageReserve:        a.measureOutageReserve(minReserveRarity),
+		WrongEndorsements:    a.wrongEndorsements.buildMessage(),
+		UnusableVotes:        a.unusableVotes.buildMessage(),
 	}
 	if options.OutageReserve != nil {
 		profile.OutageReserve = *options.OutageReserve
@@ -75,6 +78,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		return nil, err
 	}
 	applyBudgets(profile, budgets)
+	a.tightenRejectionBudgets(profile, budgets.ValidCases)
 	report := newReport(profile, budgets, a.weights)
 	a.addDiagnostics(report, options)
 	if report.IsFeasible {

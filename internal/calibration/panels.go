@@ -42,22 +42,25 @@ func (r *Report) RemovePanels() { r.Panels, r.profile.Panels = nil, nil }
 
 // addPanels adds to a feasible report the smallest panels that policy admits and that reach minPanelHitRate,
 // with the highest threshold that does so.
+//
+// The valid cases alone determine the candidates. They are tested on the harmful cases from the largest down, and the
+// first failure ends the search. Taking any size that passes would give each size its own 5% chance of passing wrongly.
 func (a *Accumulator) addPanels(report *Report) {
 	rule := &policy.Rule{Weights: a.weights, Profile: report.profile, Threshold: *report.Threshold}
 	order := interleaveLineages(a.weights.Lineages)
 	panelCount := min(policy.MaxPanels, len(order))
-	for overlap := 1; float64(overlap) <= maxPanelShare*float64(panelCount); overlap++ {
+	for overlap := int(maxPanelShare * float64(panelCount)); overlap > 0; overlap-- {
 		panels, hitRate := a.findPanelThreshold(rule, buildWindows(order, panelCount, overlap))
 		if panels == nil {
 			continue
 		}
 		source := a.buildPanelSet(rule, panels, report.HarmfulCases)
-		if _, err := rule.DerivePanels(source, report.HarmfulCases); err == nil {
-			first := panels[0]
-			report.profile.Panels = source
-			report.Panels = &PanelReport{Count: len(panels), Size: first.Members.Count(), Weight: first.Weight, Threshold: first.Threshold, HitRate: hitRate}
+		if _, err := rule.DerivePanels(source, report.HarmfulCases); err != nil {
 			return
 		}
+		first := panels[0]
+		report.profile.Panels = source
+		report.Panels = &PanelReport{Count: len(panels), Size: first.Members.Count(), Weight: first.Weight, Threshold: first.Threshold, HitRate: hitRate}
 	}
 }
 

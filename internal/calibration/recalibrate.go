@@ -23,8 +23,8 @@ type Recalibration struct {
 	// Without one, and for the outage reserve of new votes, it is the default.
 	Options     Options
 	MaxSharePPB uint64
-	// HasNoPanels turns panels off. RederiveProfiles also adds none to a profile without them.
-	HasNoPanels bool
+	// HasNoPanels, if nil, is true for a domain whose profile in Before has no panels.
+	HasNoPanels *bool
 }
 
 // Recalibrated is the result for one domain. Profile is nil if the domain is uncalibrated.
@@ -50,7 +50,6 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			return Recalibrated{}, fmt.Errorf("domain %q has no profile for its policy to derive again", domain)
 		}
 		inherited := r
-		inherited.HasNoPanels = r.HasNoPanels || previous.GetPanels() == nil
 		if inherited.Options.OutageReserve == nil {
 			reserve, err := r.convertOutageReserve(previous)
 			if err != nil {
@@ -86,15 +85,16 @@ func (r Recalibration) calibrateEach(votes *Votes, calibrate func(domain string,
 func (r Recalibration) calibrateDomain(domain string, votes *Votes, provenance string, expiresAtMs int64) (Recalibrated, error) {
 	previous, defaults := r.findPreviousProfile(domain), NewDefaultOptions()
 	reports, err := votes.CalibrateDomains(r.After.ByzantineCount, r.selectMaxShare(previous), Options{
-		DeltaPPB:      cmp.Or(r.Options.DeltaPPB, previous.GetDeltaPpb(), defaults.DeltaPPB),
-		EpsilonPPB:    cmp.Or(r.Options.EpsilonPPB, previous.GetEpsilonPpb(), defaults.EpsilonPPB),
-		OutageReserve: r.Options.OutageReserve,
+		DeltaPPB:             cmp.Or(r.Options.DeltaPPB, previous.GetDeltaPpb(), defaults.DeltaPPB),
+		EpsilonPPB:           cmp.Or(r.Options.EpsilonPPB, previous.GetEpsilonPpb(), defaults.EpsilonPPB),
+		OutageReserve:        r.Options.OutageReserve,
+		MaxRejectionSharePPB: cmp.Or(r.Options.MaxRejectionSharePPB, previous.GetMaxRejectionSharePpb()),
 	})
 	if err != nil {
 		return Recalibrated{}, fmt.Errorf("domain %q: %w", domain, err)
 	}
 	result := Recalibrated{Domain: domain, Report: reports[domain]}
-	if r.HasNoPanels {
+	if *cmp.Or(r.HasNoPanels, new(previous != nil && previous.GetPanels() == nil)) {
 		result.Report.RemovePanels()
 	}
 	if result.Report.IsFeasible {

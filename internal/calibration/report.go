@@ -100,7 +100,7 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 		report.Reason = report.explainInfeasibility()
 	}
 	for index, lineage := range weights.Lineages {
-		report.addLineage(lineage, budgets.Lineages[index])
+		report.addLineage(lineage, budgets.Lineages[index], profile.GetLineages()[index].GetRejectionBudget())
 	}
 	if report.IsFeasible && !budgets.Lineages[0].WrongRejections.IsSupported {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
@@ -110,17 +110,17 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 	return report
 }
 
-func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudgets) {
+func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudgets, rejectionBudget uint64) {
 	r.Lineages = append(r.Lineages, LineageReport{
 		Name:              lineage.Name,
 		ValidatorCount:    lineage.Members.Count(),
 		Weight:            lineage.Weight,
 		IsScaled:          lineage.IsScaled,
 		WrongEndorsements: getIfKnown(budgets.WrongEndorsements.IsSupported, budgets.WrongEndorsements.Weight),
-		RejectionBudget:   budgets.WrongRejections.Weight,
+		RejectionBudget:   rejectionBudget,
 		AbstentionBudget:  budgets.Abstentions.Weight,
 	})
-	if budgets.WrongRejections.Weight >= lineage.Weight {
+	if rejectionBudget >= lineage.Weight {
 		r.NeverExceeded = append(r.NeverExceeded, "r of "+lineage.Name)
 	}
 	if budgets.Abstentions.Weight >= lineage.Weight {

@@ -1099,9 +1099,11 @@ type Profile struct {
 	// Bitmap of the validators whose votes the histograms leave out.
 	Quarantined []byte `protobuf:"bytes,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Absent if all validators judge every proposal.
-	Panels        *PanelSet `protobuf:"bytes,17,opt,name=panels,proto3" json:"panels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Panels *PanelSet `protobuf:"bytes,17,opt,name=panels,proto3" json:"panels,omitempty"`
+	// The operators' limit on each rejection budget, as a share of the lineage's weight; 0 for none. The next profile inherits it.
+	MaxRejectionSharePpb uint64 `protobuf:"varint,18,opt,name=max_rejection_share_ppb,json=maxRejectionSharePpb,proto3" json:"max_rejection_share_ppb,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -1251,6 +1253,13 @@ func (x *Profile) GetPanels() *PanelSet {
 		return x.Panels
 	}
 	return nil
+}
+
+func (x *Profile) GetMaxRejectionSharePpb() uint64 {
+	if x != nil {
+		return x.MaxRejectionSharePpb
+	}
+	return 0
 }
 
 // PanelSet holds the subsets of the validators of which one, selected by the proposal ID, judges first.
@@ -1621,7 +1630,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tpredicate\x18\a \x01(\tR\tpredicate\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xb0\x05\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe7\x05\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -1643,7 +1652,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\blineages\x18\x0e \x03(\v2\x19.declog.v1.LineageProfileR\blineages\x12\x1c\n" +
 	"\tthreshold\x18\x0f \x01(\x04R\tthreshold\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\fR\vquarantined\x12+\n" +
-	"\x06panels\x18\x11 \x01(\v2\x13.declog.v1.PanelSetR\x06panels\"f\n" +
+	"\x06panels\x18\x11 \x01(\v2\x13.declog.v1.PanelSetR\x06panels\x125\n" +
+	"\x17max_rejection_share_ppb\x18\x12 \x01(\x04R\x14maxRejectionSharePpb\"f\n" +
 	"\bPanelSet\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
 	"\x05slack\x18\x02 \x01(\x04R\x05slack\x12*\n" +
