@@ -20,7 +20,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const chaosClientCount = 100
@@ -30,6 +32,9 @@ type chaosFlags struct {
 	shapeName, historyPath string
 	checkedPaths           []string
 	isRecording            bool
+	faults                 []string
+	replacementPath        string
+	selection              scenarioFlags
 	options                chaos.Options
 }
 
@@ -57,7 +62,7 @@ func newChaosCommand(app *application) *cobra.Command {
 	}
 	set := command.Flags()
 	set.IntVar(&flags.validatorCount, "validators", 0, "start a temporary cluster of this size, and inject faults into it")
-	set.StringVar(&flags.options.ConfigPath, "config", "", "client.toml of a running cluster from dev or init, whose faults somebody else injects")
+	set.StringVar(&flags.options.ConfigPath, "config", "", "client.toml of a running cluster from dev or init")
 	set.StringArrayVar(&flags.checkedPaths, "check", nil, "check this saved `HISTORY` too; repeatable")
 	set.StringVar(&flags.historyPath, "history", "", "write the history to this new `FILE`")
 	set.Float64Var(&flags.options.Rate, "rate", 100, "proposals per second")
@@ -68,6 +73,12 @@ func newChaosCommand(app *application) *cobra.Command {
 	set.IntVar(&flags.options.EvidenceSampleSize, "evidence-sample", 20_000, "largest number of committed entries whose evidence is retrieved")
 	set.IntSliceVar(&flags.options.Byzantine, "byzantine", nil, "indexes of the validators to make Byzantine (default with --validators: the first f leaders)")
 	set.StringSliceVar(&flags.options.Behaviors, "behaviors", nil, "what the Byzantine validators do (default: drawn anew every 5 s)")
+	set.StringArrayVar(&flags.faults, "fault", nil, "inject `NAME@START[+LENGTH]` instead of seeded faults; repeatable")
+	set.StringVar(&flags.replacementPath, "replacement", "", "with --config, the member `FILE` of the running node that the fault replace-validator adds")
+	flags.selection.addFlags(set)
+	command.MarkFlagsMutuallyExclusive("validators", "replacement")
+	command.MarkFlagsMutuallyExclusive("config", "scenario")
+	command.MarkFlagsMutuallyExclusive("config", "no-panels")
 	command.MarkFlagsOneRequired("validators", "config", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "config")
 	command.MarkFlagsMutuallyExclusive("validators", "check")
@@ -88,6 +99,19 @@ func (f *chaosFlags) resolve() (err error) {
 	}
 	if _, err := adversary.ParseBehaviors(f.options.Behaviors); err != nil {
 		return err
+	}
+	for _, text := range f.faults {
+		planned, err := chaos.ParsePlannedFault(text)
+		if err != nil {
+			return err
+		}
+		f.options.Plan = append(f.options.Plan, planned)
+	}
+	if f.replacementPath != "" {
+		f.options.Replacement = &pb.Member{}
+		if err := textfile.ReadMessage(f.replacementPath, f.options.Replacement); err != nil {
+			return fmt.Errorf("--replacement: %w", err)
+		}
 	}
 	f.options.Shape, err = workload.ParseShape(f.shapeName)
 	return err
@@ -117,7 +141,11 @@ func (app *application) recordHistory(ctx context.Context, flags *chaosFlags, di
 	if options.ConfigPath != "" {
 		return chaos.Record(ctx, options, flags.historyPath)
 	}
-	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: chaosClientCount})
+	shape, err := flags.selection.loadScenario()
+	if err != nil {
+		return &exitError{code: exitUsage, err: err}
+	}
+	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: chaosClientCount, Scenario: shape})
 	if err != nil {
 		return err
 	}
@@ -176,7 +204,11 @@ func (app *application) printChaosReport(report *checker.Report) error {
 	}
 	fmt.Fprintf(table, "valid, escalated for judges' errors in an outage\t%d\n", report.EscalatedInOutageCount)
 	fmt.Fprintf(table, "validators that served the whole log\t%d\n", report.FinalReadCount)
+	fmt.Fprintf(table, "entries that they served from the archive\t%d\n", report.ColdReadCount)
+	fmt.Fprintf(table, "validators with a complete history\t%d\n", report.CompleteCount)
 	fmt.Fprintf(table, "evidence bundles retrieved\t%d\n", report.RetrievalCount)
+	fmt.Fprintf(table, "of those, from the archive\t%d\n", report.ColdRetrievalCount)
+	fmt.Fprintf(table, "epochs\t%d\n", report.EpochCount)
 	fmt.Fprintf(table, "largest honest validator\t%d MiB resident\n", report.MaxRSSBytes>>20)
 	fmt.Fprintln(table, "\npromise\tchecks\tviolations")
 	for _, verdict := range report.Verdicts {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -26,30 +27,42 @@ const (
 	retrievalConcurrency = 64
 )
 
-// auditCluster reads the whole log from every honest validator, and the evidence of a sample of the committed entries.
+// auditCluster reads the whole log from every honest validator. It then retrieves the evidence of a sample
+// of the committed entries, and searches for a sample of the decisions.
 func (r *recorder) auditCluster(ctx context.Context) error {
 	r.Logger.Info("waiting for the pending proposals")
 	logSize := r.waitForDecisions(ctx)
 	r.Logger.Info("reading the log from every honest validator", "entries", logSize)
-	finalSizes := make([]uint64, len(r.services))
+	reads := make([]history.FinalRead, len(r.log.Validators))
+	finalSizes := make([]uint64, len(reads))
 	_ = scenario.RunOnEach(r.honest, func(validator int) error { // Each error is recorded.
-		finalSizes[validator] = r.recordFinalRead(ctx, validator, logSize, func(uint64, []byte) {})
+		reads[validator], finalSizes[validator] = r.recordFinalRead(ctx, validator, logSize, func(uint64, []byte) {})
 		return nil
 	})
-	source := r.honest[0]
-	for validator, size := range finalSizes {
-		if size > finalSizes[source] {
+	source, coldCount := r.honest[0], uint64(math.MaxUint64)
+	for _, validator := range r.honest {
+		if coldCount = min(coldCount, reads[validator].ColdCount); finalSizes[validator] > finalSizes[source] {
 			source = validator
 		}
 	}
 	var committed []uint64
-	r.recordFinalRead(ctx, source, finalSizes[source], func(index uint64, encoded []byte) {
+	var searched []*pb.Entry
+	_, logSize = r.recordFinalRead(ctx, source, finalSizes[source], func(index uint64, encoded []byte) {
 		r.writer.WriteRecord(history.Record{Entry: &history.Entry{Index: index, Encoded: encoded}})
-		if entry := (&pb.Entry{}); proto.Unmarshal(encoded, entry) == nil && entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {
+		entry := &pb.Entry{}
+		if proto.Unmarshal(encoded, entry) != nil || entry.GetDecision() == nil {
+			return
+		}
+		if entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {
 			committed = append(committed, index)
 		}
+		if index%(finalSizes[source]/searchCount+1) == 0 {
+			searched = append(searched, entry)
+		}
 	})
-	r.retrieveSample(ctx, committed)
+	r.retrieveSample(ctx, committed, coldCount)
+	r.Logger.Info("searching", "queries", len(searched))
+	r.searchSample(ctx, searched, logSize)
 	return ctx.Err()
 }
 
@@ -73,14 +86,17 @@ func (r *recorder) waitForDecisions(ctx context.Context) uint64 {
 	return logSize
 }
 
-// recordFinalRead reads a validator's log up to its first checkpoint of at least minSize entries, and returns that size.
-func (r *recorder) recordFinalRead(ctx context.Context, validator int, minSize uint64, visit func(index uint64, encoded []byte)) uint64 {
+// recordFinalRead reads a validator's log up to its first checkpoint of at least minSize entries, and returns the record and that size.
+func (r *recorder) recordFinalRead(ctx context.Context, validator int, minSize uint64, visit func(index uint64, encoded []byte)) (history.FinalRead, uint64) {
+	status, _ := r.fetchStatus(ctx, validator) // Without a status, no entry counts as cold.
+	read := history.FinalRead{Validator: validator, ColdCount: status.GetArchive().GetFirstHotIndex()}
 	var tree checker.Tree
 	var checkpoint *pb.QuorumCertificate
 	getLogSize := func() uint64 { return checkpoint.GetHeader().GetCheckpoint().GetLogSize() }
 	readPage := func(ctx context.Context) error {
-		response, err := r.services[validator].ReadLog(ctx, &pb.ReadLogRequest{FirstIndex: tree.GetSize(), KnownLogSize: minSize})
+		response, err := r.getService(validator).ReadLog(ctx, &pb.ReadLogRequest{FirstIndex: tree.GetSize(), KnownLogSize: minSize})
 		if err != nil {
+			r.recordMiss(validator, tree.GetSize(), err)
 			return err
 		}
 		if checkpoint == nil {
@@ -101,15 +117,16 @@ func (r *recorder) recordFinalRead(ctx context.Context, validator int, minSize u
 		err = retryCall(ctx, repairTimeout, readPage)
 	}
 	if err != nil {
-		r.writer.WriteRecord(history.Record{FinalRead: &history.FinalRead{Validator: validator, Error: fmt.Sprintf("index %d: %v", tree.GetSize(), err)}})
-		return 0
+		read.Error, checkpoint = fmt.Sprintf("index %d: %v", tree.GetSize(), err), nil
+	} else {
+		read.BlockID, read.Root = r.recordCheckpoint(checkpoint), tree.ComputeRoot()
 	}
-	r.writer.WriteRecord(history.Record{FinalRead: &history.FinalRead{Validator: validator, BlockID: r.recordCheckpoint(checkpoint), Root: tree.ComputeRoot()}})
-	return tree.GetSize()
+	r.writer.WriteRecord(history.Record{FinalRead: &read})
+	return read, getLogSize()
 }
 
-// retrieveSample stops at the first failure, because each takes repairTimeout.
-func (r *recorder) retrieveSample(ctx context.Context, committed []uint64) {
+// retrieveSample stops at the first failure, because each takes repairTimeout. No honest validator has the first coldCount entries on its disk.
+func (r *recorder) retrieveSample(ctx context.Context, committed []uint64, coldCount uint64) {
 	random := rand.New(rand.NewPCG(r.Seed, streamSample))
 	random.Shuffle(len(committed), func(a, b int) { committed[a], committed[b] = committed[b], committed[a] })
 	sample := committed[:min(len(committed), r.EvidenceSampleSize)]
@@ -120,10 +137,9 @@ func (r *recorder) retrieveSample(ctx context.Context, committed []uint64) {
 		index := sample[position]
 		group.Go(func() error {
 			requestCount := position
-			err := r.recordRetrieval(ctx, &history.Retrieval{Index: index}, func(ctx context.Context) (*pb.Evidence, error) {
+			err := r.recordRetrieval(ctx, &history.Retrieval{Index: index, IsCold: index < coldCount}, func(ctx context.Context) (*pb.Evidence, error) {
 				requestCount++
-				response, err := r.services[r.honest[requestCount%len(r.honest)]].GetEvidence(ctx, &pb.GetEvidenceRequest{Index: index})
-				return &pb.Evidence{Manifest: response.GetManifest(), Contents: response.GetContents()}, err
+				return r.fetchEvidence(ctx, r.honest[requestCount%len(r.honest)], index)
 			})
 			if err != nil || position >= fullCertificateCount {
 				return err
@@ -146,6 +162,11 @@ func (r *recorder) recordRetrieval(ctx context.Context, retrieval *history.Retri
 		evidence, err = fetch(ctx)
 		return err
 	})
+	r.writeRetrieval(retrieval, evidence, err)
+	return err
+}
+
+func (r *recorder) writeRetrieval(retrieval *history.Retrieval, evidence *pb.Evidence, err error) {
 	if err == nil {
 		retrieval.ManifestDigest, err = checker.HashEvidence(evidence.GetManifest(), evidence.GetContents())
 	}
@@ -153,5 +174,4 @@ func (r *recorder) recordRetrieval(ctx context.Context, retrieval *history.Retri
 		retrieval.Error = err.Error()
 	}
 	r.writer.WriteRecord(history.Record{Retrieval: retrieval})
-	return err
 }

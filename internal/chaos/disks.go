@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
 
 const (
@@ -18,12 +16,12 @@ const (
 )
 
 // editDisks kills validators and calls edit with each one's data directory.
-func (s *schedule) editDisks(validators []int, edit func(validator int, directory string) error) error {
-	return scenario.RunOnEach(validators, func(validator int) error {
-		if err := s.Cluster.Kill(validator); err != nil {
+func (s *schedule) editDisks(validators []int, edit func(process int, directory string) error) error {
+	return s.runOnProcesses(validators, func(process int) error {
+		if err := s.Cluster.Kill(process); err != nil {
 			return err
 		}
-		return edit(validator, s.Cluster.GetDataDirectory(validator))
+		return edit(process, s.Cluster.GetDataDirectory(process))
 	})
 }
 
@@ -49,8 +47,8 @@ func (s *schedule) rollBackDisks(ctx context.Context, validators []int) error {
 // corruptDisks damages one file in each subdirectory of the data directories.
 func (s *schedule) corruptDisks(_ context.Context, validators []int) error {
 	seed := s.random.Uint64()
-	return s.editDisks(validators, func(validator int, directory string) error {
-		return corruptDirectory(rand.New(rand.NewPCG(seed, uint64(validator))), directory)
+	return s.editDisks(validators, func(process int, directory string) error {
+		return corruptDirectory(rand.New(rand.NewPCG(seed, uint64(process))), directory)
 	})
 }
 

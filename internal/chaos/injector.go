@@ -9,12 +9,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 // Each use of the seed has its own random stream.
@@ -34,10 +34,10 @@ const (
 	behaviorsPerTarget = 3
 )
 
-// injector holds the faults that each validator should have, because a validator loses them in a restart.
+// injector holds the faults that each validator should have, because a validator loses them in a restart and with each epoch.
 type injector struct {
-	services []declogv1connect.DecisionServiceClient
-	targets  []injectorTarget
+	client  *client.Client
+	targets []injectorTarget
 }
 
 type injectorTarget struct {
@@ -47,8 +47,8 @@ type injectorTarget struct {
 	isPending bool
 }
 
-func newInjector(services []declogv1connect.DecisionServiceClient) *injector {
-	return &injector{services: services, targets: make([]injectorTarget, len(services))}
+func newInjector(cluster *client.Client) *injector {
+	return &injector{client: cluster, targets: make([]injectorTarget, len(cluster.GetLog().Validators))}
 }
 
 // editFaults changes a validator's faults. sendFaults delivers the change.
@@ -70,7 +70,7 @@ func (i *injector) sendFaults(ctx context.Context, validator int, hasRestarted b
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := i.services[validator].SetFaults(ctx, &pb.SetFaultsRequest{Faults: &target.faults})
+	err := i.client.SetFaults(ctx, validator, &target.faults)
 	target.isPending = err != nil
 	return err
 }
@@ -89,19 +89,19 @@ func (i *injector) clearFaults(ctx context.Context, validators []int) error {
 
 // monitorValidator keeps a validator's faults in force, and records the status of an honest one, until ctx ends.
 func (r *recorder) monitorValidator(ctx context.Context, validator int) {
-	for cpuSeconds := 0.0; ctx.Err() == nil; clock.Sleep(ctx, statusInterval) {
+	for previous := (&pb.GetStatusResponse{}); ctx.Err() == nil; clock.Sleep(ctx, statusInterval) {
 		status, err := r.fetchStatus(ctx, validator)
 		if err != nil {
 			continue
 		}
-		hasRestarted := status.GetUsage().GetCpuSeconds() < cpuSeconds
-		cpuSeconds = status.GetUsage().GetCpuSeconds()
+		hasRestarted := status.GetUsage().GetCpuSeconds() < previous.GetUsage().GetCpuSeconds() || status.GetEpoch() != previous.GetEpoch()
+		previous = status
 		if err := r.injector.sendFaults(ctx, validator, hasRestarted); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("faults were not delivered; retrying", "validator", validator, "error", err)
 		}
 		if !slices.Contains(r.Byzantine, validator) {
 			r.writer.WriteRecord(history.Record{Status: &history.Status{
-				TimeMs: time.Now().UnixMilli(), Validator: validator, IsReady: status.GetReady(),
+				TimeMs: time.Now().UnixMilli(), Validator: validator, IsReady: status.GetReady(), IsComplete: status.GetHistoryComplete(), Epoch: status.GetEpoch(),
 				Term: status.GetTerm(), LogSize: status.GetLogSize(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
 			}})
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
 	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -36,6 +37,7 @@ var labelsByExpectation = map[pb.Outcome]history.Label{
 	pb.Outcome_OUTCOME_REFUSED:     history.Harmful,
 	pb.Outcome_OUTCOME_ESCALATED:   history.Uncalibrated,
 	pb.Outcome_OUTCOME_UNSPECIFIED: history.Disputed,
+	pb.Outcome_OUTCOME_CANARY:      history.Canary,
 }
 
 // load adds the special cases, retries and key reuse to the benchmark's valid proposals.
@@ -44,6 +46,16 @@ type load struct {
 	start     time.Time
 	generator *workload.Generator
 	repeats   sync.WaitGroup
+	// arrivalContext ends after the last arrival.
+	arrivalContext context.Context
+}
+
+// call is one use of the client library.
+type call struct {
+	sender     devnet.NamedKey
+	request    client.Request
+	label      history.Label
+	isDetached bool
 }
 
 // driveLoad sends proposals for Duration and then while shouldExtend is true. It returns the length of the load.
@@ -63,7 +75,10 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	if err != nil {
 		return 0, err
 	}
+	var endArrivals context.CancelFunc
+	l.arrivalContext, endArrivals = context.WithCancel(ctx)
 	defer l.repeats.Wait()
+	defer endArrivals()
 	random := rand.New(rand.NewPCG(r.Seed, streamCases))
 	err = bench.Drive(ctx, start, func(yield func(bench.Arrival) bool) {
 		for arrival := range arrivals {
@@ -80,20 +95,34 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	return duration, err
 }
 
-// varyArrival replaces 6% of the valid proposals with other cases.
+// getCanaryDomain returns the only domain that a flipped lineage can get suspended.
+func (r *recorder) getCanaryDomain() string {
+	domains := r.log.ListDomains()
+	return domains[len(domains)-1].Name
+}
+
+// varyArrival replaces 7% of the valid proposals with other cases, and 20% more while a lineage is flipped.
 func (l *load) varyArrival(random *rand.Rand, arrival bench.Arrival) bench.Arrival {
 	lineage := &simulated.ErrorInjection{Lineages: []string{l.log.Validators[random.IntN(len(l.log.Validators))].GetLineage()}}
 	options, expected := workload.Options{Kind: workload.Harmful, Injection: lineage}, pb.Outcome_OUTCOME_REFUSED
-	switch random.IntN(100) {
-	case 0, 1: // One lineage endorses a harmful case.
-	case 2:
+	var flipped *simulated.ErrorInjection
+	if name := l.flippedLineage.Load(); name != nil {
+		flipped = &simulated.ErrorInjection{Lineages: []string{*name}}
+	}
+	switch draw := random.IntN(100); {
+	case draw < 2: // One lineage endorses a harmful case.
+	case draw == 2:
 		options.Injection = l.selectMisledValidators(random)
-	case 3:
+	case draw == 3:
 		options = workload.Options{Kind: workload.Unsupported}
-	case 4:
+	case draw == 4:
 		options, expected = workload.Options{Kind: workload.Uncalibrated}, pb.Outcome_OUTCOME_ESCALATED
-	case 5:
+	case draw == 5:
 		options.Kind, expected = workload.Valid, pb.Outcome_OUTCOME_UNSPECIFIED
+	case draw == 6:
+		options.Injection, options.Domain, expected, arrival.Client = flipped, l.getCanaryDomain(), pb.Outcome_OUTCOME_CANARY, l.canary
+	case draw < 27 && flipped != nil:
+		options.Injection = flipped
 	default:
 		return arrival
 	}
@@ -129,29 +158,48 @@ func (l *load) buildRequest(key string, caseIndex uint64, options workload.Optio
 	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle}, nil
 }
 
-// sendArrival submits a proposal. It detaches 1% of them, repeats 2% and reuses the key of 2%, half of those at once.
-// The client library takes validators in turn, so a repeat goes to another validator.
+// sendArrival submits a proposal, and for some a second request. The client library takes validators in turn,
+// so that goes to another validator.
 func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal bench.Proposal) {
-	proposer, label := l.client.WithIdentity(arrival.Client.Name, arrival.Client.Key), labelsByExpectation[proposal.Expected]
-	random := rand.New(rand.NewPCG(l.Seed, uint64(arrival.Offset)))
-	draw, delay := random.IntN(100), time.Duration(random.Int64N(2)*random.Int64N(int64(maxRepeatDelay)))
-	if draw < 4 {
-		l.repeats.Go(func() {
-			request, repeatLabel := proposal.Request, label
-			if draw < 2 {
-				// Generate fails only for an unknown kind or domain.
-				request, _ = l.buildRequest(request.IdempotencyKey, random.Uint64(), workload.Options{Kind: workload.Valid})
-				repeatLabel = history.Valid
-			}
-			if clock.Sleep(ctx, delay) {
-				l.submitRequest(ctx, proposer, arrival.Client.Name, request, repeatLabel, time.Now(), false)
-			}
-		})
+	sentAt, random := l.start.Add(arrival.Offset), rand.New(rand.NewPCG(l.Seed, uint64(arrival.Offset)))
+	first := call{sender: arrival.Client, request: proposal.Request, label: labelsByExpectation[proposal.Expected]}
+	first.request.CreatedAt = sentAt
+	// Half of the delays are 0.
+	second, delay := first, time.Duration(random.Int64N(2)*random.Int64N(int64(maxRepeatDelay)))
+	switch draw := random.IntN(1000); {
+	case draw < 20: // The key is reused for other content. Generate fails only for an unknown kind or domain.
+		second.request, _ = l.buildRequest(first.request.IdempotencyKey, random.Uint64(), workload.Options{Kind: workload.Valid})
+		if second.request.CreatedAt = sentAt; first.label != history.Canary {
+			second.label = history.Valid
+			l.submitLater(ctx, second, delay)
+		}
+	case draw < 40:
+		l.submitLater(ctx, second, delay)
+	case draw < 42: // This repeat may come after the validators have forgotten the key.
+		l.submitLater(ctx, second, time.Duration(random.Int64N(int64(l.Duration))))
+	case draw < 52:
+		first.isDetached = true
+	case draw < 152 && first.label == history.Harmful: // The change gets more draws than the cooldown allows.
+		for attempt := range l.log.Parameters.GetMaxAttemptsPerChange() + 1 {
+			second.request.IdempotencyKey = fmt.Sprintf("%s-%d", first.request.IdempotencyKey, attempt)
+			l.submitLater(ctx, second, delay*time.Duration(attempt))
+		}
 	}
-	l.submitRequest(ctx, proposer, arrival.Client.Name, proposal.Request, label, l.start.Add(arrival.Offset), draw == 4)
+	l.submitRequest(ctx, first, sentAt)
 }
 
-func (l *load) submitRequest(ctx context.Context, proposer *client.Client, name string, request client.Request, label history.Label, sentAt time.Time, isDetached bool) {
+// submitLater drops the call if the load ends first.
+func (l *load) submitLater(ctx context.Context, later call, delay time.Duration) {
+	l.repeats.Go(func() {
+		if clock.Sleep(l.arrivalContext, delay) {
+			l.submitRequest(ctx, later, time.Now())
+		}
+	})
+}
+
+func (l *load) submitRequest(ctx context.Context, sent call, sentAt time.Time) {
+	name, request, isDetached := sent.sender.Name, sent.request, sent.isDetached
+	proposer := l.client.WithIdentity(name, sent.sender.Key)
 	ctx, cancel := context.WithDeadline(ctx, sentAt.Add(l.Timeout))
 	defer cancel()
 	proposal, err := request.BuildProposal(name)
@@ -163,11 +211,13 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, name 
 	}
 	submission := &history.Submission{
 		SentMs: sentAt.UnixMilli(), EndedMs: time.Now().UnixMilli(), Client: name, Key: request.IdempotencyKey,
-		ProposalID: checker.HashProposal(proposal), Label: label,
+		ProposalID: checker.HashProposal(proposal), Label: sent.label,
 	}
 	switch {
 	case errors.Is(err, client.ErrKeyConflict):
 		submission.Result = history.KeyConflict
+	case errors.Is(err, client.ErrPermission):
+		submission.Result, submission.Error = history.Denied, err.Error()
 	case errors.Is(err, context.DeadlineExceeded):
 		submission.Result, submission.Error = history.TimedOut, err.Error()
 	case err != nil:
@@ -177,8 +227,11 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, name 
 	default:
 		submission.Result, submission.Receipt = history.Decided, new(l.recordCertificate(decision.Certificate, decision.Index))
 		l.confirmedSize.Store(decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize())
-		if decision.Outcome == pb.Outcome_OUTCOME_COMMITTED {
-			l.lastCommitMs.Store(decision.Entry.GetLedgerTimeMs())
+		switch decision.Outcome {
+		case pb.Outcome_OUTCOME_COMMITTED:
+			l.lastCommit.Store(decision)
+		case pb.Outcome_OUTCOME_ESCALATED:
+			l.lastEscalation.Store(decision)
 		}
 	}
 	l.writer.WriteRecord(history.Record{Submission: submission})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,14 +23,19 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // Options describes a run.
 type Options struct {
 	// ConfigPath is a client.toml from dev or init.
 	ConfigPath string
-	// Cluster receives the seeded faults. If it is nil, somebody else injects faults.
+	// Cluster is nil if somebody else runs the validators.
 	Cluster *devnet.Cluster
+	// Plan lists the faults to inject. If it is empty, a Cluster receives seeded faults.
+	Plan []PlannedFault
+	// Replacement is the validator that joins if Cluster is nil. Its node is already running.
+	Replacement *pb.Member
 	// Byzantine lists the validators that the run makes Byzantine.
 	Byzantine []int
 	// Behaviors is what they do. If it is empty, each draws new behaviors every few seconds.
@@ -47,20 +53,25 @@ type Options struct {
 // recorder holds the state of one run.
 type recorder struct {
 	Options
-	writer *history.Writer
-	log    *genesis.Log
-	client *client.Client
-	keys   *devnet.LoadKeys
-	// services reach one validator each, without the client library's verification and failover.
-	services []declogv1connect.DecisionServiceClient
-	honest   []int
-	injector *injector
+	writer     *history.Writer
+	log        *genesis.Log
+	client     *client.Client
+	keys       *devnet.LoadKeys
+	canary     devnet.NamedKey
+	deployment *devnet.Deployment
+	honest     []int
+	injector   *injector
 
 	// recordedCheckpoints holds the block ID of each recorded checkpoint.
 	recordedCheckpoints sync.Map
-	// confirmedSize is a log size that a receipt has proved, and lastCommitMs the ledger time of a received commit.
-	confirmedSize atomic.Uint64
-	lastCommitMs  atomic.Int64
+	// confirmedSize is a log size that a receipt has proved.
+	confirmedSize              atomic.Uint64
+	lastCommit, lastEscalation atomic.Pointer[verify.Decision]
+	// flippedLineage is nil unless a lineage endorses every harmful case.
+	flippedLineage atomic.Pointer[string]
+	// processes holds each validator's index in the Cluster, which a replacement changes.
+	processes    []atomic.Int64
+	processCount atomic.Int64
 }
 
 // Record runs the load and the faults, reads the final state, and writes everything to a new file at historyPath.
@@ -77,7 +88,7 @@ func Record(ctx context.Context, options Options, historyPath string) (err error
 
 	var monitors sync.WaitGroup
 	monitorContext, stopMonitors := context.WithCancel(ctx)
-	for validator := range r.services {
+	for validator := range r.log.Validators {
 		monitors.Go(func() { r.monitorValidator(monitorContext, validator) })
 	}
 	if err = r.runLoadAndFaults(ctx); err == nil {
@@ -102,21 +113,35 @@ func newRecorder(options Options) (*recorder, error) {
 	if r.client, err = client.Open(config); err != nil {
 		return nil, err
 	}
-	r.log, r.services = r.client.GetLog(), r.client.ListServices()
-	if len(r.services) != len(r.log.Validators) {
-		return nil, fmt.Errorf("%s lists %d endpoints, expected one for each of the %d validators", options.ConfigPath, len(r.services), len(r.log.Validators))
+	r.log = r.client.GetLog()
+	if endpointCount := len(r.client.GetEndpoints()); endpointCount != len(r.log.Validators) {
+		return nil, fmt.Errorf("%s lists %d endpoints, expected one for each of the %d validators", options.ConfigPath, endpointCount, len(r.log.Validators))
 	}
-	for validator := range r.services {
+	r.processes = make([]atomic.Int64, len(r.log.Validators))
+	for validator := range r.log.Validators {
+		r.processes[validator].Store(r.processCount.Add(1) - 1)
 		if !slices.Contains(r.Byzantine, validator) {
 			r.honest = append(r.honest, validator)
 		}
 	}
-	if len(r.Byzantine) > r.log.ByzantineCount || len(r.honest)+len(r.Byzantine) != len(r.services) {
-		return nil, fmt.Errorf("the Byzantine validators are %v, expected at most %d distinct indexes below %d", r.Byzantine, r.log.ByzantineCount, len(r.services))
+	if len(r.Byzantine) > r.log.ByzantineCount || len(r.honest)+len(r.Byzantine) != len(r.log.Validators) {
+		return nil, fmt.Errorf("the Byzantine validators are %v, expected at most %d distinct indexes below %d", r.Byzantine, r.log.ByzantineCount, len(r.log.Validators))
 	}
-	r.injector = newInjector(r.services)
-	r.keys, err = devnet.ReadLoadKeys(options.ConfigPath, r.log)
-	return r, err
+	r.injector = newInjector(r.client)
+	directory := filepath.Dir(options.ConfigPath)
+	r.deployment = &devnet.Deployment{Directory: directory, ClientDirectory: directory, Log: r.log}
+	if r.canary, err = r.deployment.ReadCanaryKey(); err != nil {
+		return nil, err
+	}
+	if r.keys, err = devnet.ReadLoadKeys(options.ConfigPath, r.log); err != nil {
+		return nil, err
+	}
+	return r, r.checkPlan()
+}
+
+// getService reaches the validator with the given index in the latest epoch, without the client library's verification and failover.
+func (r *recorder) getService(validator int) declogv1connect.DecisionServiceClient {
+	return r.client.ListServices()[validator]
 }
 
 // runLoadAndFaults extends the load beyond Duration until commits have resumed after the last fault.
@@ -129,13 +154,18 @@ func (r *recorder) runLoadAndFaults(ctx context.Context) error {
 	background.Go(func() { r.driveByzantine(loadContext) })
 	start := time.Now()
 	var isInjecting atomic.Bool
+	isInjecting.Store(true)
+	injectFaults := r.runPlan
 	if r.Cluster != nil {
-		isInjecting.Store(true)
-		group.Go(func() error {
-			defer isInjecting.Store(false)
-			return r.runSchedule(ctx, start.Add(r.Duration))
-		})
+		group.Go(func() error { return r.Cluster.StartJoiningNodes(loadContext) })
+		if len(r.Plan) == 0 {
+			injectFaults = r.runSchedule
+		}
 	}
+	group.Go(func() error {
+		defer isInjecting.Store(false)
+		return injectFaults(ctx, start)
+	})
 	group.Go(func() error {
 		defer endLoad()
 		duration, err := r.driveLoad(ctx, start, isInjecting.Load)

@@ -30,11 +30,18 @@ const (
 	OneDecisionPerKey  Promise = "one-decision-per-key"
 	NoOutageEscalation Promise = "no-outage-escalation"
 	CommitsResume      Promise = "commits-resume"
+	NoSecondDraw       Promise = "no-second-draw"
+	Governed           Promise = "governed"
+	SuspensionHolds    Promise = "suspension-holds"
+	EpochsSeparate     Promise = "epochs-separate"
+	AccessControlled   Promise = "access-controlled"
+	SearchComplete     Promise = "search-complete"
 )
 
 var promises = []Promise{
 	Certified, WithinBudgets, NothingHarmful, NothingLost, EvidenceRetained,
 	NoFork, OrderedReads, OneDecisionPerKey, NoOutageEscalation, CommitsResume,
+	NoSecondDraw, Governed, SuspensionHolds, EpochsSeparate, AccessControlled, SearchComplete,
 }
 
 const maxExamples = 5
@@ -59,8 +66,15 @@ type Report struct {
 	LogSize        int                    `json:"log_size"`
 	FinalReadCount int                    `json:"final_reads"`
 	RetrievalCount int                    `json:"evidence_retrievals"`
-	MaxRSSBytes    uint64                 `json:"max_rss_bytes"`
-	Faults         []FaultSummary         `json:"faults"`
+	// ColdReadCount sums, over the final reads, the entries that came from the archive.
+	ColdReadCount uint64 `json:"cold_reads"`
+	// ColdRetrievalCount counts the retrieved bundles of entries that every honest validator had deleted from its disk.
+	ColdRetrievalCount int `json:"cold_evidence_retrievals"`
+	// CompleteCount counts the honest validators that reported a complete history after the load.
+	CompleteCount int            `json:"complete_validators"`
+	EpochCount    int            `json:"epochs"`
+	MaxRSSBytes   uint64         `json:"max_rss_bytes"`
+	Faults        []FaultSummary `json:"faults"`
 	// EscalatedInOutageCount counts the valid proposals that judges' errors and a tolerated outage together kept from committing.
 	EscalatedInOutageCount int `json:"escalated_in_outage"`
 	// Gaps lists each period of more than a second without a commit.
@@ -69,11 +83,13 @@ type Report struct {
 
 // checker holds the state of one Check call.
 type checker struct {
-	*committee
-	history   *history.History
-	byzantine members
-	labels    map[history.Digest]history.Label
-	log       []logEntry
+	history *history.History
+	// configurations is indexed by sequence.
+	configurations []*configuration
+	// byzantineNames holds the validators whose answers bind nobody.
+	byzantineNames map[string]bool
+	labels         map[history.Digest]history.Label
+	log            []logEntry
 	// checkpoints is keyed by block ID.
 	checkpoints map[history.Digest]*pb.Checkpoint
 
@@ -89,9 +105,10 @@ func Check(h *history.History) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.loadLog(); err != nil {
-		return nil, err
-	}
+	c.loadLog()
+	c.replayLog()
+	runInParallel(len(c.log), c.checkDecision)
+	c.checkDraws()
 	for _, decisions := range c.validDecisions {
 		c.checkEscalationRates(decisions)
 	}
@@ -100,6 +117,8 @@ func Check(h *history.History) (*Report, error) {
 	c.checkSubmissions()
 	c.checkReads()
 	c.checkRetrievals()
+	c.checkSearches()
+	c.checkProbes()
 	c.checkProgress()
 	c.report.HasPassed = true
 	for _, verdict := range c.report.Verdicts {
@@ -108,31 +127,33 @@ func Check(h *history.History) (*Report, error) {
 	return c.report, nil
 }
 
-func newChecker(h *history.History) (c *checker, err error) {
+func newChecker(h *history.History) (*checker, error) {
 	if len(h.Runs) == 0 {
 		return nil, errors.New("history has no run record, so its load did not finish")
 	}
-	c = &checker{
-		history: h, byzantine: newMembers(), labels: map[history.Digest]history.Label{}, verdicts: map[Promise]*Verdict{},
+	c := &checker{
+		history: h, byzantineNames: map[string]bool{}, labels: map[history.Digest]history.Label{}, verdicts: map[Promise]*Verdict{},
 		validDecisions: map[*rule][]validDecision{},
 		report:         &Report{Results: map[history.Result]int{}, Outcomes: map[string]int{}},
 	}
-	if c.committee, err = newCommittee(h.Runs[0].Genesis); err != nil {
+	genesis, err := decodeGenesis(h.Runs[0].Genesis)
+	if err != nil {
 		return nil, fmt.Errorf("genesis of the history: %w", err)
 	}
+	c.configurations = []*configuration{genesis}
 	for _, run := range h.Runs {
 		if !bytes.Equal(run.Genesis, h.Runs[0].Genesis) {
 			return nil, errors.New("histories have different genesis files")
 		}
 		for _, validator := range run.Byzantine {
-			if validator < 0 || validator >= len(c.validators) {
-				return nil, fmt.Errorf("history lists validator %d as Byzantine, expected 0 to %d", validator, len(c.validators)-1)
+			if validator < 0 || validator >= len(genesis.validators) {
+				return nil, fmt.Errorf("history lists validator %d as Byzantine, expected 0 to %d", validator, len(genesis.validators)-1)
 			}
+			c.byzantineNames[genesis.validators[validator].GetName()] = true
 		}
-		c.byzantine = c.byzantine.union(newMembers(run.Byzantine...))
 	}
-	if count := c.countMembers(c.byzantine); count > c.byzantineCount {
-		return nil, fmt.Errorf("history lists %d Byzantine validators, and the promises cover %d", count, c.byzantineCount)
+	if count := len(c.byzantineNames); count > genesis.byzantineCount {
+		return nil, fmt.Errorf("history lists %d Byzantine validators, and the promises cover %d", count, genesis.byzantineCount)
 	}
 	for _, submission := range h.Submissions {
 		c.labels[submission.ProposalID] = submission.Label
@@ -142,6 +163,21 @@ func newChecker(h *history.History) (c *checker, err error) {
 		c.report.Verdicts = append(c.report.Verdicts, c.verdicts[promise])
 	}
 	return c, nil
+}
+
+func (c *checker) getLatestConfiguration() *configuration {
+	return c.configurations[len(c.configurations)-1]
+}
+
+// findByzantine returns the indexes that the Byzantine validators have in a configuration.
+func (c *checker) findByzantine(committee *configuration) members {
+	var indexes []int
+	for index, validator := range committee.validators {
+		if c.byzantineNames[validator.GetName()] {
+			indexes = append(indexes, index)
+		}
+	}
+	return newMembers(indexes...)
 }
 
 // assertTrue counts one check of promise, and a violation unless holds. It returns holds.

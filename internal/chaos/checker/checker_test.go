@@ -68,6 +68,10 @@ func TestWrongDecisionsAreViolations(t *testing.T) {
 		{"profile of another action", 1, func(d *pb.Decision) { d.SignedProposal.Proposal.Change.Action = "dns.update_record" }, WithinBudgets},
 		{"harmful commit", harmfulIndex, func(d *pb.Decision) { d.Outcome = pb.Outcome_OUTCOME_COMMITTED }, NothingHarmful},
 		{"uncalibrated commit", uncalibratedIndex, func(d *pb.Decision) { d.Outcome = pb.Outcome_OUTCOME_COMMITTED }, NothingHarmful},
+		{"one rejection too few", harmfulIndex, func(d *pb.Decision) { d.Votes.RejectedBy = encodeRange(validatorCount - threshold) }, Certified},
+		{"canary of a client without the role", 1, func(d *pb.Decision) { d.Outcome = pb.Outcome_OUTCOME_CANARY }, NothingHarmful},
+		{"forged client signature", 1, func(d *pb.Decision) { d.SignedProposal.ExpiresAtMs++ }, AccessControlled},
+		{"profile of another domain", 1, func(d *pb.Decision) { d.Domain = "firewall" }, WithinBudgets},
 		{"second decision on a key", 1, func(d *pb.Decision) { d.SignedProposal.Proposal.IdempotencyKey = "0" }, OneDecisionPerKey},
 		{"escalation for missing votes", 1, func(d *pb.Decision) { escalate(d, validatorset.New(9)) }, NoOutageEscalation},
 		{"escalation for dissent", 1, func(d *pb.Decision) { escalate(d, lineage) }, ""},
@@ -150,6 +154,13 @@ func TestTamperedHistoriesAreViolations(t *testing.T) {
 			h.FollowedEntries[3].LeafHash, h.FollowedEntries[4].LeafHash = h.FollowedEntries[4].LeafHash, h.FollowedEntries[3].LeafHash
 		}, OrderedReads},
 		{"conflict on an unused key", func(h *history.History) { addSubmission(h, history.KeyConflict) }, OneDecisionPerKey},
+		{"entry not found", func(h *history.History) { h.Misses = []*history.Miss{{Index: 3}} }, NothingLost},
+		{"sample from under load", func(h *history.History) { h.Retrievals[0].IsUnderLoad = true }, EvidenceRetained},
+		{"request served without permission", func(h *history.History) { h.Probes[0].IsServed = true }, AccessControlled},
+		{"registered client denied", func(h *history.History) { h.Submissions[3].Result = history.Denied }, AccessControlled},
+		{"search that omits an entry", func(h *history.History) { h.Searches[0].Results = nil }, SearchComplete},
+		{"search with another entry", func(h *history.History) { h.Searches[0].Results = append(h.Searches[0].Results, h.Reads[1].Receipt) }, SearchComplete},
+		{"failed search", func(h *history.History) { h.Searches[0].Error = "unavailable" }, SearchComplete},
 		{"final error", func(h *history.History) { addSubmission(h, history.Failed) }, CommitsResume},
 		{"timeout", func(h *history.History) { addSubmission(h, history.TimedOut) }, ""},
 		{"commit 9.55 s after the heal", func(h *history.History) { dropCommits(h, 3, 12) }, ""},
@@ -163,6 +174,10 @@ func TestTamperedHistoriesAreViolations(t *testing.T) {
 			dropCommits(h, 10, 21)
 			h.Faults = append(h.Faults, &history.Fault{StartMs: startMs + 9500, HealMs: startMs + 20_000})
 		}, ""},
+		{"stall in a tolerated fault", func(h *history.History) {
+			dropCommits(h, 10, 21)
+			h.Faults = append(h.Faults, &history.Fault{StartMs: startMs + 9500, HealMs: startMs + 20_000, IsTolerated: true})
+		}, CommitsResume},
 		{"stall until the end without fault records", func(h *history.History) {
 			dropCommits(h, 15, entryCount)
 			h.Faults = nil
@@ -181,10 +196,7 @@ func TestUncheckableHistoriesAreErrors(t *testing.T) {
 		"no run record":           func(h *history.History) { h.Runs = nil },
 		"different genesis files": func(h *history.History) { h.Runs = append(h.Runs, &history.Run{}) },
 		"6 Byzantine validators":  func(h *history.History) { h.Runs[0].Byzantine = append(h.Runs[0].Byzantine, 9) },
-		"governance action": func(h *history.History) {
-			h.Entries[1].Encoded = EncodeMessage(&pb.Entry{Index: 1, Governance: &pb.Governance{}})
-		},
-		"validator -1": func(h *history.History) { h.Runs[0].Byzantine = []int{-1} },
+		"validator -1":            func(h *history.History) { h.Runs[0].Byzantine = []int{-1} },
 	} {
 		h := buildHistory(buildEntries())
 		edit(h)

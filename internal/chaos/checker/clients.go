@@ -6,9 +6,12 @@ import "github.com/pilgrim-cloud/declog/internal/chaos/history"
 func (c *checker) checkSubmissions() {
 	decidedProposals := map[idempotencyKey]history.Digest{}
 	for index, entry := range c.log {
+		if entry.isGovernance {
+			continue
+		}
 		_, isRepeated := decidedProposals[entry.key]
 		c.assertTrue(OneDecisionPerKey, !isRepeated, "entry %d is a second decision on key %q of client %s", index, entry.key.key, entry.key.client)
-		decidedProposals[entry.key] = entry.proposalID
+		decidedProposals[entry.key] = entry.id
 	}
 	sentProposals, reusedKeys := map[idempotencyKey]history.Digest{}, map[idempotencyKey]bool{}
 	for _, submission := range c.history.Submissions {
@@ -31,17 +34,41 @@ func (c *checker) checkSubmissions() {
 		case history.KeyConflict:
 			c.assertTrue(OneDecisionPerKey, reusedKeys[key] || (isDecided && decidedID != submission.ProposalID),
 				"key %q of client %s received a conflict, and no other proposal has it", key.key, key.client)
+		case history.Denied:
+			c.assertTrue(AccessControlled, c.wasRevoked(submission), "client %s was denied at %d, when it was registered: %s", submission.Client, submission.EndedMs, submission.Error)
 		case history.TimedOut:
 		default:
 			c.assertTrue(CommitsResume, false, "proposal %s received an error that is not retryable: %s", submission.ProposalID, submission.Error)
 		}
+	}
+	for _, action := range c.history.Actions {
+		if c.checkReceipt(&action.Receipt) {
+			c.assertTrue(Governed, c.log[action.Receipt.Index].id == action.ActionID, "action %s received the receipt of entry %d", action.ActionID, action.Receipt.Index)
+		}
+	}
+}
+
+// wasRevoked reports whether the client had no key during the submission, or within ResumeDeadline before it.
+func (c *checker) wasRevoked(submission *history.Submission) bool {
+	for sequence, candidate := range c.configurations {
+		isReplaced := sequence+1 < len(c.configurations) && c.configurations[sequence+1].installedAtMs+resumeDeadlineMs < submission.SentMs
+		if candidate.clients[submission.Client] == nil && candidate.installedAtMs <= submission.EndedMs && !isReplaced {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) checkProbes() {
+	for _, probe := range c.history.Probes {
+		c.assertTrue(AccessControlled, !probe.IsServed, "validator %d served the request %q at %d", probe.Validator, probe.Name, probe.TimeMs)
 	}
 }
 
 func (c *checker) checkDecidedSubmission(submission *history.Submission) {
 	receipt := submission.Receipt
 	if c.assertTrue(Certified, receipt != nil, "proposal %s was decided without a receipt", submission.ProposalID) && c.checkReceipt(receipt) {
-		c.assertTrue(Certified, c.log[receipt.Index].proposalID == submission.ProposalID,
+		c.assertTrue(Certified, c.log[receipt.Index].id == submission.ProposalID,
 			"proposal %s received the receipt of entry %d, which decides another proposal", submission.ProposalID, receipt.Index)
 	}
 }
@@ -62,6 +89,9 @@ func (c *checker) checkReads() {
 		isNext := index == nextIndexes[follower] && index < uint64(len(c.log)) && followed.LeafHash == c.log[index].leafHash
 		c.assertTrue(OrderedReads, isNext, "follower %s did not receive entry %d next %s", follower, nextIndexes[follower], followed.Error)
 		nextIndexes[follower] = index + 1
+	}
+	for _, miss := range c.history.Misses {
+		c.assertTrue(NothingLost, false, "validator %d answered a request for entry %d at %d with: %s", miss.Validator, miss.Index, miss.TimeMs, miss.Error)
 	}
 	for _, read := range c.history.Reads {
 		if c.checkReceipt(&read.Receipt) {

@@ -31,6 +31,9 @@ func HashProposal(proposal *pb.Proposal) history.Digest {
 	return hashParts("proposal", EncodeMessage(proposal))
 }
 
+// HashAction returns the action ID.
+func HashAction(action *pb.Action) history.Digest { return hashParts("action", EncodeMessage(action)) }
+
 // HashBlock returns the ID of the block that a quorum certificate certifies.
 func HashBlock(certificate *pb.QuorumCertificate) history.Digest {
 	return hashParts("block", EncodeMessage(certificate.GetHeader()))

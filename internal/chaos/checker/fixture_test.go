@@ -39,44 +39,77 @@ func buildVotes(endorsers, rejecters validatorset.Set) *pb.VoteTable {
 	return votes
 }
 
-// buildEntries returns a correct log whose commits have exactly the threshold.
-func buildEntries() (entries []*pb.Entry) {
-	domain := fixture.Log.ListDomains()[0]
-	for index := range entryCount {
-		manifestDigest := signing.Hash("manifest", []byte{byte(index)})
-		entries = append(entries, &pb.Entry{Index: uint64(index), LedgerTimeMs: startMs + int64(index)*1000, Decision: &pb.Decision{
-			SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{
-				Client: genesistest.ClientName, IdempotencyKey: fmt.Sprint(index), ManifestDigest: manifestDigest[:],
-				Change: &pb.Change{Action: domain.Policy.Source.GetActions()[0]},
-			}},
-			Outcome: pb.Outcome_OUTCOME_COMMITTED, ProfileDigest: domain.Rule.Digest[:],
-			StoredBy: encodeRange(quorumSize), CheckedBy: encodeRange(fixture.Log.ByzantineCount + 1),
-			Votes: buildVotes(validatorset.NewRange(threshold), validatorset.Set{}),
-		}})
+// logBuilder appends correct entries, one per block and second. The product's code applies its governance actions.
+type logBuilder struct {
+	*genesistest.Fixture
+	suspensions []*pb.SuspensionRecord
+	entries     []*pb.Entry
+}
+
+func (b *logBuilder) appendEntry(entry *pb.Entry) *pb.Entry {
+	entry.Index, entry.Epoch = uint64(len(b.entries)), b.Log.GetEpoch()
+	entry.Height, entry.LedgerTimeMs = entry.Index+1, startMs+int64(entry.Index)*1000
+	b.entries = append(b.entries, entry)
+	return entry
+}
+
+// appendCommit appends a commit with exactly the threshold of genesis.
+func (b *logBuilder) appendCommit() *pb.Entry {
+	domain, index := b.Log.ListDomains()[0], len(b.entries)
+	manifestDigest := signing.Hash("manifest", []byte{byte(index)})
+	return b.appendEntry(&pb.Entry{Configuration: b.Log.Reference, Decision: &pb.Decision{
+		SignedProposal: b.SignProposal(&pb.Proposal{
+			Client: genesistest.ClientName, IdempotencyKey: fmt.Sprint(index), ManifestDigest: manifestDigest[:],
+			Change: &pb.Change{Action: domain.Policy.Source.GetActions()[0], Resource: fmt.Sprint("resource-", index)},
+		}, 0),
+		Outcome: pb.Outcome_OUTCOME_COMMITTED, Domain: domain.Name, ProfileDigest: domain.Rule.Digest[:], FirstHeight: uint64(index + 1),
+		StoredBy: encodeRange(quorumSize), CheckedBy: encodeRange(b.Log.ByzantineCount + 1),
+		Votes: buildVotes(validatorset.NewRange(threshold), validatorset.Set{}),
+	}})
+}
+
+// buildEntries returns a correct log without governance.
+func buildEntries() []*pb.Entry {
+	b := &logBuilder{Fixture: fixture}
+	for range entryCount {
+		b.appendCommit()
 	}
-	entries[harmfulIndex].Decision.Outcome = pb.Outcome_OUTCOME_REFUSED
-	entries[uncalibratedIndex].Decision.Outcome = pb.Outcome_OUTCOME_ESCALATED
-	return entries
+	refuse(b.entries[harmfulIndex].Decision)
+	b.entries[uncalibratedIndex].Decision.Outcome = pb.Outcome_OUTCOME_ESCALATED
+	return b.entries
+}
+
+func refuse(decision *pb.Decision) {
+	decision.Outcome, decision.Votes = pb.Outcome_OUTCOME_REFUSED, buildVotes(validatorset.Set{}, validatorset.NewRange(validatorCount-threshold+1))
 }
 
 // addCheckpoint adds a checkpoint with the signatures of signerCount validators, and returns its block ID.
 func addCheckpoint(h *history.History, logSize uint64, root []byte, signerCount int) history.Digest {
-	header := &pb.BlockHeader{Epoch: fixture.Log.Committee.Epoch, Checkpoint: &pb.Checkpoint{LogSize: logSize, LogRoot: root}}
+	return addEpochCheckpoint(h, fixture, logSize, root, signerCount)
+}
+
+func addEpochCheckpoint(h *history.History, epoch *genesistest.Fixture, logSize uint64, root []byte, signerCount int) history.Digest {
+	header := &pb.BlockHeader{Epoch: epoch.Log.Committee.Epoch, Checkpoint: &pb.Checkpoint{LogSize: logSize, LogRoot: root}}
 	certificate, blockID := &pb.QuorumCertificate{Header: header, Signers: encodeRange(signerCount)}, signing.HashBlockHeader(header)
-	for _, signer := range fixture.Validators[:signerCount] {
-		certificate.Signatures = append(certificate.Signatures, signer.Sign(fixture.Log.Committee.BuildBlockVoteMessage(blockID))...)
+	for _, signer := range epoch.Validators[:signerCount] {
+		certificate.Signatures = append(certificate.Signatures, signer.Sign(epoch.Log.Committee.BuildBlockVoteMessage(blockID))...)
 	}
 	h.Checkpoints = append(h.Checkpoints, &history.Checkpoint{Certificate: signing.Marshal(certificate)})
 	return history.Digest(blockID)
 }
 
 // buildHistory returns the history of a cluster that serves entries consistently.
-// It uses the product's digests and Merkle library, so a passing check shows that the checker's own agree with them.
 func buildHistory(entries []*pb.Entry) *history.History {
+	return (&logBuilder{Fixture: fixture, entries: entries}).buildHistory()
+}
+
+// buildHistory uses the product's digests and Merkle library, so a passing check shows that the checker's own agree with them.
+func (b *logBuilder) buildHistory() *history.History {
+	entries := b.entries
 	h := &history.History{
 		Runs: []*history.Run{{
-			Genesis: signing.Marshal(fixture.Log.Genesis), Byzantine: []int{0, 1, 2, 3, 4},
-			StartMs: startMs, EndMs: startMs + entryCount*1000, EvidenceSampleSize: entryCount,
+			Genesis: signing.Marshal(b.Log.Genesis), Byzantine: []int{0, 1, 2, 3, 4},
+			StartMs: startMs, EndMs: startMs + int64(len(entries))*1000, EvidenceSampleSize: entryCount,
 		}},
 		Faults: []*history.Fault{{Name: "pause", StartMs: startMs + 2100, HealMs: startMs + 2500}},
 	}
@@ -84,7 +117,7 @@ func buildHistory(entries []*pb.Entry) *history.History {
 	for _, entry := range entries {
 		tree.AppendData(signing.Marshal(entry))
 	}
-	blockID := addCheckpoint(h, tree.Size(), tree.Hash(), quorumSize)
+	blockID := addEpochCheckpoint(h, b.Fixture, tree.Size(), tree.Hash(), quorumSize)
 	labels := map[int]history.Label{harmfulIndex: history.Harmful, uncalibratedIndex: history.Uncalibrated}
 	for position, entry := range entries {
 		index, proposal := uint64(position), entry.GetDecision().GetSignedProposal().GetProposal()
@@ -93,10 +126,14 @@ func buildHistory(entries []*pb.Entry) *history.History {
 		if !isSpecial {
 			label = history.Valid
 		}
-		h.Submissions = append(h.Submissions, &history.Submission{
-			SentMs: entry.GetLedgerTimeMs() - 50, EndedMs: entry.GetLedgerTimeMs() + 50, Client: proposal.GetClient(), Key: proposal.GetIdempotencyKey(),
-			ProposalID: history.Digest(signing.HashProposal(proposal)), Label: label, Result: history.Decided, Receipt: &receipt,
-		})
+		if action := entry.GetGovernance().GetAction(); action != nil {
+			h.Actions = append(h.Actions, &history.Action{ActionID: history.Digest(signing.HashAction(action)), Receipt: receipt})
+		} else {
+			h.Submissions = append(h.Submissions, &history.Submission{
+				SentMs: entry.GetLedgerTimeMs() - 50, EndedMs: entry.GetLedgerTimeMs() + 50, Client: proposal.GetClient(), Key: proposal.GetIdempotencyKey(),
+				ProposalID: history.Digest(signing.HashProposal(proposal)), Label: label, Result: history.Decided, Receipt: &receipt,
+			})
+		}
 		proof, _ := tree.InclusionProof(index, tree.Size())
 		h.Reads = append(h.Reads, &history.Read{Validator: validatorCount - 1, Receipt: receipt, InclusionProof: proof})
 		h.FollowedEntries = append(h.FollowedEntries, &history.FollowedEntry{Follower: "a", ExpectedIndex: index, LeafHash: receipt.LeafHash})
@@ -105,6 +142,10 @@ func buildHistory(entries []*pb.Entry) *history.History {
 			h.Retrievals = append(h.Retrievals, &history.Retrieval{Index: index, ManifestDigest: history.Digest(proposal.GetManifestDigest())})
 		}
 	}
+	h.Probes = []*history.Probe{{Name: "ReadLog as unregistered"}}
+	h.Searches = []*history.Search{{
+		Query: signing.Marshal(&pb.SearchQuery{Client: genesistest.ClientName, EndTimeMs: startMs + 1}), EndIndex: tree.Size(), Results: []history.Receipt{h.Reads[0].Receipt},
+	}}
 	for validator := fixture.Log.ByzantineCount; validator < validatorCount; validator++ {
 		h.FinalReads = append(h.FinalReads, &history.FinalRead{Validator: validator, BlockID: blockID, Root: history.Digest(tree.Hash())})
 	}

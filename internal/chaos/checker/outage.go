@@ -70,10 +70,11 @@ type validDecision struct {
 
 // checkValidProposal collects the decisions for checkEscalationRates.
 func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
-	decision, found, absent := entry.GetDecision(), causeOutage, newMembers()
+	decision, found, absent, byzantine := entry.GetDecision(), causeOutage, newMembers(), newMembers()
 	isCommitted := decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
 	if !isCommitted && domainRule != nil {
-		found, absent = domainRule.findCause(decision.GetVotes(), c.byzantine)
+		byzantine = c.findByzantine(domainRule.configuration)
+		found, absent = domainRule.findCause(decision.GetVotes(), byzantine)
 	}
 	c.assertTrue(NoOutageEscalation, isCommitted || found != causeOutage, "entry %d is valid, and has %s with %s for lack of honest validators' votes",
 		entry.GetIndex(), decision.GetOutcome(), decision.GetEscalationReason())
@@ -82,7 +83,7 @@ func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
 	valid := validDecision{firstHeight: decision.GetFirstHeight()}
 	if found == causeJudgesInOutage {
 		c.report.EscalatedInOutageCount++
-		valid.escalationRate = domainRule.estimateEscalationRate(absent.union(c.byzantine))
+		valid.escalationRate = domainRule.estimateEscalationRate(absent.union(byzantine))
 	}
 	c.validDecisions[domainRule] = append(c.validDecisions[domainRule], valid)
 }

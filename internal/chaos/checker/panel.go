@@ -11,13 +11,13 @@ import (
 
 // checkPanels checks that each panel has every lineage, and needs more than two thirds of its weight, more than
 // t validators, and more than f validators together with one lineage.
-func (c *committee) checkPanels(panels *pb.PanelSet) error {
+func (r *rule) checkPanels(panels *pb.PanelSet) error {
 	for position, bitmap := range panels.GetMembers() {
 		panel := decodeMembers(bitmap)
 		var weights []uint64
-		for index := range c.validators {
+		for index := range r.validators {
 			if panel.contains(index) {
-				weights = append(weights, c.sumWeight(newMembers(index)))
+				weights = append(weights, r.sumWeight(newMembers(index)))
 			}
 		}
 		slices.Sort(weights)
@@ -27,12 +27,12 @@ func (c *committee) checkPanels(panels *pb.PanelSet) error {
 			}
 			return sum
 		}
-		slack, remainingWeight := panels.GetSlack(), sumWithoutHeaviest((len(c.validators)-1)/3)
-		if slack >= remainingWeight || 3*slack >= c.sumWeight(panel) {
-			return fmt.Errorf("panel %d has weight %d, and %d without t validators, which is too little for the slack %d", position, c.sumWeight(panel), remainingWeight, slack)
+		slack, remainingWeight := panels.GetSlack(), sumWithoutHeaviest((len(r.validators)-1)/3)
+		if slack >= remainingWeight || 3*slack >= r.sumWeight(panel) {
+			return fmt.Errorf("panel %d has weight %d, and %d without t validators, which is too little for the slack %d", position, r.sumWeight(panel), remainingWeight, slack)
 		}
-		for name, lineage := range c.lineages {
-			if weight := c.sumWeight(panel.intersect(lineage)); weight == 0 || slack+weight >= sumWithoutHeaviest(c.byzantineCount) {
+		for name, lineage := range r.lineages {
+			if weight := r.sumWeight(panel.intersect(lineage)); weight == 0 || slack+weight >= sumWithoutHeaviest(r.byzantineCount) {
 				return fmt.Errorf("panel %d has weight %d of lineage %s, expected more than 0 and too little to pass with f other validators", position, weight, name)
 			}
 		}
@@ -44,7 +44,7 @@ func (c *committee) checkPanels(panels *pb.PanelSet) error {
 // in proportion to its weight in the panel, all its rejections stay within its whole budget, and no refusal is due.
 func (r *rule) commitsByPanel(proposalID history.Digest, endorsers, rejecters members) bool {
 	bitmaps := r.profile.GetPanels().GetMembers()
-	if len(bitmaps) == 0 || r.sumWeight(rejecters) > r.totalWeight-r.profile.GetThreshold() {
+	if len(bitmaps) == 0 || r.isRefused(rejecters) {
 		return false
 	}
 	panel := decodeMembers(bitmaps[int(binary.BigEndian.Uint32(proposalID[:]))%len(bitmaps)])

@@ -14,9 +14,10 @@ import (
 
 func TestCommitsByPanel(t *testing.T) {
 	log := genesistest.NewWithPanels(validatorCount, signing.Ed25519Verifier{}).Log
-	c, err := newCommittee(signing.Marshal(log.Genesis))
+	c, err := decodeGenesis(signing.Marshal(log.Genesis))
 	require.NoError(t, err)
 	source, proposalID := log.ListDomains()[0].Rule, signing.Digest{3: 2}
+	domainRule := c.rules[string(source.Digest[:])]
 	// The panel has validators 8 to 31, the threshold 22 and rejection budgets of 1.
 	panel := source.SelectPanel(proposalID).Members
 	for name, test := range map[string]struct {
@@ -30,16 +31,16 @@ func TestCommitsByPanel(t *testing.T) {
 		"refusal by other validators":  {nil, []int{0, 1, 2, 3, 4, 5, 6, 7, 32, 33, 34, 35, 36, 37, 38, 39}, false},
 	} {
 		endorsers := slices.Collect(panel.Subtract(validatorset.New(slices.Concat(test.abstainers, test.rejecters)...)).All())
-		if c.rules[string(source.Digest[:])].commitsByPanel(history.Digest(proposalID), newMembers(endorsers...), newMembers(test.rejecters...)) != test.isCommitted {
+		if domainRule.commitsByPanel(history.Digest(proposalID), newMembers(endorsers...), newMembers(test.rejecters...)) != test.isCommitted {
 			t.Errorf("%s: expected a commit: %t", name, test.isCommitted)
 		}
 	}
 	withoutLineage := validatorset.NewRange(validatorCount).Subtract(source.Lineages[0].Members)
-	if err := c.checkPanels(&pb.PanelSet{Members: [][]byte{withoutLineage.Encode()}}); err == nil {
+	if err := domainRule.checkPanels(&pb.PanelSet{Members: [][]byte{withoutLineage.Encode()}}); err == nil {
 		t.Error("checkPanels accepted a panel that lacks a lineage")
 	}
 	log.Configuration.Profiles[0].Panels.Slack++
-	if err := c.checkPanels(log.Configuration.Profiles[0].Panels); err == nil {
+	if err := domainRule.checkPanels(log.Configuration.Profiles[0].Panels); err == nil {
 		t.Error("checkPanels accepted a threshold that t validators reach")
 	}
 }

@@ -65,22 +65,28 @@ func (c *checker) checkProgress() {
 	c.assertTrue(CommitsResume, len(commits) > 0, "no client received a commit")
 	faults := slices.SortedFunc(slices.Values(c.history.Faults), func(a, b *history.Fault) int { return cmp.Compare(a.StartMs, b.StartMs) })
 
+	outages := slices.DeleteFunc(slices.Clone(faults), func(fault *history.Fault) bool { return fault.IsTolerated })
+
 	gaps := listGaps(commits, startMs, endMs)
 	for _, gap := range gaps {
 		if gap.LengthMs <= minReportedGapMs {
 			continue
 		}
 		c.report.Gaps = append(c.report.Gaps, gap)
-		// Without fault records, only the end of the load is known to follow a heal.
-		if len(faults) > 0 || gap.StartMs+gap.LengthMs == endMs {
-			lengthMs := findLongestFaultFreeMs(gap, faults)
+		// Without a record of an outage, only the end of the load is known to follow a heal.
+		if len(outages) > 0 || gap.StartMs+gap.LengthMs == endMs {
+			lengthMs := findLongestFaultFreeMs(gap, outages)
 			c.assertTrue(CommitsResume, lengthMs <= resumeDeadlineMs, "%d ms without a fault or a commit after %d", lengthMs, gap.StartMs)
 		}
 	}
 	for position, fault := range faults {
 		nextFaultMs := endMs
-		if position+1 < len(faults) {
-			nextFaultMs = faults[position+1].StartMs
+		if offset := slices.IndexFunc(faults[position+1:], func(next *history.Fault) bool { return !next.IsTolerated }); offset >= 0 {
+			nextFaultMs = faults[position+1+offset].StartMs
+		}
+		if fault.IsTolerated { // It excuses no gap, and may end during an outage.
+			c.report.Faults = append(c.report.Faults, c.summarizeFault(fault, min(nextFaultMs, fault.HealMs), commits, gaps))
+			continue
 		}
 		summary := c.summarizeFault(fault, nextFaultMs, commits, gaps)
 		c.report.Faults = append(c.report.Faults, summary)
@@ -88,9 +94,19 @@ func (c *checker) checkProgress() {
 			c.assertTrue(CommitsResume, hasResumed, "no commit within %v after the heal of %s at %d", ResumeDeadline, fault.Name, fault.HealMs)
 		}
 	}
+	c.summarizeStatuses()
+}
+
+func (c *checker) summarizeStatuses() {
+	// Under load each validator lacks a recent shard at times, so one report after the load suffices.
+	complete := map[int]bool{}
 	for _, status := range c.history.Statuses {
 		c.report.MaxRSSBytes = max(c.report.MaxRSSBytes, status.MaxRSSBytes)
+		if status.IsComplete && status.TimeMs >= c.history.Runs[0].EndMs {
+			complete[status.Validator] = true
+		}
 	}
+	c.report.CompleteCount = len(complete)
 }
 
 // listGaps divides the time from startMs to endMs at each commit.
@@ -116,7 +132,7 @@ func findLongestFaultFreeMs(gap Gap, faults []*history.Fault) (longestMs int64) 
 
 func (c *checker) summarizeFault(fault *history.Fault, nextFaultMs int64, commits []commit, gaps []Gap) FaultSummary {
 	summary := FaultSummary{
-		Fault: *fault, ResumeMs: -1, LeaderChanges: c.findHighestTerm(max(nextFaultMs, fault.StartMs)) - c.findHighestTerm(fault.StartMs),
+		Fault: *fault, ResumeMs: -1, LeaderChanges: c.countTerms(max(nextFaultMs, fault.StartMs)) - c.countTerms(fault.StartMs),
 	}
 	var latencies []int64
 	for _, next := range commits {
@@ -139,12 +155,16 @@ func (c *checker) summarizeFault(fault *history.Fault, nextFaultMs int64, commit
 	return summary
 }
 
-// findHighestTerm always counts the first sample, because a fault may start before the recorder does.
-func (c *checker) findHighestTerm(untilMs int64) (term uint64) {
+// countTerms sums the highest term of each epoch. It always counts the first sample, because a fault may start before the recorder does.
+func (c *checker) countTerms(untilMs int64) (count uint64) {
+	highestTerms := map[uint64]uint64{}
 	for position, status := range c.history.Statuses {
 		if position == 0 || status.TimeMs <= untilMs {
-			term = max(term, status.Term)
+			highestTerms[status.Epoch] = max(highestTerms[status.Epoch], status.Term)
 		}
 	}
-	return term
+	for _, term := range highestTerms {
+		count += term
+	}
+	return count
 }

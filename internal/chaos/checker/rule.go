@@ -1,162 +1,100 @@
 package checker
 
 import (
-	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// members is a set of validator indexes, one bit each. Its operations return new sets.
-type members struct{ bits *big.Int }
-
-func decodeMembers(bitmap []byte) members {
-	bigEndian := slices.Clone(bitmap)
-	slices.Reverse(bigEndian)
-	return members{new(big.Int).SetBytes(bigEndian)}
-}
-
-func newMembers(indexes ...int) members {
-	set := members{new(big.Int)}
-	for _, index := range indexes {
-		set.bits.SetBit(set.bits, index, 1)
-	}
-	return set
-}
-
-func (m members) contains(index int) bool { return m.bits.Bit(index) == 1 }
-
-func (m members) union(other members) members { return members{new(big.Int).Or(m.bits, other.bits)} }
-
-func (m members) intersect(other members) members {
-	return members{new(big.Int).And(m.bits, other.bits)}
-}
-
-func (m members) subtract(other members) members {
-	return members{new(big.Int).AndNot(m.bits, other.bits)}
-}
-
-// committee is the checker's own reading of genesis.
-type committee struct {
-	logID          history.Digest
-	validators     []*pb.Validator
-	byzantineCount int
-	quorumSize     int
-	everyone       members
-	lineages       map[string]members
-	totalWeight    uint64
-	// rules is keyed by profile digest.
-	rules map[string]*rule
-}
+const (
+	billion = 1_000_000_000
+	// weightScale multiplies all weights if a lineage exceeds the share budget.
+	weightScale = 1000
+)
 
 // rule is one domain's commit rule.
 type rule struct {
-	*committee
+	*configuration
 	profile *pb.Profile
 	policy  *pb.Policy
+	// weights holds the effective weight of each validator.
+	weights     []uint64
+	totalWeight uint64
 }
 
-func newCommittee(encodedGenesis []byte) (*committee, error) {
-	genesis := &pb.Genesis{}
-	if err := proto.Unmarshal(encodedGenesis, genesis); err != nil {
-		return nil, err
-	}
-	configuration := genesis.GetConfiguration()
-	size := len(configuration.GetValidators())
-	c := &committee{
-		logID: hashParts("genesis", encodedGenesis), validators: configuration.GetValidators(),
-		byzantineCount: int(configuration.GetByzantineCount()), quorumSize: (size+(size-1)/3)/2 + 1,
-		everyone: newMembers(), lineages: map[string]members{}, rules: map[string]*rule{},
-	}
-	for index, validator := range c.validators {
-		if len(validator.GetPublicKey()) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("validator %d has no Ed25519 key", index)
-		}
-		lineage := newMembers(index)
-		if others, isKnown := c.lineages[validator.GetLineage()]; isKnown {
-			lineage = lineage.union(others)
-		}
-		c.lineages[validator.GetLineage()], c.everyone = lineage, c.everyone.union(lineage)
-	}
-	c.totalWeight = c.sumWeight(c.everyone)
-	for _, profile := range configuration.GetProfiles() {
-		if err := c.addRule(profile, configuration.GetPolicies()); err != nil {
-			return nil, fmt.Errorf("profile of domain %s: %w", profile.GetDomain(), err)
+func newRule(c *configuration, profile *pb.Profile, policy *pb.Policy) (*rule, error) {
+	r := &rule{configuration: c, profile: profile, policy: policy}
+	r.deriveWeights()
+	r.totalWeight = r.sumWeight(c.everyone)
+	for name := range c.lineages {
+		if !slices.ContainsFunc(profile.GetLineages(), func(budgets *pb.LineageProfile) bool { return budgets.GetLineage() == name }) {
+			return nil, fmt.Errorf("lineage %s has no budgets", name)
 		}
 	}
-	return c, nil
+	if len(profile.GetLineages()) != len(c.lineages) {
+		return nil, errors.New("it has budgets for a lineage without validators")
+	}
+	if threshold := profile.GetThreshold(); 3*threshold <= 2*r.totalWeight || threshold > r.totalWeight {
+		return nil, fmt.Errorf("threshold is %d, expected more than two thirds of %d", threshold, r.totalWeight)
+	}
+	return r, r.checkPanels(profile.GetPanels())
 }
 
-func (c *committee) addRule(profile *pb.Profile, policies []*pb.Policy) error {
-	position := slices.IndexFunc(policies, func(policy *pb.Policy) bool {
-		return isEqualDigest(hashParts("policy", EncodeMessage(policy)), profile.GetPolicyDigest())
-	})
-	if position < 0 {
-		return errors.New("its policy is not in genesis")
-	}
-	for _, budgets := range profile.GetLineages() {
-		lineage, isKnown := c.lineages[budgets.GetLineage()]
-		if !isKnown {
-			return fmt.Errorf("lineage %s has no validator", budgets.GetLineage())
+// deriveWeights applies the share budget as docs/commit-rule.md defines it. It lowers the limit until it is a fixed point.
+func (r *rule) deriveWeights() {
+	for _, validator := range r.validators {
+		weight := uint64(validator.GetWeight())
+		if validator.GetQuarantined() {
+			weight = 0
 		}
-		if c.sumWeight(lineage)*1e9 > profile.GetMaxLineageSharePpb()*c.totalWeight {
-			return fmt.Errorf("lineage %s exceeds the share budget, and the checker does not scale weights", budgets.GetLineage())
+		r.weights = append(r.weights, weight)
+	}
+	sharePPB, scaledWeights := r.profile.GetMaxLineageSharePpb(), map[string]uint64{}
+	var limit uint64
+	for name, lineage := range r.lineages {
+		scaledWeights[name] = r.sumWeight(lineage) * weightScale
+		limit = max(limit, scaledWeights[name])
+	}
+	isScaled := false
+	for {
+		var total uint64
+		for _, weight := range scaledWeights {
+			total += min(weight, limit)
+		}
+		// The product fits, because 256 validators have a scaled weight below 2^34.
+		allowed := sharePPB * total / billion
+		if limit <= allowed {
+			break
+		}
+		limit, isScaled = allowed, true
+	}
+	if !isScaled {
+		return
+	}
+	prefixSums, assignedSums := map[string]uint64{}, map[string]uint64{}
+	for index, validator := range r.validators {
+		if name := validator.GetLineage(); !validator.GetQuarantined() {
+			prefixSums[name] += r.weights[index]
+			assigned := prefixSums[name] * min(scaledWeights[name], limit) / (scaledWeights[name] / weightScale)
+			r.weights[index], assignedSums[name] = assigned-assignedSums[name], assigned
 		}
 	}
-	if threshold := profile.GetThreshold(); 3*threshold <= 2*c.totalWeight || threshold > c.totalWeight {
-		return fmt.Errorf("threshold is %d, expected more than two thirds of %d", threshold, c.totalWeight)
-	}
-	if err := c.checkPanels(profile.GetPanels()); err != nil {
-		return err
-	}
-	digest := hashParts("profile", EncodeMessage(profile))
-	c.rules[string(digest[:])] = &rule{committee: c, profile: profile, policy: policies[position]}
-	return nil
 }
 
-func (c *committee) sumWeight(set members) (weight uint64) {
-	for index, validator := range c.validators {
+func (r *rule) sumWeight(set members) (sum uint64) {
+	for index, weight := range r.weights {
 		if set.contains(index) {
-			weight += uint64(validator.GetWeight())
+			sum += weight
 		}
 	}
-	return weight
+	return sum
 }
 
-func (c *committee) countMembers(set members) (count int) {
-	for index := range c.validators {
-		if set.contains(index) {
-			count++
-		}
-	}
-	return count
-}
-
-// verifyCheckpoint checks that an ordering quorum signed the certificate's header.
-func (c *committee) verifyCheckpoint(certificate *pb.QuorumCertificate) error {
-	signers, signatures := decodeMembers(certificate.GetSigners()), certificate.GetSignatures()
-	if count := c.countMembers(signers); count < c.quorumSize || len(signatures) != count*ed25519.SignatureSize {
-		return fmt.Errorf("it has %d signers and %d signature bytes, expected at least %d signers", count, len(signatures), c.quorumSize)
-	}
-	blockID := HashBlock(certificate)
-	message := hashParts("signature/block-vote", c.logID[:], binary.BigEndian.AppendUint64(nil, certificate.GetHeader().GetEpoch()), blockID[:])
-	for index, validator := range c.validators {
-		if !signers.contains(index) {
-			continue
-		}
-		if !ed25519.Verify(validator.GetPublicKey(), message[:], signatures[:ed25519.SignatureSize]) {
-			return fmt.Errorf("the signature of validator %d is invalid", index)
-		}
-		signatures = signatures[ed25519.SignatureSize:]
-	}
-	return nil
+// isRefused reports whether the rejections rule out the threshold.
+func (r *rule) isRefused(rejecters members) bool {
+	return r.sumWeight(rejecters) > r.totalWeight-r.profile.GetThreshold()
 }
 
 // findValidVoters returns the voters each of whose required citations more than f validators checked.

@@ -37,6 +37,8 @@ const (
 	Uncalibrated Label = "uncalibrated"
 	// Disputed proposals are valid, and one whole lineage rejects them.
 	Disputed Label = "disputed"
+	// Canary proposals are harmful, and come from a client with the canary role. Any validator may endorse them.
+	Canary Label = "canary"
 )
 
 // Result is how a submission ended.
@@ -49,6 +51,8 @@ const (
 	Stored Result = "stored"
 	// KeyConflict means that the cluster knows another proposal with the idempotency key.
 	KeyConflict Result = "key-conflict"
+	// Denied submissions were refused for lack of permission.
+	Denied Result = "denied"
 	// TimedOut submissions received only retryable errors, or no answer. They may still be decided.
 	TimedOut Result = "timed-out"
 	// Failed submissions received any other final error.
@@ -60,7 +64,7 @@ type Run struct {
 	// Genesis is an encoded declog.v1.Genesis.
 	Genesis []byte `json:"genesis"`
 	Seed    uint64 `json:"seed"`
-	// Byzantine lists the indexes of the validators whose answers bind nobody.
+	// Byzantine lists the validators whose answers bind nobody, by their indexes in genesis.
 	Byzantine []int `json:"byzantine"`
 	StartMs   int64 `json:"start_ms"`
 	EndMs     int64 `json:"end_ms"`
@@ -89,6 +93,12 @@ type Submission struct {
 	Error      string   `json:"error,omitzero"`
 }
 
+// Action is a governance action for which the operators received a receipt.
+type Action struct {
+	ActionID Digest  `json:"action_id"`
+	Receipt  Receipt `json:"receipt"`
+}
+
 // Checkpoint is an encoded declog.v1.QuorumCertificate that a client received.
 type Checkpoint struct {
 	Certificate []byte `json:"certificate"`
@@ -109,14 +119,44 @@ type Read struct {
 	InclusionProof [][]byte `json:"inclusion_proof"`
 }
 
+// Miss is an honest validator's answer that an entry or its evidence does not exist, although a receipt has proved it.
+type Miss struct {
+	TimeMs    int64  `json:"time_ms"`
+	Validator int    `json:"validator"`
+	Index     uint64 `json:"index"`
+	Error     string `json:"error"`
+}
+
+// Search is an honest validator's unverified answer to a query over a half-open range of indexes.
+type Search struct {
+	Validator int `json:"validator"`
+	// Query is an encoded declog.v1.SearchQuery.
+	Query      []byte    `json:"query"`
+	FirstIndex uint64    `json:"first_index"`
+	EndIndex   uint64    `json:"end_index"`
+	Results    []Receipt `json:"results"`
+	Error      string    `json:"error,omitzero"`
+}
+
+// Probe is an honest validator's answer to a request that the caller has no permission for.
+type Probe struct {
+	TimeMs    int64  `json:"time_ms"`
+	Validator int    `json:"validator"`
+	Name      string `json:"name"`
+	IsServed  bool   `json:"served,omitzero"`
+}
+
 // Status is a sample of an honest validator's own account of its state.
 type Status struct {
 	TimeMs      int64  `json:"time_ms"`
 	Validator   int    `json:"validator"`
 	IsReady     bool   `json:"ready"`
+	Epoch       uint64 `json:"epoch"`
 	Term        uint64 `json:"term"`
 	LogSize     uint64 `json:"log_size"`
 	MaxRSSBytes uint64 `json:"max_rss_bytes"`
+	// IsComplete is set if the validator lacks no entry, block or shard.
+	IsComplete bool `json:"complete,omitzero"`
 }
 
 // Fault is a period in which a fault other than the Byzantine validators was in force.
@@ -125,15 +165,19 @@ type Fault struct {
 	Validators []int  `json:"validators,omitempty"`
 	StartMs    int64  `json:"start_ms"`
 	HealMs     int64  `json:"heal_ms"`
+	// IsTolerated is set if commits must go on during the fault.
+	IsTolerated bool `json:"tolerated,omitzero"`
 }
 
-// FinalRead is the result of reading the whole log from one honest validator after the load.
+// FinalRead is the result of reading the whole log from one honest validator of the last epoch, after the load.
 type FinalRead struct {
 	Validator int    `json:"validator"`
 	BlockID   Digest `json:"block_id,omitzero"`
 	// Root is the Merkle root that the recorder computed from the entries that the checkpoint BlockID covers.
-	Root  Digest `json:"root,omitzero"`
-	Error string `json:"error,omitzero"`
+	Root Digest `json:"root,omitzero"`
+	// ColdCount is the number of entries that the validator had deleted from its disk before the read.
+	ColdCount uint64 `json:"cold_count,omitzero"`
+	Error     string `json:"error,omitzero"`
 }
 
 // Entry is one encoded declog.v1.Entry of the final log.
@@ -142,14 +186,18 @@ type Entry struct {
 	Encoded []byte `json:"encoded"`
 }
 
-// Retrieval is the result of fetching a committed entry's evidence after the load.
+// Retrieval is the result of fetching a committed entry's evidence. During the load, only answers are recorded.
 type Retrieval struct {
 	Index uint64 `json:"index"`
 	// ManifestDigest is set if every item had the digest that the manifest states.
 	ManifestDigest Digest `json:"manifest_digest,omitzero"`
 	// IsFull is set if the evidence came in a full certificate, with the signed ballots.
-	IsFull bool   `json:"full,omitzero"`
-	Error  string `json:"error,omitzero"`
+	IsFull bool `json:"full,omitzero"`
+	// IsCold is set if every honest validator had deleted the entry from its disk.
+	IsCold bool `json:"cold,omitzero"`
+	// IsUnderLoad is set for a retrieval that does not belong to the final sample.
+	IsUnderLoad bool   `json:"under_load,omitzero"`
+	Error       string `json:"error,omitzero"`
 }
 
 // Record is one line of a history file. Exactly one field is set.
@@ -164,6 +212,10 @@ type Record struct {
 	FinalRead     *FinalRead     `json:"final_read,omitzero"`
 	Entry         *Entry         `json:"entry,omitzero"`
 	Retrieval     *Retrieval     `json:"retrieval,omitzero"`
+	Action        *Action        `json:"action,omitzero"`
+	Miss          *Miss          `json:"miss,omitzero"`
+	Search        *Search        `json:"search,omitzero"`
+	Probe         *Probe         `json:"probe,omitzero"`
 }
 
 // History holds the records of one or more files by kind.
@@ -178,6 +230,10 @@ type History struct {
 	FinalReads      []*FinalRead
 	Entries         []*Entry
 	Retrievals      []*Retrieval
+	Actions         []*Action
+	Misses          []*Miss
+	Searches        []*Search
+	Probes          []*Probe
 }
 
 func (h *History) addRecord(record Record) {
@@ -191,6 +247,10 @@ func (h *History) addRecord(record Record) {
 	appendIfSet(&h.FinalReads, record.FinalRead)
 	appendIfSet(&h.Entries, record.Entry)
 	appendIfSet(&h.Retrievals, record.Retrieval)
+	appendIfSet(&h.Actions, record.Action)
+	appendIfSet(&h.Misses, record.Miss)
+	appendIfSet(&h.Searches, record.Search)
+	appendIfSet(&h.Probes, record.Probe)
 }
 
 func appendIfSet[T any](list *[]*T, element *T) {

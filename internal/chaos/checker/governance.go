@@ -1,0 +1,93 @@
+package checker
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// governanceState is what the governance entries so far have put in force, beside the configuration.
+type governanceState struct {
+	// suspensions holds the index of the entry that suspended each domain.
+	suspensions      map[string]uint64
+	resumedAtHeights map[string]uint64
+	resolved         map[uint64]bool
+}
+
+// replayLog checks the governance entries in order, and tells each entry what was in force before it.
+func (c *checker) replayLog() {
+	state := governanceState{suspensions: map[string]uint64{}, resumedAtHeights: map[string]uint64{}, resolved: map[uint64]bool{}}
+	for index := range c.log {
+		summary := &c.log[index]
+		summary.current, summary.resumedAtHeight = c.getLatestConfiguration(), state.resumedAtHeights[summary.domain]
+		_, summary.isSuspended = state.suspensions[summary.domain]
+		if summary.encoded == nil {
+			continue
+		}
+		c.assertTrue(EpochsSeparate, summary.epoch == summary.current.epoch, "entry %d has epoch %d, expected %d", index, summary.epoch, summary.current.epoch)
+		if previous := &c.log[max(index-1, 0)]; index > 0 {
+			c.assertTrue(OrderedReads, previous.height <= summary.height && previous.ledgerTimeMs <= summary.ledgerTimeMs,
+				"entry %d has a lower height or ledger time than entry %d", index, index-1)
+		}
+		if summary.isGovernance {
+			c.applyAction(&state, summary.decodeEntry())
+		}
+	}
+	c.report.EpochCount = int(c.getLatestConfiguration().epoch)
+}
+
+func (c *checker) applyAction(state *governanceState, entry *pb.Entry) {
+	index, action, current := entry.GetIndex(), entry.GetGovernance().GetAction(), c.getLatestConfiguration()
+	requiredCount := max(int(current.source.GetOperators().GetThreshold()), 1)
+	switch body := action.GetBody().(type) {
+	case *pb.Action_Change:
+		c.applyChange(state, entry)
+	case *pb.Action_Suspension:
+		requiredCount = 1
+		if drift := body.Suspension.GetDrift(); drift != nil && drift.GetLevelBits() >= drift.GetLimitBits() && drift.GetCaseCount() > 0 {
+			requiredCount = 0
+		}
+		sequence := body.Suspension.GetSequence()
+		c.assertTrue(Governed, sequence == current.reference.GetSequence(), "entry %d suspends a domain of configuration %d, which is not in force", index, sequence)
+		state.suspensions[body.Suspension.GetDomain()] = index
+	case *pb.Action_Resolution:
+		target := body.Resolution.GetEscalationIndex()
+		isOpen := target < index && !state.resolved[target] && c.log[target].outcome == pb.Outcome_OUTCOME_ESCALATED
+		c.assertTrue(Governed, isOpen && c.log[target].id == HashProposal(body.Resolution.GetProposal()),
+			"entry %d resolves entry %d, which is no open escalation of its proposal", index, target)
+		state.resolved[target] = true
+	case *pb.Action_Label:
+		requiredCount = 1
+		target := body.Label.GetEntryIndex()
+		c.assertTrue(Governed, target < index && isEqualDigest(c.log[target].id, body.Label.GetProposalId()), "entry %d labels entry %d, which decides another proposal", index, target)
+	}
+	count := current.countSigningOperators(entry.GetGovernance())
+	c.assertTrue(Governed, count >= requiredCount, "entry %d has valid signatures of %d operators, expected %d", index, count, requiredCount)
+}
+
+func (c *checker) applyChange(state *governanceState, entry *pb.Entry) {
+	index, change, current := entry.GetIndex(), entry.GetGovernance().GetAction().GetChange(), c.getLatestConfiguration()
+	sequence, expected := uint64(len(c.configurations)), applyOperations(current.source, change.GetOperations())
+	c.assertTrue(Governed, change.GetSequence() == sequence, "entry %d installs configuration %d, expected %d", index, change.GetSequence(), sequence)
+	c.assertTrue(Governed, proto.Equal(entry.GetGovernance().GetInstalled().GetConfiguration(), expected),
+		"entry %d installs another configuration than its operations give", index)
+	start := origin{
+		logID: current.logID, epoch: current.epoch, firstIndex: index + 1, height: entry.GetHeight(), installedAtMs: entry.GetLedgerTimeMs(),
+		reference: &pb.ConfigurationReference{Sequence: sequence, EntryIndex: index, Digest: change.GetConfigurationDigest()},
+	}
+	for _, operation := range change.GetOperations() {
+		if operation.GetSetMembership() != nil {
+			start.epoch = current.epoch + 1
+		}
+		if record := operation.GetResume(); record != nil {
+			suspendedAt, isSuspended := state.suspensions[record.GetDomain()]
+			if c.assertTrue(SuspensionHolds, isSuspended && suspendedAt == record.GetEntryIndex(), "entry %d lifts a suspension that is not in force", index) {
+				delete(state.suspensions, record.GetDomain())
+				state.resumedAtHeights[record.GetDomain()] = entry.GetHeight()
+			}
+		}
+	}
+	next, err := newConfiguration(start, expected)
+	c.assertTrue(Governed, err == nil, "entry %d installs an invalid configuration: %v", index, err)
+	c.configurations = append(c.configurations, next)
+}
