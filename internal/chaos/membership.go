@@ -45,6 +45,7 @@ func (s *schedule) replaceNode(ctx context.Context, validators []int) (err error
 			return err
 		}
 	}
+	s.joiningName = member.GetValidator().GetName()
 	return s.submitAction(ctx, func(state governance.State) (*pb.SignedAction, error) {
 		change, err := governance.EditMembership(state.Log, []*pb.Member{member}, []string{state.Log.Validators[validator].GetName()})
 		if err != nil {
@@ -71,15 +72,10 @@ func (s *schedule) waitForHandover(ctx context.Context, validators []int) error 
 	if s.Cluster == nil {
 		timeout = time.Until(s.end)
 	}
-	state, err := s.client.GetGovernance(ctx)
-	if err != nil {
-		return err
-	}
-	name := state.Log.Validators[validator].GetName()
-	err = retryCall(ctx, timeout, func(ctx context.Context) error {
+	err := retryCall(ctx, timeout, func(ctx context.Context) error {
 		status, err := s.fetchStatus(ctx, validator)
-		if err == nil && (status.GetValidator() != name || !status.GetReady() || !status.GetHistoryComplete()) {
-			err = fmt.Errorf("%s has not completed the handover, and lacks %d shards", name, status.GetMissingShards())
+		if err == nil && (status.GetValidator() != s.joiningName || !status.GetReady() || !status.GetHistoryComplete()) {
+			err = fmt.Errorf("%s has not completed the handover, and lacks %d shards", s.joiningName, status.GetMissingShards())
 		}
 		return err
 	})

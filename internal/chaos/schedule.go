@@ -69,6 +69,8 @@ type schedule struct {
 	end time.Time
 	// unreliableDisks lists the t - f honest validators whose disks may fail, so that the budget t always holds.
 	unreliableDisks []int
+	// joiningName is the validator that the latest replacement added.
+	joiningName string
 }
 
 func (r *recorder) newSchedule(end time.Time) *schedule {
