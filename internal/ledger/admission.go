@@ -65,7 +65,7 @@ func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest)
 	if l.decidedKeys.getCount(keyID) > 0 {
 		return fmt.Errorf("%w: key %q of client %q", ErrDuplicateKey, source.GetIdempotencyKey(), source.GetClient())
 	}
-	if other := l.proposals[keyID]; other != nil && other.id != proposalID {
+	if other := l.proposals[keyID]; other != nil && other.id != proposalID && l.hasAuthenticAttempts(other) {
 		return fmt.Errorf("%w: key %q of client %q names proposal %s", ErrKeyConflict, source.GetIdempotencyKey(), source.GetClient(), other.id)
 	}
 	return nil
@@ -94,7 +94,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		err := l.admitAttempt(ordered, candidate, ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)})
 		switch {
-		case !candidate.isAuthentic:
+		case errors.Is(err, errBallotSignature):
 			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: ordered.ID, Ingress: UnknownIngress, Err: err})
 		case err == nil || l.attempts[ordered.ID] != nil:
 			l.result.Admitted = append(l.result.Admitted, ordered.ID)
@@ -109,6 +109,12 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		return candidate.err
 	}
 	signed, ingress := ordered.Attempt.GetSignedProposal(), ordered.Ingress
+	rival := l.proposals[candidate.keyID]
+	if rival != nil {
+		if err := l.authenticateRival(rival, ordered); err != nil {
+			return err
+		}
+	}
 	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
 		return err
 	}
@@ -145,7 +151,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	attempt := l.attempts[ordered.ID]
 	if attempt == nil {
-		attempt = &Attempt{ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Position: position, proposal: p}
+		attempt = &Attempt{ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Position: position, proposal: p, isVerified: rival != nil}
 		l.addAttempt(attempt)
 	}
 	l.addIngress(attempt, ingress)
@@ -182,12 +188,25 @@ func (l *Ledger) createProposal(candidate *candidate, signed *pb.SignedProposal,
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
 	case l.GetGovernance().FindSuspension(p.domain.Name) != nil:
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_SUSPENDED
-	case l.drawsByChange[p.changeID]+l.cooldown.getCount(p.changeID) >= l.log.Parameters.GetMaxAttemptsPerChange():
+	case l.isAtAttemptLimit(p.changeID):
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}
 	l.addProposal(p)
 	l.throttle.addCounts(p, 1, 0)
 	return p
+}
+
+// isAtAttemptLimit first removes the forged attempts if they could make the difference.
+func (l *Ledger) isAtAttemptLimit(changeID signing.Digest) bool {
+	cooldownCount, limit := l.cooldown.getCount(changeID), l.log.Parameters.GetMaxAttemptsPerChange()
+	if cooldownCount >= limit {
+		return true
+	}
+	if l.drawsByChange[changeID] < limit-cooldownCount {
+		return false
+	}
+	l.authenticateOlderThan(0)
+	return l.drawsByChange[changeID] >= limit-cooldownCount
 }
 
 // addIngress charges the attempt to an ingress and restarts its evidence timeout. A client that retries elsewhere

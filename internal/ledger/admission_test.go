@@ -31,7 +31,7 @@ func TestMalformedAttemptsAreIgnored(t *testing.T) {
 		t.Log(name)
 		attempt := h.newAttempt(newProposal("key", "network"), 60_000)
 		edit(attempt)
-		h.requireIgnored(3, attempt, ErrInvalidAttempt)
+		h.requireInvalid(attempt)
 	}
 	for name, edit := range map[string]func(*pb.Proposal){
 		"version":               func(p *pb.Proposal) { p.Version = 2 },
@@ -41,7 +41,7 @@ func TestMalformedAttemptsAreIgnored(t *testing.T) {
 		t.Log(name)
 		proposal := newProposal("key", "network")
 		edit(proposal)
-		h.requireIgnored(3, h.newAttempt(proposal, 60_000), ErrInvalidAttempt)
+		h.requireInvalid(h.newAttempt(proposal, 60_000))
 	}
 	requireEqual(t, "pending count", h.ledger.CountPending(), 0)
 }

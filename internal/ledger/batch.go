@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"sync"
 
@@ -44,9 +43,7 @@ type BatchAttempt struct {
 type candidate struct {
 	identity
 	domain *genesis.Domain
-	// isAuthentic is set if the attempt's ballot is valid.
-	isAuthentic bool
-	err         error
+	err    error
 }
 
 // DecodeBatch decodes a block's payload. It skips each malformed ballot, and a malformed payload is an empty batch.
@@ -69,18 +66,21 @@ func DecodeBatch(payload []byte) *Batch {
 	return batch
 }
 
-// VerifySignatures verifies the signatures of ballots and clients in one batch, and runs the other stateless checks.
+// VerifySignatures verifies the signatures of the ballots in one batch, and runs the stateless checks of admission.
 // Only the first call does the work. It may run on any goroutine, ahead of or concurrently with Execute.
 func (b *Batch) VerifySignatures(log *genesis.Log) {
 	b.verifyOnce.Do(func() {
-		claims := claimList{}
+		claims, records := make([]signing.Claim, 0, len(b.Ballots)), make([]*BatchBallot, 0, len(b.Ballots))
 		for index := range b.Ballots {
 			record := &b.Ballots[index]
 			if claim, err := ballot.BuildClaim(log.Committee, record.Signed, record.Ballot); err == nil {
-				claims.add(claim, &record.IsValid)
+				claims, records = append(claims, claim), append(records, record)
 			}
 		}
-		b.candidates, b.sequence = b.inspectAttempts(log, claims), log.Sequence
+		for index, isValid := range log.Committee.Verifier.Verify(claims...) {
+			records[index].IsValid = isValid
+		}
+		b.candidates, b.sequence = b.inspectAttempts(log), log.Sequence
 	})
 }
 
@@ -89,83 +89,37 @@ func (b *Batch) listCandidates(log *genesis.Log) []candidate {
 	if b.sequence == log.Sequence {
 		return b.candidates
 	}
-	return b.inspectAttempts(log, claimList{})
+	return b.inspectAttempts(log)
 }
 
-// inspectAttempts verifies the clients' signatures together with claims, which complete BatchBallot.IsValid.
-func (b *Batch) inspectAttempts(log *genesis.Log, claims claimList) []candidate {
-	candidates, isSignedByClient := make([]candidate, len(b.Attempts)), make([]bool, len(b.Attempts))
-	for offset, attempt := range b.Attempts {
-		var claim signing.Claim
-		if candidates[offset], claim = inspectAttempt(log, attempt.Attempt); candidates[offset].err == nil {
-			claims.add(claim, &isSignedByClient[offset])
-		}
-	}
-	claims.verifyAll(log.Committee.Verifier)
-
-	offset := 0
+func (b *Batch) inspectAttempts(log *genesis.Log) []candidate {
+	candidates := make([]candidate, 0, len(b.Attempts))
 	for _, record := range b.Ballots {
-		for range record.Ballot.GetAttempts() {
-			candidates[offset].applySignatures(record.IsValid, isSignedByClient[offset])
-			offset++
+		for _, attempt := range record.Ballot.GetAttempts() {
+			inspected := candidate{err: errBallotSignature}
+			if record.IsValid {
+				inspected = inspectAttempt(log, attempt)
+			}
+			candidates = append(candidates, inspected)
 		}
 	}
 	return candidates
 }
 
-// claimList collects signatures to verify, each with the variable that receives its result.
-type claimList struct {
-	claims  []signing.Claim
-	results []*bool
-}
-
-func (c *claimList) add(claim signing.Claim, result *bool) {
-	c.claims, c.results = append(c.claims, claim), append(c.results, result)
-}
-
-func (c *claimList) verifyAll(verifier signing.Verifier) {
-	if len(c.claims) == 0 {
-		return
-	}
-	for index, isValid := range verifier.Verify(c.claims...) {
-		*c.results[index] = isValid
-	}
-}
-
-func (c *candidate) applySignatures(isBallotValid, isSignedByClient bool) {
-	c.isAuthentic = isBallotValid
-	switch {
-	case !isBallotValid:
-		c.err = errBallotSignature
-	case c.err == nil && !isSignedByClient:
-		c.err = errClientSignature
-	}
-}
-
-// inspectAttempt returns the candidate and, unless that has an error, the client's signature to verify.
-func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) (candidate, signing.Claim) {
-	signed := attempt.GetSignedProposal()
+func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) candidate {
 	if sequence := attempt.GetConfigurationSequence(); sequence != log.Sequence {
-		return candidate{err: fmt.Errorf("%w: configuration_sequence is %d, expected %d", ErrStaleConfiguration, sequence, log.Sequence)}, signing.Claim{}
+		return candidate{err: fmt.Errorf("%w: configuration_sequence is %d, expected %d", ErrStaleConfiguration, sequence, log.Sequence)}
 	}
 	domain, err := validateAttempt(log, attempt)
-	var client *genesis.Client
-	if err == nil {
-		client, err = log.FindProposer(signed.GetProposal())
-	}
 	if err != nil {
-		return candidate{err: fmt.Errorf("%w: %w", ErrInvalidAttempt, err)}, signing.Claim{}
+		return candidate{err: fmt.Errorf("%w: %w", ErrInvalidAttempt, err)}
 	}
-	identity := identifyProposal(signed.GetProposal())
-	message := signing.BuildProposalMessage(log.ID, identity.id, signed.GetExpiresAtMs())
-	return candidate{identity: identity, domain: domain}, signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}
+	return candidate{identity: identifyProposal(attempt.GetSignedProposal().GetProposal()), domain: domain}
 }
 
-// validateAttempt returns the domain of the attempt's change, or nil if no single domain matches.
+// validateAttempt returns the domain that the attempt names, or nil if it names none. It leaves out the expensive checks.
 func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, error) {
-	proposal := attempt.GetSignedProposal().GetProposal()
-	change, err := genesis.ValidateProposal(proposal)
-	if err != nil {
+	if _, err := log.FindProposer(attempt.GetSignedProposal().GetProposal()); err != nil {
 		return nil, err
 	}
 	if _, err := signing.DecodeDigest(attempt.GetEncoding().GetShardRoot()); err != nil {
@@ -174,9 +128,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	if size, limit := attempt.GetEncoding().GetPackedSize(), getMaxPackedSize(log); size == 0 || size > limit {
 		return nil, fmt.Errorf("packed_size is %d, expected 1 to %d", size, limit)
 	}
-	domain := log.MatchDomain(change)
-	if expected := domain.GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
-		return nil, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
+	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
+	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {
+		return nil, fmt.Errorf("policy_digest %.32x is not that of any domain", attempt.GetPolicyDigest())
 	}
 	return domain, nil
 }

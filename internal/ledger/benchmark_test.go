@@ -12,6 +12,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // The benchmarks run 2,000 proposals/s on 64 validators, with a block every 20 ms.
@@ -42,10 +43,10 @@ type testBlock struct {
 	payload []byte
 }
 
-// buildSteadyLoad returns blocks in which each validator stores every attempt and votes on it: 1% reject, and each
-// endorsement cites one of three locations for each of three obligations.
+// buildSteadyLoad returns blocks in which each validator stores every attempt and its panel votes on it: 1% reject,
+// and each endorsement cites one of two locations for each of three obligations.
 func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistest.Fixture, []testBlock) {
-	fixture := genesistest.New(validatorCount, signingtest.Verifier{})
+	fixture := genesistest.NewWithPanels(validatorCount, signingtest.Verifier{})
 	fixture.Log.Committee.Verifier = acceptingVerifier{}
 	c, random := newChain(fixture), rand.New(rand.NewPCG(1, 2))
 	scheduled := map[uint64]*[validatorCount][]ballot.Statement{}
@@ -58,9 +59,12 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 	var blocks []testBlock
 	for range blockCount {
 		var ids []signing.Digest
+		var panels []validatorset.Set
 		for index := range attemptsPerBlock {
 			name := fmt.Sprintf("%08d-%02d", c.height, index)
-			ids = append(ids, c.queueAttempt(random.IntN(validatorCount), c.newAttempt(newProposal("request-"+name, "network/"+name), 60_000)))
+			proposal := newProposal("request-"+name, "network/"+name)
+			ids = append(ids, c.queueAttempt(random.IntN(validatorCount), c.newAttempt(proposal, 60_000)))
+			panels = append(panels, fixture.Log.FindDomain("firewall").Rule.SelectPanel(signing.HashProposal(proposal)).Members)
 		}
 		if due := scheduled[c.height+1]; due != nil {
 			c.statements = due[:]
@@ -68,21 +72,22 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		}
 		header, payload := c.buildBlock(blockIntervalMs)
 		blocks = append(blocks, testBlock{header, payload})
-		for _, id := range ids {
-			var citations [3][3]*pb.Citation
-			for index := range 9 {
+		for number, id := range ids {
+			var citations [3][2]*pb.Citation
+			for index := range 6 {
 				location := fmt.Sprintf("/records/%d", random.IntN(20))
-				citations[index/3][index%3] = &pb.Citation{Obligation: uint32(index/3 + 1), Item: uint32(index/3 + 1), Location: location}
+				citations[index/2][index%2] = &pb.Citation{Obligation: uint32(index/2 + 1), Item: uint32(index/2 + 1), Location: location}
 			}
 			for validator := range validatorCount {
-				vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0][random.IntN(3)], citations[1][random.IntN(3)], citations[2][random.IntN(3)]}}
-				if random.IntN(100) == 0 {
+				vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0][validator%2], citations[1][validator/2%2], citations[2][validator/4%2]}}
+				if (validator+number)%validatorCount == 0 && random.IntN(3) > 0 {
 					vote = newRejection("/findings/0")
 				}
+				isMember := panels[number].Contains(validator)
 				stored := ballot.Statement{Position: c.positions[id], AttemptID: id, Stored: true, Checked: validator%6 == 0}
-				if latency := minLatency + random.Uint64N(maxLatency-minLatency+1); latency == 1 {
+				if latency := minLatency + random.Uint64N(maxLatency-minLatency+1); isMember && latency == 1 {
 					stored.Vote = vote
-				} else {
+				} else if isMember {
 					scheduleStatement(c.height+latency, validator, ballot.Statement{Position: stored.Position, AttemptID: id, Vote: vote})
 				}
 				scheduleStatement(c.height+1, validator, stored)
@@ -92,7 +97,7 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 	return fixture, blocks
 }
 
-// BenchmarkSteadyLoad reports the cost of each stage per proposal, which has 64 votes and 64 acknowledgements.
+// BenchmarkSteadyLoad reports the cost of each stage per proposal, which has 24 votes and 64 acknowledgements.
 func BenchmarkSteadyLoad(b *testing.B) {
 	const warmupBlocks, measuredBlocks = 250, 250
 	for _, latency := range judgeLatencies {

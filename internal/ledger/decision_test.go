@@ -39,7 +39,7 @@ func TestCommitWithEd25519Signatures(t *testing.T) {
 	h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}))
 	forged := h.newAttempt(newProposal("forged", "network"), 60_000)
 	forged.SignedProposal.Signature = forged.SignedProposal.Signature[:10]
-	h.requireIgnored(0, forged, ErrInvalidAttempt)
+	h.requireInvalid(forged)
 	h.queueVote(h.online, h.startVoting("key", "network"), newEndorsement(""))
 	h.requireDecision(h.executeBlock(20), committed, 0)
 }

@@ -47,6 +47,7 @@ func (l *Ledger) advanceDrain() {
 
 // closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.
 func (l *Ledger) closeProposals() {
+	l.authenticateOlderThan(0)
 	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
 		if p.available == nil {
 			l.removeProposal(p, p.votes.hasDissent())

@@ -64,6 +64,8 @@ type Ledger struct {
 	attemptsByIngress []uint32
 	// attemptOrder holds every pending *Attempt by position, and evidenceTimers the unavailable ones by timeout.
 	attemptOrder, evidenceTimers list.List
+	// unauthenticated holds, by position, each attempt that is not known to be authentic, and some that have become so or closed.
+	unauthenticated []*Attempt
 	// blocked holds each *proposal whose decision waits for confirmations.
 	blocked list.List
 	// awaitingPanel holds each *proposal whose widening is scheduled.
@@ -78,7 +80,7 @@ type Ledger struct {
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
-// no attempt in Closed or Ignored is pending after the block.
+// no attempt in Closed or Ignored is pending after the block. A forged attempt can be in Ignored some blocks after its admission.
 type Result struct {
 	Checkpoint *pb.Checkpoint
 	Entries    []Entry

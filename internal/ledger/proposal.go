@@ -11,8 +11,10 @@ import (
 
 // Attempt is the live state of a pending attempt. Callers must not modify it.
 type Attempt struct {
-	proposal            *proposal
-	isAvailable         bool
+	proposal    *proposal
+	isAvailable bool
+	// isVerified is set if the ledger itself has found the attempt authentic.
+	isVerified          bool
 	StoredBy, CheckedBy validatorset.Set
 
 	ID, ProposalID signing.Digest
@@ -157,6 +159,9 @@ func (l *Ledger) addAttempt(attempt *Attempt) {
 	l.attempts[attempt.ID] = attempt
 	attempt.order.moveTo(&l.attemptOrder, attempt)
 	l.positions.pinAttempt(attempt)
+	if !attempt.isVerified {
+		l.unauthenticated = append(l.unauthenticated, attempt)
+	}
 }
 
 // closeAttempt unregisters an attempt, except from its proposal.

@@ -48,6 +48,9 @@ func (r *randomLoad) queueRandomAttempt() {
 		proposal.Change.Action = "dns.update"
 	}
 	attempt := r.newAttempt(proposal, r.random.Int64N(7)*1_000)
+	if r.random.IntN(8) == 0 {
+		attempt = forgeAttempt(attempt)
+	}
 	r.history = append(r.history, attempt)
 	r.queueAttempt(r.random.IntN(3), attempt)
 }
@@ -56,7 +59,7 @@ func (r *randomLoad) queueRandomStatements(attempt *Attempt) {
 	id, location := attempt.ID, fmt.Sprint("L", r.random.IntN(12))
 	switch r.random.IntN(9) {
 	case 0, 1:
-		r.queueStatement(r.drawSet(0.8), id, ballot.Statement{Stored: true, Checked: true})
+		r.queueStatement(r.drawSet(0.8), id, ballot.Statement{Stored: true, Checked: !isForged(attempt.Header)})
 	case 2, 3:
 		r.queueVote(r.drawSet(r.random.Float64()), id, newEndorsement(location))
 	case 4:
@@ -130,7 +133,7 @@ func (h *harness) requireDrained() {
 	for name, size := range map[string]int{
 		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange),
 		"attempts": len(l.attempts), "attemptsByIngress": int(slices.Max(l.attemptsByIngress)),
-		"timers": l.attemptOrder.Len() + l.evidenceTimers.Len() + l.blocked.Len() + l.awaitingPanel.Len(), "decidedKeys": len(l.decidedKeys.counts), "cooldown": len(l.cooldown.counts),
+		"timers": len(l.unauthenticated) + l.attemptOrder.Len() + l.evidenceTimers.Len() + l.blocked.Len() + l.awaitingPanel.Len(), "decidedKeys": len(l.decidedKeys.counts), "cooldown": len(l.cooldown.counts),
 		"positions": l.positions.byteCount + len(l.positions.blocks) + len(l.positions.pinned),
 	} {
 		requireEqual(h.t, "size of "+name, size, 0)

@@ -185,7 +185,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
 		}
 		attempts = append(attempts, &Attempt{
-			ID: signing.HashAttempt(header), ProposalID: p.id, Header: header, proposal: p,
+			ID: signing.HashAttempt(header), ProposalID: p.id, Header: header, proposal: p, isVerified: source.GetVerified(),
 			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
 			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
 		})

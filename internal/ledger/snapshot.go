@@ -134,7 +134,7 @@ func (p *proposal) buildMessage() *pb.SnapshotProposal {
 		message.Attempts = append(message.Attempts, &pb.SnapshotAttempt{
 			ExpiresAtMs: signed.GetExpiresAtMs(), Signature: signed.GetSignature(), Encoding: attempt.Header.GetEncoding(),
 			Height: attempt.Position.Height, Offset: attempt.Position.Offset, AdmittedAtMs: attempt.admittedAtMs,
-			Ingresses: attempt.ingresses.Encode(), StoredBy: attempt.StoredBy.Encode(), CheckedBy: attempt.CheckedBy.Encode(),
+			Ingresses: attempt.ingresses.Encode(), StoredBy: attempt.StoredBy.Encode(), CheckedBy: attempt.CheckedBy.Encode(), Verified: attempt.isVerified,
 		})
 	}
 	return message

@@ -36,12 +36,24 @@ func (t *throttle) checkClient(name string) error {
 	return nil
 }
 
-// addCounts ignores a canary, and a proposal that escalates whatever its client does.
+// isCounted is false for a canary, and for a proposal that escalates whatever its client does.
+func (p *proposal) isCounted() bool {
+	return !p.isCanary && (p.needsVotes() || p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT)
+}
+
 func (t *throttle) addCounts(p *proposal, admittedCount, refusedCount uint64) {
-	if !p.isCanary && (p.needsVotes() || p.bypassReason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT) {
+	if p.isCounted() {
 		name := p.signed.GetProposal().GetClient()
 		activity := t.clients[name]
 		t.clients[name] = clientActivity{activity.admittedCount + admittedCount, activity.refusedCount + refusedCount}
+	}
+}
+
+// undoAdmission is called for a forged proposal. The counts may have been halved since its admission.
+func (t *throttle) undoAdmission(p *proposal) {
+	name := p.signed.GetProposal().GetClient()
+	if activity := t.clients[name]; p.isCounted() && activity.admittedCount > 0 {
+		t.clients[name] = clientActivity{activity.admittedCount - 1, activity.refusedCount}
 	}
 }
 

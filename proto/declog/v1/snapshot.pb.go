@@ -847,9 +847,11 @@ type SnapshotAttempt struct {
 	// By the evidence clock.
 	AdmittedAtMs int64 `protobuf:"varint,6,opt,name=admitted_at_ms,json=admittedAtMs,proto3" json:"admitted_at_ms,omitempty"`
 	// Validator bitmaps.
-	Ingresses     []byte `protobuf:"bytes,7,opt,name=ingresses,proto3" json:"ingresses,omitempty"`
-	StoredBy      []byte `protobuf:"bytes,8,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
-	CheckedBy     []byte `protobuf:"bytes,9,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
+	Ingresses []byte `protobuf:"bytes,7,opt,name=ingresses,proto3" json:"ingresses,omitempty"`
+	StoredBy  []byte `protobuf:"bytes,8,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
+	CheckedBy []byte `protobuf:"bytes,9,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
+	// Set if the ledger itself has verified the client's signature and the domain.
+	Verified      bool `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *SnapshotAttempt) GetCheckedBy() []byte {
 	return nil
 }
 
+func (x *SnapshotAttempt) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
 var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
@@ -1025,7 +1034,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\fabort_reason\x18\f \x01(\x0e2\x1b.declog.v1.EscalationReasonR\vabortReason\x12\x1a\n" +
 	"\bexcluded\x18\r \x01(\fR\bexcluded\x12\x18\n" +
 	"\awidened\x18\x0e \x01(\bR\awidened\x12\x1e\n" +
-	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\"\xb4\x02\n" +
+	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\"\xd0\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1036,7 +1045,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\tingresses\x18\a \x01(\fR\tingresses\x12\x1b\n" +
 	"\tstored_by\x18\b \x01(\fR\bstoredBy\x12\x1d\n" +
 	"\n" +
-	"checked_by\x18\t \x01(\fR\tcheckedByB\x9d\x01\n" +
+	"checked_by\x18\t \x01(\fR\tcheckedBy\x12\x1a\n" +
+	"\bverified\x18\n" +
+	" \x01(\bR\bverifiedB\x9d\x01\n" +
 	"\rcom.declog.v1B\rSnapshotProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
