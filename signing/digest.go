@@ -80,7 +80,10 @@ func HashProfile(profile *pb.Profile) Digest { return Hash("profile", Marshal(pr
 func HashManifest(manifest *pb.Manifest) Digest { return Hash("manifest", Marshal(manifest)) }
 
 // HashChange returns the digest that identifies a change across proposals.
-func HashChange(change *pb.Change) Digest { return Hash("change", Marshal(change)) }
+func HashChange(change *pb.Change) Digest { return HashEncodedChange(Marshal(change)) }
+
+// HashEncodedChange is HashChange for the result of Marshal.
+func HashEncodedChange(encoded []byte) Digest { return Hash("change", encoded) }
 
 // HashProposal returns the proposal ID.
 func HashProposal(proposal *pb.Proposal) Digest { return HashEncodedProposal(Marshal(proposal)) }

@@ -2,7 +2,6 @@
 package validatorset
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -54,12 +53,25 @@ func Decode(bitmap []byte, validatorCount int) (Set, error) {
 }
 
 // Encode returns the bitmap that Decode parses.
-func (s Set) Encode() []byte {
-	var bitmap [MaxValidators / 8]byte
-	for index, word := range s {
-		binary.LittleEndian.PutUint64(bitmap[index*8:], word)
+func (s Set) Encode() []byte { return s.AppendEncoded(nil) }
+
+// GetEncodedSize returns the length of the bitmap.
+func (s *Set) GetEncodedSize() int {
+	for index := len(s) - 1; index >= 0; index-- {
+		if s[index] != 0 {
+			return index*8 + (bits.Len64(s[index])+7)/8
+		}
 	}
-	return append([]byte(nil), bytes.TrimRight(bitmap[:], "\x00")...)
+	return 0
+}
+
+// AppendEncoded appends the bitmap to encoded.
+func (s *Set) AppendEncoded(encoded []byte) []byte {
+	end := len(encoded) + s.GetEncodedSize()
+	for index := 0; len(encoded) < end; index++ {
+		encoded = binary.LittleEndian.AppendUint64(encoded, s[index])
+	}
+	return encoded[:end]
 }
 
 // Add inserts index.

@@ -4,26 +4,15 @@ package ballot
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"unsafe"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const (
-	// MaxBytes is the size limit of a ballot body.
-	MaxBytes = 256 << 10
-
-	// bytesPerAttempt bounds the memory that decoding allocates per byte of body. An admissible attempt is larger.
-	bytesPerAttempt = 64
-
-	validatorField protowire.Number = 2
-	attemptsField  protowire.Number = 5
-)
+// MaxBytes is the size limit of a ballot body.
+const MaxBytes = 256 << 10
 
 // Sign sorts statements by position, encodes them into ballot, and signs it.
 // The caller sets the ballot's validator, sequence, timestamp and attempts.
@@ -54,39 +43,6 @@ func HashAttemptIDs(ids []signing.Digest) signing.Digest {
 	return signing.Hash("attempt-ids", concatenated)
 }
 
-// Decode parses the body of a ballot without verifying its signature.
-func Decode(signed *pb.SignedBallot) (*pb.Ballot, error) {
-	body := signed.GetBody()
-	if len(body) > MaxBytes {
-		return nil, fmt.Errorf("ballot body has %d bytes, limit is %d", len(body), MaxBytes)
-	}
-	if size := len(signed.GetSignature()); size != signing.SignatureSize {
-		return nil, fmt.Errorf("ballot signature has %d bytes, expected %d", size, signing.SignatureSize)
-	}
-	if count, limit := countFields(body, attemptsField), 1+len(body)/bytesPerAttempt; count > limit {
-		return nil, fmt.Errorf("ballot body of %d bytes has %d attempts, limit is %d", len(body), count, limit)
-	}
-	ballot := &pb.Ballot{}
-	if err := signing.Unmarshal(body, ballot); err != nil {
-		return nil, fmt.Errorf("decode ballot body: %w", err)
-	}
-	if ballot.GetVersion() != signing.FormatVersion {
-		return nil, fmt.Errorf("ballot has version %d, expected %d", ballot.GetVersion(), signing.FormatVersion)
-	}
-	return ballot, nil
-}
-
-// PeekValidator returns the validator of a ballot that Decode accepts, without decoding its attempts.
-func PeekValidator(signed *pb.SignedBallot) (validator uint32) {
-	for field := range listFields(signed.GetBody(), validatorField) {
-		if _, wireType, tagSize := protowire.ConsumeTag(field); wireType == protowire.VarintType {
-			value, _ := protowire.ConsumeVarint(field[tagSize:])
-			validator = uint32(value)
-		}
-	}
-	return validator
-}
-
 // BuildClaim returns the signature that must be valid for signed, whose decoded body is ballot.
 func BuildClaim(committee *signing.Committee, signed *pb.SignedBallot, ballot *pb.Ballot) (signing.Claim, error) {
 	if uint64(ballot.GetValidator()) >= uint64(committee.GetSize()) {
@@ -110,24 +66,4 @@ func Verify(committee *signing.Committee, signed *pb.SignedBallot) (*pb.Ballot, 
 		return nil, fmt.Errorf("ballot %d of validator %d has an invalid signature", ballot.GetSequence(), ballot.GetValidator())
 	}
 	return ballot, nil
-}
-
-// listFields yields each occurrence of a field in an encoded message, with its tag, up to the first malformed field.
-func listFields(encoded []byte, field protowire.Number) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for remaining := encoded; len(remaining) > 0; {
-			number, _, length := protowire.ConsumeField(remaining)
-			if length < 0 || number == field && !yield(remaining[:length]) {
-				return
-			}
-			remaining = remaining[length:]
-		}
-	}
-}
-
-func countFields(encoded []byte, field protowire.Number) (count int) {
-	for range listFields(encoded, field) {
-		count++
-	}
-	return count
 }

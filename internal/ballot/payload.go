@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -18,8 +17,6 @@ const (
 	MaxPayloadBallots = 4096
 
 	payloadWindowBytes = 256 << 10
-
-	ballotsField protowire.Number = 1
 )
 
 // One encoder and one decoder serve the whole process. Concurrent calls take turns.
@@ -57,12 +54,5 @@ func DecodePayload(payload []byte) ([]*pb.SignedBallot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompress payload of %d bytes: %w", len(payload), err)
 	}
-	if count := countFields(encoded, ballotsField); count > MaxPayloadBallots {
-		return nil, fmt.Errorf("payload has %d ballots, limit is %d", count, MaxPayloadBallots)
-	}
-	decoded := &pb.Payload{}
-	if err := signing.Unmarshal(encoded, decoded); err != nil {
-		return nil, fmt.Errorf("decode payload: %w", err)
-	}
-	return decoded.GetBallots(), nil
+	return decodeBallots(encoded)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+const typicalAttemptsPerBallot = 8
+
 // Batch is the decoded payload of a block. Execute does not modify it.
 type Batch struct {
 	Ballots []BatchBallot
@@ -37,6 +39,7 @@ type BatchAttempt struct {
 	Attempt *pb.Attempt
 	// Ingress is the validator that the ballot names. It can be out of range unless the ballot is valid.
 	Ingress int
+	encoded ballot.AttemptBytes
 }
 
 // candidate is what admission needs to know about an attempt, derived without the ledger's state.
@@ -52,15 +55,17 @@ func DecodeBatch(payload []byte) *Batch {
 	if err != nil {
 		return &Batch{}
 	}
-	batch := &Batch{Ballots: make([]BatchBallot, 0, len(signedBallots))}
+	batch := &Batch{Ballots: make([]BatchBallot, 0, len(signedBallots)), Attempts: make([]BatchAttempt, 0, len(signedBallots))}
+	attemptBytes := make([]ballot.AttemptBytes, 0, typicalAttemptsPerBallot)
 	for _, signed := range signedBallots {
-		decoded, err := ballot.Decode(signed)
+		decoded, encoded, err := ballot.DecodeWithBytes(signed, attemptBytes)
 		if err != nil {
 			continue
 		}
 		batch.Ballots = append(batch.Ballots, BatchBallot{Signed: signed, Ballot: decoded})
-		for _, attempt := range decoded.GetAttempts() {
-			batch.Attempts = append(batch.Attempts, BatchAttempt{ID: signing.HashAttempt(attempt), Attempt: attempt, Ingress: int(decoded.GetValidator())})
+		for index, attempt := range decoded.GetAttempts() {
+			id := signing.HashEncodedAttempt(encoded[index].Attempt)
+			batch.Attempts = append(batch.Attempts, BatchAttempt{ID: id, Attempt: attempt, Ingress: int(decoded.GetValidator()), encoded: encoded[index]})
 		}
 	}
 	return batch
@@ -95,10 +100,10 @@ func (b *Batch) listCandidates(log *genesis.Log) []candidate {
 func (b *Batch) inspectAttempts(log *genesis.Log) []candidate {
 	candidates := make([]candidate, 0, len(b.Attempts))
 	for _, record := range b.Ballots {
-		for _, attempt := range record.Ballot.GetAttempts() {
+		for range record.Ballot.GetAttempts() {
 			inspected := candidate{err: errBallotSignature}
 			if record.IsValid {
-				inspected = inspectAttempt(log, attempt)
+				inspected = inspectAttempt(log, &b.Attempts[len(candidates)])
 			}
 			candidates = append(candidates, inspected)
 		}
@@ -106,7 +111,8 @@ func (b *Batch) inspectAttempts(log *genesis.Log) []candidate {
 	return candidates
 }
 
-func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) candidate {
+func inspectAttempt(log *genesis.Log, ordered *BatchAttempt) candidate {
+	attempt := ordered.Attempt
 	if sequence := attempt.GetConfigurationSequence(); sequence != log.Sequence {
 		return candidate{err: fmt.Errorf("%w: configuration_sequence is %d, expected %d", ErrStaleConfiguration, sequence, log.Sequence)}
 	}
@@ -114,7 +120,7 @@ func inspectAttempt(log *genesis.Log, attempt *pb.Attempt) candidate {
 	if err != nil {
 		return candidate{err: fmt.Errorf("%w: %w", ErrInvalidAttempt, err)}
 	}
-	return candidate{identity: identifyProposal(attempt.GetSignedProposal().GetProposal()), domain: domain}
+	return candidate{identity: identifyProposal(attempt.GetSignedProposal().GetProposal(), ordered.encoded.Proposal, ordered.encoded.Change), domain: domain}
 }
 
 // validateAttempt returns the domain that the attempt names, or nil if it names none. It leaves out the expensive checks.

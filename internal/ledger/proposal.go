@@ -53,8 +53,8 @@ type identity struct {
 	id, keyID, changeID signing.Digest
 }
 
-func identifyProposal(source *pb.Proposal) identity {
-	return identity{id: signing.HashProposal(source), keyID: signing.HashIdempotencyKey(source), changeID: signing.HashChange(source.GetChange())}
+func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte) identity {
+	return identity{id: signing.HashEncodedProposal(encodedProposal), keyID: signing.HashIdempotencyKey(source), changeID: signing.HashEncodedChange(encodedChange)}
 }
 
 // proposal is an undecided proposal. It is pending while it has attempts. If they are all dropped after a dissent,

@@ -164,8 +164,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if pinned == nil {
 		return nil, fmt.Errorf("state lacks configuration %d", message.GetConfigurationSequence())
 	}
+	source := signed.GetProposal()
 	p := &proposal{
-		identity: identifyProposal(signed.GetProposal()), signed: signed, configuration: pinned,
+		identity: identifyProposal(source, signing.Marshal(source), signing.Marshal(source.GetChange())), signed: signed, configuration: pinned,
 		domain: pinned.findDomain(pinned.FindDomainByPolicy(message.GetPolicyDigest())), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),

@@ -1,5 +1,6 @@
-// Package wire reads the protobuf wire format. It bounds the memory of decoding an untrusted message, in which a
-// two-byte field can become a struct of a hundred bytes, and reads single fields of a trusted one.
+// Package wire works on the protobuf wire format. It bounds the memory of decoding an untrusted message, in which a
+// two-byte field can become a struct of a hundred bytes, and reads single fields of a trusted one. It also reads and
+// writes the canonical encoding directly, for the few messages that every validator processes for every proposal.
 package wire
 
 import (
