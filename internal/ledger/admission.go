@@ -145,9 +145,9 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
 			return err
 		}
-		p = l.createProposal(candidate, signed, position)
+		p = l.createProposal(candidate, ordered, position)
 	} else if signed.GetExpiresAtMs() < p.signed.GetExpiresAtMs() {
-		p.signed = signed
+		p.signed, p.encodedSigned = signed, ordered.encoded.SignedProposal
 	}
 	attempt := l.attempts[ordered.ID]
 	if attempt == nil {
@@ -181,8 +181,11 @@ func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ing
 	return nil, nil
 }
 
-func (l *Ledger) createProposal(candidate *candidate, signed *pb.SignedProposal, position ballot.Position) *proposal {
-	p := &proposal{identity: candidate.identity, signed: signed, configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position}
+func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, position ballot.Position) *proposal {
+	p := &proposal{
+		identity: candidate.identity, signed: ordered.Attempt.GetSignedProposal(), encodedSigned: ordered.encoded.SignedProposal,
+		configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position,
+	}
 	switch {
 	case !l.isCalibrated(p.domain):
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED

@@ -2,14 +2,10 @@ package ledger
 
 import (
 	"container/list"
-	"fmt"
 	"slices"
-
-	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -117,43 +113,10 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered v
 
 // decideProposal appends the proposal's entry to the log.
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
-	l.appendEntry(&pb.Entry{Decision: l.buildDecision(p, result), Configuration: p.configuration.Reference}, p.id, p.keyID)
+	l.appendDecision(p, result)
 	l.decidedKeys.addDigest(p.keyID, l.timeMs)
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
 		l.throttle.addCounts(p, 0, 1)
 	}
 	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
-}
-
-// appendEntry completes an entry that has its content and its configuration, and appends it to the log.
-func (l *Ledger) appendEntry(entry *pb.Entry, id, keyID signing.Digest) {
-	entry.Version, entry.Index, entry.Epoch = signing.FormatVersion, l.frontier.End(), l.log.Committee.Epoch
-	entry.Height, entry.LedgerTimeMs = l.header.GetHeight(), l.timeMs
-	encoded := signing.Marshal(entry)
-	leafHash := rfc6962.DefaultHasher.HashLeaf(encoded)
-	if err := l.frontier.Append(leafHash, nil); err != nil {
-		panic(fmt.Sprintf("append entry %d to the Merkle frontier: %v", entry.GetIndex(), err))
-	}
-	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: encoded, LeafHash: leafHash, ProposalID: id, KeyID: keyID})
-}
-
-func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Decision {
-	decision := &pb.Decision{
-		SignedProposal: p.signed, Outcome: result.Outcome, EscalationReason: result.Reason, Lineages: result.Lineages,
-		PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, Encoding: p.available.Header.GetEncoding(),
-		StoredBy: p.available.StoredBy.Encode(), CheckedBy: p.available.CheckedBy.Encode(),
-	}
-	if p.isCanary {
-		decision.Outcome, decision.CanaryOutcome = pb.Outcome_OUTCOME_CANARY, result.Outcome
-	}
-	if p.domain != nil {
-		decision.Domain = p.domain.Name
-	}
-	if l.isCalibrated(p.domain) {
-		decision.ProfileDigest = p.domain.Rule.Digest[:]
-		if p.needsVotes() {
-			decision.Votes = p.votes.buildMessage()
-		}
-	}
-	return decision
 }

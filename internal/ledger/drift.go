@@ -71,7 +71,7 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	}
 	suspension := &pb.Suspension{Sequence: l.log.Sequence, Domain: m.domain.Name, Drift: m.test.GetEvidence()}
 	action := &pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Suspension{Suspension: suspension}}
-	l.appendEntry(&pb.Entry{Governance: &pb.Governance{Action: action}, Configuration: l.log.Reference}, signing.HashAction(action), signing.HashActionKey(action))
+	l.appendGovernance(&pb.Entry{Governance: &pb.Governance{Action: action}, Configuration: l.log.Reference}, signing.HashAction(action), signing.HashActionKey(action))
 	l.enterState(next)
 }
 

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -41,14 +40,14 @@ func (l *Ledger) advanceDrain() {
 	if err != nil { // The action applied when it was ordered, and no configuration change was admitted since.
 		panic(fmt.Sprintf("apply the membership change at height %d: %v", l.header.GetHeight(), err))
 	}
-	l.appendEntry(&pb.Entry{Governance: record}, signing.HashAction(signed.GetAction()), signing.HashActionKey(signed.GetAction()))
+	l.appendGovernance(&pb.Entry{Governance: record}, signing.HashAction(signed.GetAction()), signing.HashActionKey(signed.GetAction()))
 	l.drain, l.successor, l.suspensions = nil, next.Log.Version, next.Suspensions
 }
 
 // closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.
 func (l *Ledger) closeProposals() {
 	l.authenticateOlderThan(0)
-	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
+	for _, p := range l.listProposals() {
 		if p.available == nil {
 			l.removeProposal(p, p.votes.hasDissent())
 			continue

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -120,7 +119,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if record.GetInstalled() == nil {
 		entry.Configuration = l.log.Reference
 	}
-	l.appendEntry(entry, signing.HashAction(signed.GetAction()), keyID)
+	l.appendGovernance(entry, signing.HashAction(signed.GetAction()), keyID)
 	label := signed.GetAction().GetLabel()
 	if label != nil || signed.GetAction().GetResolution() != nil {
 		l.resolutions.addDigest(keyID, l.timeMs)
@@ -140,7 +139,7 @@ func (l *Ledger) enterState(next governance.State) {
 		l.addConfiguration(next.Log)
 	}
 	l.updateMonitors()
-	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
+	for _, p := range l.listProposals() {
 		if !p.needsVotes() || p.isAborted() {
 			continue
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/transparency-dev/merkle/rfc6962"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
@@ -182,10 +184,16 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
 	}
 	h.current = h.ledger.log
-	for _, entry := range result.Entries {
-		decoded := &pb.Entry{}
+	for index := range result.Entries {
+		entry, decoded := &result.Entries[index], &pb.Entry{}
 		if err := signing.Unmarshal(entry.Encoded, decoded); err != nil || decoded.GetIndex() != uint64(len(h.entries)) {
 			h.t.Fatalf("entry has index %d and decode error %v, expected index %d", decoded.GetIndex(), err, len(h.entries))
+		}
+		if votes := entry.Entry.GetDecision().GetVotes(); votes != nil {
+			votes.Citations = decoded.GetDecision().GetVotes().GetCitations()
+		}
+		if !bytes.Equal(signing.Marshal(entry.Entry), entry.Encoded) || !bytes.Equal(rfc6962.DefaultHasher.HashLeaf(entry.Encoded), entry.LeafHash) {
+			h.t.Fatalf("entry {%v} is encoded as {%v} with the leaf hash %x", entry.Entry, decoded, entry.LeafHash)
 		}
 		_, err := h.verifier.VerifyEntry(decoded)
 		if missing, isMissing := errors.AsType[*verify.MissingConfigurationError](err); isMissing {
@@ -196,7 +204,7 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 		if err != nil {
 			h.t.Fatal(err)
 		}
-		h.entries = append(h.entries, entry)
+		h.entries = append(h.entries, *entry)
 	}
 	if result.Snapshot != nil {
 		var err error

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -23,8 +24,6 @@ import (
 
 // snapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
 const snapshotIntervalEntries = 1 << 15
-
-var rangeFactory = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
 
 // Ledger is the replicated state after the last executed block.
 type Ledger struct {
@@ -75,6 +74,7 @@ type Ledger struct {
 	result     *Result
 	changed    []*proposal
 	reader     ballot.Reader
+	writer     wire.Writer
 	attemptIDs []signing.Digest
 	targets    []*Attempt
 }
@@ -95,14 +95,6 @@ type Result struct {
 	Panels  PanelActivity
 	// Snapshot is set if the block made one.
 	Snapshot *Snapshot
-}
-
-// Entry is a new leaf of the log. Its digests are those of signing.IdentifyEntry.
-type Entry struct {
-	Entry *pb.Entry
-	// LeafHash is the RFC 6962 hash of Encoded.
-	Encoded, LeafHash []byte
-	ProposalID, KeyID signing.Digest
 }
 
 // UnknownIngress is the Ingress of an attempt whose ballot has an invalid signature.

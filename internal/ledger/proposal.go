@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
@@ -80,8 +81,9 @@ type proposal struct {
 	stage
 
 	identity
-	// signed is the admitted signature with the earliest expiry.
+	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
 	signed                  *pb.SignedProposal
+	encodedSigned           []byte
 	firstPosition           ballot.Position
 	attempts                []*Attempt
 	voteTimer, confirmTimer link
@@ -106,6 +108,20 @@ func (p *proposal) getPolicyDigest() []byte {
 func compareProposals(a, b *proposal) int { return a.firstPosition.Compare(b.firstPosition) }
 
 func compareAttempts(a, b *Attempt) int { return a.Position.Compare(b.Position) }
+
+// listProposals returns the pending and the dormant proposals in ascending order of first position.
+func (l *Ledger) listProposals() []*proposal {
+	// Proposals are nearly in order by their attempts, which makes the sort cheap.
+	proposals := make([]*proposal, 0, len(l.proposals))
+	for attempt := range l.ListAttempts() {
+		if attempt.proposal.attempts[0] == attempt {
+			proposals = append(proposals, attempt.proposal)
+		}
+	}
+	proposals = slices.AppendSeq(proposals, maps.Keys(l.dormant))
+	slices.SortFunc(proposals, compareProposals)
+	return proposals
+}
 
 // addProposal registers a proposal that has no attempt yet.
 func (l *Ledger) addProposal(p *proposal) {

@@ -166,7 +166,8 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	}
 	source := signed.GetProposal()
 	p := &proposal{
-		identity: identifyProposal(source, signing.Marshal(source), signing.Marshal(source.GetChange())), signed: signed, configuration: pinned,
+		identity: identifyProposal(source, signing.Marshal(source), signing.Marshal(source.GetChange())),
+		signed:   signed, encodedSigned: signing.Marshal(signed), configuration: pinned,
 		domain: pinned.findDomain(pinned.FindDomainByPolicy(message.GetPolicyDigest())), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),

@@ -2,15 +2,17 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // MaxSnapshotPartBytes is the size limit of one part of a snapshot.
 const MaxSnapshotPartBytes = 4 << 20
+
+const typicalSnapshotProposalBytes = 800
 
 // Snapshot is the complete state of a ledger. All replicas produce the same bytes.
 type Snapshot struct {
@@ -78,7 +80,7 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	addPart := func(part []byte, digest signing.Digest) {
 		parts, index.PartDigests = append(parts, slices.Clip(part)), append(index.PartDigests, digest[:])
 	}
-	for part := range slices.Chunk(signing.Marshal(state), MaxSnapshotPartBytes) {
+	for part := range slices.Chunk(l.encodeState(state), MaxSnapshotPartBytes) {
 		addPart(part, HashSnapshotPart(part))
 		index.StatePartCount++
 	}
@@ -93,7 +95,7 @@ func (l *Ledger) wrapSnapshotParts(parts [][]byte) *Snapshot {
 	return &Snapshot{Height: l.header.GetHeight(), LogSize: l.frontier.End(), Digest: HashSnapshotPart(parts[0]), Parts: parts}
 }
 
-// buildState returns everything except the buckets.
+// buildState returns everything except the buckets and the proposals.
 func (l *Ledger) buildState() *pb.SnapshotState {
 	state := &pb.SnapshotState{
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
@@ -116,26 +118,48 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 			RenewedAtSteadyClockMs: validator.renewedAtSteadyMs,
 		})
 	}
-	for _, p := range slices.SortedFunc(maps.Values(l.proposals), compareProposals) {
-		state.Proposals = append(state.Proposals, p.buildMessage())
-	}
 	return state
 }
 
-func (p *proposal) buildMessage() *pb.SnapshotProposal {
-	message := &pb.SnapshotProposal{
-		SignedProposal: p.signed, PolicyDigest: p.getPolicyDigest(), FirstHeight: p.firstPosition.Height, FirstOffset: p.firstPosition.Offset,
-		BypassReason: p.bypassReason, Votes: p.votes.buildMessage(), AvailableAttempt: uint32(slices.Index(p.attempts, p.available) + 1),
-		AvailableAtMs: p.availableAtMs, ConfirmAtMs: p.confirmAtMs, Widened: p.isWidened, WidenAtMs: p.widenAtMs,
-		ConfigurationSequence: p.configuration.Sequence, AbortReason: p.abortReason, Excluded: p.votes.excluded.Encode(),
+// encodeState appends the proposals, which can be many thousands, to the result of buildState.
+func (l *Ledger) encodeState(state *pb.SnapshotState) []byte {
+	w := wire.Writer{Encoded: slices.Grow(signing.Marshal(state), len(l.proposals)*typicalSnapshotProposalBytes)}
+	for _, p := range l.listProposals() {
+		p.writeMessage(&w)
 	}
+	return w.Encoded
+}
+
+// writeMessage encodes an element of SnapshotState.proposals. The numbers are those of snapshot.proto.
+func (p *proposal) writeMessage(w *wire.Writer) {
+	proposalStart := w.BeginMessage(100)
+	w.WriteBytes(1, p.encodedSigned)
+	w.WriteBytes(2, p.getPolicyDigest())
+	w.WriteUint64(3, p.firstPosition.Height)
+	w.WriteUint64(4, uint64(p.firstPosition.Offset))
+	w.WriteUint64(5, uint64(p.bypassReason))
+	p.votes.writeMessage(w, 6)
 	for _, attempt := range p.attempts {
-		signed := attempt.Header.GetSignedProposal()
-		message.Attempts = append(message.Attempts, &pb.SnapshotAttempt{
-			ExpiresAtMs: signed.GetExpiresAtMs(), Signature: signed.GetSignature(), Encoding: attempt.Header.GetEncoding(),
-			Height: attempt.Position.Height, Offset: attempt.Position.Offset, AdmittedAtMs: attempt.admittedAtMs,
-			Ingresses: attempt.ingresses.Encode(), StoredBy: attempt.StoredBy.Encode(), CheckedBy: attempt.CheckedBy.Encode(), Verified: attempt.isVerified,
-		})
+		signed, attemptStart := attempt.Header.GetSignedProposal(), w.BeginMessage(7)
+		w.WriteUint64(1, uint64(signed.GetExpiresAtMs()))
+		w.WriteBytes(2, signed.GetSignature())
+		writeEncoding(w, 3, attempt.Header.GetEncoding())
+		w.WriteUint64(4, attempt.Position.Height)
+		w.WriteUint64(5, uint64(attempt.Position.Offset))
+		w.WriteUint64(6, uint64(attempt.admittedAtMs))
+		w.WriteSet(7, &attempt.ingresses)
+		w.WriteSet(8, &attempt.StoredBy)
+		w.WriteSet(9, &attempt.CheckedBy)
+		w.WriteBool(10, attempt.isVerified)
+		w.EndMessage(attemptStart)
 	}
-	return message
+	w.WriteUint64(8, uint64(slices.Index(p.attempts, p.available)+1))
+	w.WriteUint64(9, uint64(p.availableAtMs))
+	w.WriteUint64(10, uint64(p.confirmAtMs))
+	w.WriteUint64(11, p.configuration.Sequence)
+	w.WriteUint64(12, uint64(p.abortReason))
+	w.WriteSet(13, &p.votes.excluded)
+	w.WriteBool(14, p.isWidened)
+	w.WriteUint64(15, uint64(p.widenAtMs))
+	w.EndMessage(proposalStart)
 }

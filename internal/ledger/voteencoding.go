@@ -1,29 +1,42 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// buildMessage returns the table as an entry or a snapshot holds it. The citation rows share a few allocations.
-func (t *voteTable) buildMessage() *pb.VoteTable {
-	table := &pb.VoteTable{EndorsedBy: t.endorsedBy.Encode(), RejectedBy: t.rejectedBy.Encode(), Citations: make([]*pb.CitationRow, len(t.citations))}
-	for _, row := range t.abstentions {
-		table.Abstentions = append(table.Abstentions, &pb.AbstentionRow{Reason: row.reason, MissingObligation: row.missingObligation, Validators: row.validators.Encode()})
+// writeMessage encodes the table as a pb.VoteTable, for an entry or a snapshot.
+func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
+	tableStart := w.BeginMessage(field)
+	w.WriteSet(1, &t.endorsedBy)
+	w.WriteSet(2, &t.rejectedBy)
+	for index := range t.abstentions {
+		row, rowStart := &t.abstentions[index], w.BeginMessage(3)
+		w.WriteUint64(1, uint64(row.reason))
+		w.WriteUint64(2, uint64(row.missingObligation))
+		w.WriteSet(3, &row.validators)
+		w.EndMessage(rowStart)
 	}
-	rows, citations, locations := make([]pb.CitationRow, len(t.citations)), make([]pb.Citation, len(t.citations)), string(t.locations)
-	for index, key := range t.citations {
-		row, citation := &rows[index], &citations[index]
-		citation.Obligation, citation.Item, citation.Location = key.obligation, key.item, locations[key.locationStart:key.locationEnd]
-		row.Verdict, row.Citation = key.verdict, citation
-		row.CitedBy, row.ConfirmedBy = t.supports[index].CitedBy.Encode(), t.supports[index].ConfirmedBy.Encode()
-		table.Citations[index] = row
+	for index := range t.citations {
+		key, support, rowStart := &t.citations[index], &t.supports[index], w.BeginMessage(4)
+		w.WriteUint64(1, uint64(key.verdict))
+		citationStart := w.BeginMessage(2)
+		w.WriteUint64(1, uint64(key.obligation))
+		w.WriteUint64(2, uint64(key.item))
+		w.WriteBytes(3, t.locations[key.locationStart:key.locationEnd])
+		w.EndMessage(citationStart)
+		w.WriteSet(3, &support.CitedBy)
+		w.WriteSet(4, &support.ConfirmedBy)
+		w.EndMessage(rowStart)
 	}
-	return table
+	w.EndMessage(tableStart)
 }
 
-// restoreMessage fills an empty table from the result of buildMessage.
+// restoreMessage fills an empty table from the result of writeMessage.
 func (t *voteTable) restoreMessage(table *pb.VoteTable, bitmaps *bitmapDecoder) {
 	t.endorsedBy, t.rejectedBy = bitmaps.decodeSet(table.GetEndorsedBy()), bitmaps.decodeSet(table.GetRejectedBy())
 	for _, row := range table.GetAbstentions() {

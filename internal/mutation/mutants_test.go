@@ -138,7 +138,7 @@ var mutants = []mutant{
 	{
 		"no memory per entry", []patch{
 			{"internal/ledger/ledger.go", "type Ledger struct {", "type Ledger struct {\n\tleaked []signing.Digest"},
-			{"internal/ledger/decision.go", "encoded := signing.Marshal(entry)", "l.leaked = append(l.leaked, id)\n\tencoded := signing.Marshal(entry)"},
+			{"internal/ledger/entry.go", "leafHash := sha256.Sum256(leaf)", "l.leaked = append(l.leaked, id)\n\tleafHash := sha256.Sum256(leaf)"},
 		},
 		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
 	},

@@ -102,16 +102,14 @@ type SnapshotState struct {
 	SteadyClockMs   int64    `protobuf:"varint,5,opt,name=steady_clock_ms,json=steadyClockMs,proto3" json:"steady_clock_ms,omitempty"`
 	EvidenceClockMs int64    `protobuf:"varint,6,opt,name=evidence_clock_ms,json=evidenceClockMs,proto3" json:"evidence_clock_ms,omitempty"`
 	// The configurations that proposals pin, then the one in force.
-	Configurations  []*SnapshotConfiguration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
-	Validators      []*SnapshotValidator     `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
-	KeyBuckets      []*SnapshotBucket        `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
-	CooldownBuckets []*SnapshotBucket        `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
-	PositionBuckets []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
-	// In ascending order of first position.
-	Proposals         []*SnapshotProposal `protobuf:"bytes,12,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	Suspensions       []*SuspensionRecord `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
-	ResolutionBuckets []*SnapshotBucket   `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
-	Archive           *ArchiveState       `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
+	Configurations    []*SnapshotConfiguration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	Validators        []*SnapshotValidator     `protobuf:"bytes,8,rep,name=validators,proto3" json:"validators,omitempty"`
+	KeyBuckets        []*SnapshotBucket        `protobuf:"bytes,9,rep,name=key_buckets,json=keyBuckets,proto3" json:"key_buckets,omitempty"`
+	CooldownBuckets   []*SnapshotBucket        `protobuf:"bytes,10,rep,name=cooldown_buckets,json=cooldownBuckets,proto3" json:"cooldown_buckets,omitempty"`
+	PositionBuckets   []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
+	Suspensions       []*SuspensionRecord      `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	ResolutionBuckets []*SnapshotBucket        `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
+	Archive           *ArchiveState            `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Set while a membership change waits for the pending proposals.
 	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// Set if the block is the last of its epoch: the first configuration of the next.
@@ -119,6 +117,8 @@ type SnapshotState struct {
 	DriftMonitors []*DriftMonitorState  `protobuf:"bytes,40,rep,name=drift_monitors,json=driftMonitors,proto3" json:"drift_monitors,omitempty"`
 	Throttle      *ThrottleState        `protobuf:"bytes,41,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	TimeHistory   *SnapshotTimeHistory  `protobuf:"bytes,42,opt,name=time_history,json=timeHistory,proto3" json:"time_history,omitempty"`
+	// In ascending order of first position. It must remain the last field, because the ledger appends it to the others.
+	Proposals     []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,13 +230,6 @@ func (x *SnapshotState) GetPositionBuckets() []*SnapshotBucket {
 	return nil
 }
 
-func (x *SnapshotState) GetProposals() []*SnapshotProposal {
-	if x != nil {
-		return x.Proposals
-	}
-	return nil
-}
-
 func (x *SnapshotState) GetSuspensions() []*SuspensionRecord {
 	if x != nil {
 		return x.Suspensions
@@ -289,6 +282,13 @@ func (x *SnapshotState) GetThrottle() *ThrottleState {
 func (x *SnapshotState) GetTimeHistory() *SnapshotTimeHistory {
 	if x != nil {
 		return x.TimeHistory
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetProposals() []*SnapshotProposal {
+	if x != nil {
+		return x.Proposals
 	}
 	return nil
 }
@@ -981,8 +981,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"keyBuckets\x12D\n" +
 	"\x10cooldown_buckets\x18\n" +
 	" \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fcooldownBuckets\x12D\n" +
-	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x129\n" +
-	"\tproposals\x18\f \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12=\n" +
+	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x12=\n" +
 	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
 	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x121\n" +
 	"\aarchive\x18\x14 \x01(\v2\x17.declog.v1.ArchiveStateR\aarchive\x12.\n" +
@@ -990,7 +989,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
 	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
 	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\x12A\n" +
-	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\"\xd4\x01\n" +
+	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x129\n" +
+	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\xd4\x01\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
@@ -1094,15 +1094,15 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 3: declog.v1.SnapshotState.key_buckets:type_name -> declog.v1.SnapshotBucket
 	7,  // 4: declog.v1.SnapshotState.cooldown_buckets:type_name -> declog.v1.SnapshotBucket
 	7,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
-	8,  // 6: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	11, // 7: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
-	7,  // 8: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
-	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	13, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	14, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	15, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
-	2,  // 14: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	11, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
+	7,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
+	12, // 8: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	4,  // 9: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	13, // 10: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	14, // 11: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	15, // 12: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	2,  // 13: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	8,  // 14: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
 	3,  // 15: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
 	16, // 16: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
 	13, // 17: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
