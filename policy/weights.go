@@ -51,9 +51,16 @@ type Weights struct {
 	Quarantined validatorset.Set
 
 	effective, configured []uint64
-	byzantineCount        int
+	// classes groups the validators by effective weight, so that a sum counts bits instead of visiting members.
+	classes        []weightClass
+	byzantineCount int
 	// faultDomains holds the members of each lineage and the users of each source.
 	faultDomains []validatorset.Set
+}
+
+type weightClass struct {
+	weight  uint64
+	members validatorset.Set
 }
 
 // GetDefaultMaxSharePPB returns the default share budget: 1.5/L for L lineages, and at most 1.
@@ -96,6 +103,8 @@ func NewWeights(validators []*pb.Validator, byzantineCount int, maxSharePPB uint
 	if slices.ContainsFunc(w.Lineages, exceedsShare) {
 		w.scaleLineages(maxSharePPB)
 	}
+
+	w.classes = groupByWeight(w.effective)
 
 	everyone := validatorset.NewRange(len(validators))
 	w.TotalWeight = w.SumWeight(everyone)
@@ -150,7 +159,14 @@ func (w *Weights) scaleLineages(maxSharePPB uint64) {
 }
 
 // SumWeight returns the effective weight of a set of committee members.
-func (w *Weights) SumWeight(set validatorset.Set) uint64 { return sumMembers(w.effective, set) }
+func (w *Weights) SumWeight(set validatorset.Set) uint64 {
+	var sum uint64
+	for index := range w.classes {
+		class := &w.classes[index]
+		sum += class.weight * uint64(class.members.CountCommon(&set))
+	}
+	return sum
+}
 
 // SumConfiguredWeight returns the weight of a set of committee members before scaling.
 func (w *Weights) SumConfiguredWeight(set validatorset.Set) uint64 {
@@ -166,6 +182,18 @@ func sumMembers(weights []uint64, set validatorset.Set) uint64 {
 		sum += weights[member]
 	}
 	return sum
+}
+
+func groupByWeight(weights []uint64) []weightClass {
+	var classes []weightClass
+	for member, weight := range weights {
+		index := slices.IndexFunc(classes, func(class weightClass) bool { return class.weight == weight })
+		if index < 0 {
+			index, classes = len(classes), append(classes, weightClass{weight: weight})
+		}
+		classes[index].members.Add(member)
+	}
+	return classes
 }
 
 func (w *Weights) sumHeaviest(set validatorset.Set, count int) uint64 {

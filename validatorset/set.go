@@ -84,39 +84,33 @@ func (s *Set) Remove(index int) { s[index>>6] &^= 1 << (index & 63) }
 func (s Set) Contains(index int) bool { return s[index>>6]&(1<<(index&63)) != 0 }
 
 // IsEmpty reports whether the set has no member.
-func (s Set) IsEmpty() bool { return s == Set{} }
+func (s Set) IsEmpty() bool { return s[0]|s[1]|s[2]|s[3] == 0 }
+
+// The operations below spell out the four words, because the compiler unrolls no loop.
 
 // Count returns the number of members.
 func (s Set) Count() int {
-	count := 0
-	for _, word := range s {
-		count += bits.OnesCount64(word)
-	}
-	return count
+	return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) + bits.OnesCount64(s[2]) + bits.OnesCount64(s[3])
+}
+
+// CountCommon returns the number of members of both sets.
+func (s *Set) CountCommon(other *Set) int {
+	return bits.OnesCount64(s[0]&other[0]) + bits.OnesCount64(s[1]&other[1]) + bits.OnesCount64(s[2]&other[2]) + bits.OnesCount64(s[3]&other[3])
 }
 
 // Union returns the members of either set.
 func (s Set) Union(other Set) Set {
-	for index := range s {
-		s[index] |= other[index]
-	}
-	return s
+	return Set{s[0] | other[0], s[1] | other[1], s[2] | other[2], s[3] | other[3]}
 }
 
 // Intersect returns the members of both sets.
 func (s Set) Intersect(other Set) Set {
-	for index := range s {
-		s[index] &= other[index]
-	}
-	return s
+	return Set{s[0] & other[0], s[1] & other[1], s[2] & other[2], s[3] & other[3]}
 }
 
 // Subtract returns the members of s that are not in other.
 func (s Set) Subtract(other Set) Set {
-	for index := range s {
-		s[index] &^= other[index]
-	}
-	return s
+	return Set{s[0] &^ other[0], s[1] &^ other[1], s[2] &^ other[2], s[3] &^ other[3]}
 }
 
 // All iterates over the members in ascending order.
