@@ -41,7 +41,8 @@ type validatorClock struct {
 // domain holds the clock and the timers of one domain's available proposals.
 type domain struct {
 	*genesis.Domain
-	minEndorserCount int
+	// maxWeight is that of the heaviest validator.
+	maxWeight uint64
 	// voteMs advances with steadyMs while enough weight is responsive to reach the domain's threshold.
 	voteMs int64
 	// judgeTimers holds each *proposal before its judge timeout and deadlineTimers the others, in order of timeout.
@@ -52,9 +53,8 @@ type domain struct {
 
 func newDomain(source *genesis.Domain) *domain {
 	d := &domain{Domain: source}
-	// Any endorsement can change the stage of a panel.
-	if rule := source.Rule; rule != nil && len(rule.Panels) == 0 {
-		d.minEndorserCount = int(rule.Threshold / rule.GetMaxValidatorWeight())
+	if source.Rule != nil {
+		d.maxWeight = source.Rule.GetMaxValidatorWeight()
 	}
 	return d
 }

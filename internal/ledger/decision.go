@@ -78,6 +78,7 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 		l.decideProposal(p, result)
 		return
 	}
+	p.votes.irrelevantCount = l.countIrrelevantEndorsements(p)
 	if !l.needsConfirmation(p, tally, unanswered) {
 		p.confirmAtMs = 0
 		p.confirmTimer.remove()
@@ -94,6 +95,20 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 		p.confirmAtMs = l.steadyMs + confirmationRepeatMs
 		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
 	}
+}
+
+// countIrrelevantEndorsements returns how many endorsements an evaluated proposal can take before they could
+// decide it, make confirmations necessary or change its stage. Any other change causes an evaluation.
+func (l *Ledger) countIrrelevantEndorsements(p *proposal) int {
+	threshold := p.domain.Rule.Threshold
+	if p.panel != nil {
+		threshold = min(threshold, p.panel.Threshold)
+	}
+	count := int((threshold-1)/p.domain.maxWeight) - p.votes.endorsedBy.Count()
+	if p.isInFirstStage() {
+		count = min(count, l.countEndorsementsWithinStage(p))
+	}
+	return count
 }
 
 // needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.

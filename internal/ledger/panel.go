@@ -54,16 +54,36 @@ func (l *Ledger) updateStage(p *proposal, validEndorsers validatorset.Set) {
 		p.cancelWidening()
 		return
 	}
-	silent := p.panel.Members.Intersect(l.awaited).Subtract(votes.getVoters())
+	silent := l.findSilentMembers(p)
 	mayCommit := rule.MeetsPanel(p.panel, votes.endorsedBy.Union(silent), votes.rejectedBy)
 	mayRefuse := votes.rejectedBy.Count() > votes.endorsedBy.Count() && rule.SumWeight(votes.rejectedBy.Union(silent)) > rule.TotalWeight-rule.Threshold
 	switch isLate := l.isPastJudgeTimeout(p) || p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 	case isLate || !mayCommit && !mayRefuse:
 		l.widenProposal(p)
-	case p.widenAtMs == 0 && silent.Count() <= max(p.panel.Members.Count()/2, l.log.ByzantineCount):
+	case p.widenAtMs == 0 && silent.Count() <= l.getSecondHalfSize(p.panel):
 		// The second half gets as long again as the first took, which adapts to slow judges and to queues.
 		p.widenAtMs = l.steadyMs + panelGraceMs + l.evidenceMs - p.available.admittedAtMs
 		p.widenTimer.moveTo(&l.awaitingPanel, p)
+	}
+}
+
+func (l *Ledger) findSilentMembers(p *proposal) validatorset.Set {
+	return p.panel.Members.Intersect(l.awaited).Subtract(p.votes.getVoters())
+}
+
+func (l *Ledger) getSecondHalfSize(panel *policy.Panel) int {
+	return max(panel.Members.Count()/2, l.log.ByzantineCount)
+}
+
+// countEndorsementsWithinStage returns how many endorsements below the panel's threshold give updateStage nothing to do.
+func (l *Ledger) countEndorsementsWithinStage(p *proposal) int {
+	switch {
+	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
+		return 0
+	case p.widenAtMs == 0:
+		return l.findSilentMembers(p).Count() - l.getSecondHalfSize(p.panel) - 1
+	default:
+		return validatorset.MaxValidators
 	}
 }
 

@@ -133,7 +133,7 @@ func (l *Ledger) addProposal(p *proposal) {
 	if p.needsVotes() {
 		p.votes.excluded = p.configuration.Quarantined
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
-		p.votes.byzantineCount, p.votes.minEndorserCount = l.log.ByzantineCount, p.domain.minEndorserCount
+		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
 	}
 	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)

@@ -65,7 +65,7 @@ func (l *Ledger) applyStatement(validator int, record *ballot.Record, attempt *A
 		l.markAvailable(attempt)
 	}
 	p := attempt.proposal
-	if !p.needsVotes() {
+	if record.Verdict == pb.Verdict_VERDICT_UNSPECIFIED && len(l.reader.GetConfirmations(record)) == 0 || !p.needsVotes() {
 		return
 	}
 	citationCount := len(p.votes.supports)

@@ -20,8 +20,9 @@ const (
 type voteTable struct {
 	obligationCount uint32
 	byzantineCount  int
-	// minEndorserCount is a lower bound of the endorsers that reach the threshold.
-	minEndorserCount int
+	// irrelevantCount is the number of further endorsements that cannot change the result of the last evaluation.
+	// Snapshots omit it, because 0 only costs an evaluation.
+	irrelevantCount int
 	// excluded holds the validators that were quarantined at any time since the admission.
 	excluded validatorset.Set
 
@@ -52,7 +53,7 @@ type abstention struct {
 }
 
 // applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
-// proposal's evaluation. Endorsements cannot while they are too few for the threshold.
+// proposal's evaluation.
 func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {
 	if t.excluded.Contains(validator) {
 		return false
@@ -61,8 +62,8 @@ func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ba
 		if record.Verdict == pb.Verdict_VERDICT_ABSTAIN {
 			isChanged = t.applyAbstention(validator, record)
 		} else {
-			isChanged = t.applyFinalVote(validator, reader, record) &&
-				(record.Verdict == pb.Verdict_VERDICT_REJECT || t.endorsedBy.Count() >= t.minEndorserCount)
+			t.irrelevantCount--
+			isChanged = t.applyFinalVote(validator, reader, record) && (record.Verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0)
 		}
 	}
 	for _, citation := range reader.GetConfirmations(record) {
