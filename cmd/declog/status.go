@@ -67,6 +67,7 @@ type archiveStatus struct {
 	MissingSegments    uint64 `json:"missing_segments"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
+	HotWindowFull      bool   `json:"hot_window_full"`
 	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
 }
@@ -77,7 +78,8 @@ func convertArchiveStatus(status *pb.ArchiveStatus) archiveStatus {
 	}
 	return archiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, MissingSegments: status.MissingSegments,
-		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
+		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
+		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
 	}
 }
 
@@ -170,6 +172,9 @@ func (app *application) printStatus(report statusReport) error {
 			state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
 		case !validator.HistoryComplete:
 			state = "ready, restoring history"
+		}
+		if validator.Archive.HotWindowFull {
+			state = "hot window full, admits nothing; " + state
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", escapeText(validator.Endpoint), escapeText(validator.Name),
 			validator.Term, escapeText(validator.Leader), validator.Height, validator.LagBlocks, validator.LogSize, validator.PendingProposals, state)

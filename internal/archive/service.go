@@ -84,10 +84,8 @@ type Service struct {
 	sealer   *sealer
 	keeper   *keeper
 	holdings *holdings
+	floor    *floor
 
-	// floorIndex is the end of the sealed entries that are older than the idempotency window.
-	floorIndex     uint64
-	isFindingFloor bool
 	// writeError is the result of the latest write to the bucket.
 	writeError error
 }
@@ -104,6 +102,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.sealer = &sealer{Service: s, nextNumber: progress.GetNextSegment(), skipCount: 1}
 	s.keeper = newKeeper(s, progress)
 	s.holdings = &holdings{Service: s, reports: make([]report, config.Log.Committee.GetSize())}
+	s.floor = &floor{Service: s}
 	return s
 }
 
@@ -128,26 +127,7 @@ func (s *Service) Advance(state State) {
 	s.sealer.advance(state.Finalized)
 	s.keeper.advance()
 	s.holdings.advance(state.MissingEntries)
-	s.raiseFloor(state.SteadyClockMs)
-}
-
-// raiseFloor releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
-// It uses the steady clock, so that a jump of ledger time releases no key early.
-func (s *Service) raiseFloor(steadyClockMs int64) {
-	sealed := s.getCatalog().GetEnd()
-	s.config.Store.SetFloor(storage.Position{Index: s.floorIndex, Height: sealed.Height}, s.sealer.archived)
-	if s.isFindingFloor || s.floorIndex >= sealed.Index {
-		return
-	}
-	s.isFindingFloor = true
-	windowStartMs := steadyClockMs - s.config.Log.GetIdempotencyWindowMs()
-	isInWindow := func(segment *pb.Segment) bool { return segment.GetSealedAtSteadyClockMs() >= windowStartMs }
-	Read(s, func(r *Reader) (uint64, error) { return r.findFirstIndex(isInWindow) }, func(index uint64, err error) {
-		if err == nil {
-			s.floorIndex = max(s.floorIndex, index)
-		}
-		s.config.Scheduler.RunAfter(retryDelay, func() { s.isFindingFloor = false })
-	})
+	s.floor.advance(state)
 }
 
 // HandleMessage processes a message from another validator.
@@ -169,7 +149,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	catalog, usage := s.getCatalog(), s.config.Store.GetWindowUsage()
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
-		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, LeastRedundancy: s.holdings.getLeastRedundancy(),
+		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
 		FirstHotIndex: usage.FirstIndex,
 	}
 	_, status.FirstRetainedIndex = catalog.getFirstRetained()

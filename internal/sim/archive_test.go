@@ -117,13 +117,15 @@ func TestObjectStoreOutage(t *testing.T) {
 			})
 		}
 		err, status := n.process.replica.CheckCapacity(), n.getArchiveStatus()
-		if !errors.Is(err, replica.ErrUnavailable) || status.GetHotBytes() < tinyHotBytes*7/8 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
+		if !errors.Is(err, replica.ErrUnavailable) || !status.GetHotWindowFull() || status.GetHotBytes() < tinyHotBytes*7/8 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
 			s.failf("admission gives %v at the status {%v}, expected a full window", err, status)
 		}
 		s.runFor(20 * time.Second)
 		s.checkEvidenceIsRetrievable()
 		restart()
-		s.runUntil(2*time.Minute, time.Second, func() error { return n.process.replica.CheckCapacity() })
+		// The backlog is older than the idempotency window, so it can be deleted as soon as it is sealed.
+		timeout := time.Duration(s.log.GetIdempotencyWindowMs()) * time.Millisecond
+		s.runUntil(timeout, pollInterval, func() error { return n.process.replica.CheckCapacity() })
 	})
 }
 

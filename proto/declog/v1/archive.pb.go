@@ -1148,6 +1148,8 @@ type ArchiveStatus struct {
 	ObjectStoreError string `protobuf:"bytes,8,opt,name=object_store_error,json=objectStoreError,proto3" json:"object_store_error,omitempty"`
 	// The validator has deleted the entries below this index from its disk.
 	FirstHotIndex uint64 `protobuf:"varint,9,opt,name=first_hot_index,json=firstHotIndex,proto3" json:"first_hot_index,omitempty"`
+	// The validator admits no proposal, because too little of its hot window can be deleted.
+	HotWindowFull bool `protobuf:"varint,10,opt,name=hot_window_full,json=hotWindowFull,proto3" json:"hot_window_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1245,13 @@ func (x *ArchiveStatus) GetFirstHotIndex() uint64 {
 		return x.FirstHotIndex
 	}
 	return 0
+}
+
+func (x *ArchiveStatus) GetHotWindowFull() bool {
+	if x != nil {
+		return x.HotWindowFull
+	}
+	return false
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1432,7 +1441,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"shardIndex\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\x9f\x03\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc7\x03\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1442,7 +1451,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x10hot_window_bytes\x18\x06 \x01(\x04R\x0ehotWindowBytes\x12.\n" +
 	"\x10least_redundancy\x18\a \x01(\x05H\x00R\x0fleastRedundancy\x88\x01\x01\x12,\n" +
 	"\x12object_store_error\x18\b \x01(\tR\x10objectStoreError\x12&\n" +
-	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndexB\x13\n" +
+	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
+	"\x0fhot_window_full\x18\n" +
+	" \x01(\bR\rhotWindowFullB\x13\n" +
 	"\x11_least_redundancy\"\x90\x02\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
