@@ -55,11 +55,7 @@ func (h *holdings) addReport(validator int, message *pb.Holdings) {
 }
 
 // HandleDisconnect discards a peer's report, because the peer may return without its data.
-func (s *Service) HandleDisconnect(peer int) {
-	if peer >= 0 && peer < len(s.holdings.reports) {
-		s.holdings.reports[peer] = report{}
-	}
-}
+func (s *Service) HandleDisconnect(peer int) { s.holdings.reports[peer] = report{} }
 
 // getLeastRedundancy returns nil until every running validator has had time to report.
 func (h *holdings) getLeastRedundancy() *int32 {

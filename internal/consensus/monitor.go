@@ -70,7 +70,9 @@ func (c *Core) shouldComplain() bool {
 	if leader.isDisconnected && c.checkDeadline(max(leader.disconnectedAt, c.monitor.progressAt)+c.timers.grace) {
 		return true
 	}
-	return c.now < c.monitor.suspectedUntil || (c.isResigned && c.isLeader()) || c.isExcludedFromTerm() || c.checkDeadline(c.monitor.deadline)
+	// A validator that has just joined would lead without a block until it has downloaded its snapshot.
+	resigns := c.isLeader() && (c.isResigned || c.isBeforeOrigin())
+	return c.now < c.monitor.suspectedUntil || resigns || c.isExcludedFromTerm() || c.checkDeadline(c.monitor.deadline)
 }
 
 // isExcludedFromTerm reports whether start-up recovery skipped a view without which the replica cannot contribute:

@@ -15,7 +15,9 @@ import (
 type recovery struct {
 	replied      validatorset.Set
 	retransmitAt time.Duration
-	isComplete   bool
+	// interval doubles up to the retransmission interval, because the first request precedes the connections.
+	interval   time.Duration
+	isComplete bool
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
@@ -72,10 +74,15 @@ func (c *Core) advanceRecovery() {
 	}
 	if r.isComplete {
 		r.hasCaughtUp = r.hasCaughtUp || c.isCaughtUp()
-	} else if c.checkPeriod(&r.retransmitAt, c.timers.retransmit) {
+	} else if c.checkPeriod(&r.retransmitAt, r.getNextInterval(c.timers)) {
+		r.interval = r.getNextInterval(c.timers)
 		request := &pb.RecoveryRequest{Nonce: c.config.Nonce[:]}
 		c.sendToOthers(r.replied, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_RecoveryRequest{RecoveryRequest: request}})
 	}
+}
+
+func (r *recovery) getNextInterval(t timers) time.Duration {
+	return min(max(2*r.interval, t.retransmit/8), t.retransmit)
 }
 
 // completeRecovery bounds the views in which the replica may have voted, from the merged certificates of a quorum.

@@ -44,16 +44,6 @@ func (o *outbox) isSettled(sequence uint64) bool {
 	return len(o.inFlight) == 0 || sequence < o.inFlight[0].sequence
 }
 
-func (o *outbox) setDisconnected(peer int, isDisconnected bool) {
-	switch {
-	case peer < 0 || peer >= o.config.Log.Committee.GetSize(): // Not a member of the committee.
-	case isDisconnected:
-		o.disconnected.Add(peer)
-	default:
-		o.disconnected.Remove(peer)
-	}
-}
-
 func (o *outbox) getHeartbeatInterval() time.Duration {
 	return time.Duration(o.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond / 4
 }

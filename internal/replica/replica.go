@@ -135,7 +135,7 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	if peer >= r.config.Log.Committee.GetSize() && message.GetEvidence() == nil && message.GetArchive().GetReadResponse() == nil {
 		return // A departed validator only serves shards.
 	}
-	r.outbox.setDisconnected(peer, false)
+	r.setConnected(peer, true)
 	switch body := message.GetBody().(type) {
 	case *pb.PeerMessage_Consensus:
 		r.core.HandleMessage(r.getElapsed(), peer, body.Consensus)
@@ -159,10 +159,22 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 
 // HandleDisconnect reports that the ordering connection to peer was lost.
 func (r *Replica) HandleDisconnect(peer int) {
-	r.outbox.setDisconnected(peer, true)
-	r.archiver.service.HandleDisconnect(peer)
+	r.setConnected(peer, false)
 	r.core.HandleDisconnect(r.getElapsed(), peer)
 	r.tickCore()
+}
+
+func (r *Replica) setConnected(peer int, isConnected bool) {
+	switch {
+	case peer < 0 || peer >= r.config.Log.Committee.GetSize(): // Not a member of the committee.
+	case isConnected:
+		r.outbox.disconnected.Remove(peer)
+		r.transfer.heardPeers.Add(peer)
+	default:
+		r.outbox.disconnected.Add(peer)
+		r.transfer.heardPeers.Remove(peer)
+		r.archiver.service.HandleDisconnect(peer)
+	}
 }
 
 // IsPending reports whether the proposal is ordered, or admitted by this validator, and not yet decided.

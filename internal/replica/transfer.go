@@ -27,6 +27,8 @@ type transfer struct {
 	requestID uint64
 	requests  map[uint64]sentRequest
 	nextPeer  int
+	// heardPeers have sent a message since the start or their last disconnect. A request to another would be dropped, and time out.
+	heardPeers validatorset.Set
 	// failedPeers are skipped until all have failed.
 	failedPeers validatorset.Set
 	reads       *readPacer
@@ -44,7 +46,11 @@ func newTransfer(r *Replica) *transfer {
 // fetch sends request to the next peer in turn, so that a slow peer gets only its share.
 // It runs accept on the response outside the loop, then done with whether accept took it.
 func (t *transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) bool, done func(isAccepted bool)) {
-	peer := t.selectPeer()
+	peer, isFound := t.selectPeer()
+	if !isFound {
+		t.config.Scheduler.RunAfter(failedRequestDelay, func() { done(false) })
+		return
+	}
 	fail := func() {
 		t.failedPeers.Add(peer)
 		t.config.Scheduler.RunAfter(failedRequestDelay, func() { done(false) })
@@ -61,10 +67,8 @@ func (t *transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) 
 			}
 		})
 	}}
-	if peer != t.config.Self {
-		request.RequestId = requestID
-		t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncRequest{SyncRequest: request}})
-	}
+	request.RequestId = requestID
+	t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncRequest{SyncRequest: request}})
 	t.config.Scheduler.RunAfter(transferTimeout, func() {
 		if _, isOutstanding := t.requests[requestID]; isOutstanding {
 			delete(t.requests, requestID)
@@ -73,19 +77,19 @@ func (t *transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) 
 	})
 }
 
-// selectPeer returns this validator only if it is the only one.
-func (t *transfer) selectPeer() int {
-	validatorCount := t.config.Log.Committee.GetSize()
-	if t.failedPeers.Count() >= validatorCount-1 {
+// selectPeer returns the next connected peer that has not failed, if any is connected.
+func (t *transfer) selectPeer() (peer int, isFound bool) {
+	if t.failedPeers.Intersect(t.heardPeers) == t.heardPeers {
 		t.failedPeers = validatorset.Set{}
 	}
+	validatorCount := t.config.Log.Committee.GetSize()
 	for range validatorCount {
 		t.nextPeer = (t.nextPeer + 1) % validatorCount
-		if t.nextPeer != t.config.Self && !t.failedPeers.Contains(t.nextPeer) {
-			break
+		if t.heardPeers.Contains(t.nextPeer) && !t.failedPeers.Contains(t.nextPeer) {
+			return t.nextPeer, true
 		}
 	}
-	return t.nextPeer
+	return 0, false
 }
 
 func (t *transfer) handleResponse(peer int, response *pb.SyncResponse) {
