@@ -88,9 +88,6 @@ func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
 // Close closes the connections that no call uses.
 func (c *Client) Close() { c.pool.roster.Load().transport.CloseIdleConnections() }
 
-// GetName returns the name with which the client signs proposals.
-func (c *Client) GetName() string { return c.name }
-
 // GetLog returns the pinned genesis.
 func (c *Client) GetLog() *genesis.Log { return c.log }
 

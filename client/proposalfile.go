@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -22,7 +23,8 @@ import (
 
 // proposalFile is the format that docs/cli.md describes.
 type proposalFile struct {
-	IdempotencyKey string `json:"idempotency_key,omitempty"`
+	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+	CreatedAt      time.Time `json:"created_at,omitzero"`
 	Change         struct {
 		Action   string          `json:"action"`
 		Resource string          `json:"resource"`
@@ -54,7 +56,7 @@ func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, err
 	if err != nil {
 		return Request{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Request{IdempotencyKey: file.IdempotencyKey, Change: file.getChange(), Bundle: evidence}, nil
+	return Request{IdempotencyKey: file.IdempotencyKey, CreatedAt: file.CreatedAt, Change: file.getChange(), Bundle: evidence}, nil
 }
 
 func readProposalFile(path string) (*proposalFile, error) {
@@ -99,8 +101,19 @@ func parseProposalFile(text []byte) (*proposalFile, error) {
 			file.Evidence = append(file.Evidence, item)
 			return err
 		}
+		parseCreatedAt := func(path string) error {
+			var text string
+			if err := parser.parseValue(path, &text); err != nil {
+				return err
+			}
+			if file.CreatedAt.UnmarshalText([]byte(text)) != nil {
+				return fmt.Errorf("field %q is %.40q, expected an RFC 3339 time", path, text)
+			}
+			return nil
+		}
 		return parser.parseObject("", fieldParsers{
 			"idempotency_key": &file.IdempotencyKey,
+			"created_at":      parseCreatedAt,
 			"change":          parseChange,
 			"evidence":        func(path string) error { return parser.parseArray(path, parseReference) },
 		}, "change", "evidence")
@@ -197,7 +210,7 @@ func WriteProposalFile(path string, request Request) error {
 	if err != nil {
 		return err
 	}
-	file := proposalFile{IdempotencyKey: request.IdempotencyKey, Evidence: make([]evidenceReference, len(fileNames))}
+	file := proposalFile{IdempotencyKey: request.IdempotencyKey, CreatedAt: request.CreatedAt, Evidence: make([]evidenceReference, len(fileNames))}
 	file.Change.Action, file.Change.Resource = request.Change.GetAction(), request.Change.GetResource()
 	file.Change.Content = json.RawMessage(request.Change.GetContent())
 	for index, item := range request.Bundle.Manifest.GetItems() {

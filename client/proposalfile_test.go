@@ -46,6 +46,7 @@ func TestProposalFileEncodingsAreEquivalent(t *testing.T) {
 	for name, text := range map[string]string{
 		"BOM and CRLF": "\ufeff" + strings.ReplaceAll(validProposal, "\n", "\r\n"),
 		"UTF-16":       require.Value(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validProposal)),
+		"created_at":   strings.Replace(validProposal, `"change"`, `"created_at": "2026-03-01T00:00:00Z", "change"`, 1),
 		"field order":  strings.Replace(validProposal, `"b": 1.0, "a": "<"`, `"a": "\u003c", "b": 1`, 1),
 	} {
 		if actual := require.Value(require.Value(ReadProposalFile(writeProposal(t, text))).BuildProposal("client")); !proto.Equal(actual, expected) {
@@ -67,6 +68,7 @@ func TestProposalFileErrorsNameTheCause(t *testing.T) {
 		{`{"b": 1.0, "a": "<"}`, `"text"`, `line 2: field "change.content"`},
 		{`"b": 1.0`, `"a": 1`, `line 2: field "change.content"`},
 		{`{"file": "note.txt", "kind": "note"}`, `"note.txt"`, `field "evidence[0]" must be an object`},
+		{`"change"`, `"created_at": "today", "change"`, `line 2: field "created_at" is "today", expected an RFC 3339 time`},
 		{"é", "\xff", "not valid UTF-8"},
 		{"note.txt", "absent.txt", "absent.txt: file does not exist"},
 		{"note.txt", ".", "is not a regular file"},

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -36,29 +37,29 @@ func recordSearch(latest *atomic.Pointer[pb.SearchRequest]) behavior {
 
 func TestOnlyARequestThatValidatorsMayHaveForgottenIsSearched(t *testing.T) {
 	t.Parallel()
-	now := time.Now()
-	created := newAttestedRequest(now.Add(-2 * time.Hour))
-	uncovered := newRequest("a")
-	created.CreatedAt, uncovered.CreatedAt = now, time.Time{}
+	now := time.Now().Truncate(time.Millisecond)
+	created, unattested := newAttestedRequest(now.Add(-2*time.Hour)), newRequest("a")
+	created.CreatedAt, unattested.CreatedAt = now, time.Time{}
 	for name, test := range map[string]struct {
-		request    Request
-		isSearched bool
+		request Request
+		// expectedStart is zero if no search is expected.
+		expectedStart time.Time
 	}{
-		"recent evidence":           {newAttestedRequest(now.Add(-20 * time.Minute)), false},
-		"old evidence":              {newAttestedRequest(now.Add(-40 * time.Minute)), true},
-		"stale evidence":            {newAttestedRequest(now.AddDate(-3, 0, 0)), true},
-		"new request, old evidence": {created, false},
-		"change without a domain":   {uncovered, false},
+		"recent evidence":           {newAttestedRequest(now.Add(-20 * time.Minute)), time.Time{}},
+		"new request, old evidence": {created, time.Time{}},
+		"old evidence":              {newAttestedRequest(now.Add(-40 * time.Minute)), now.Add(-70 * time.Minute)},
+		"evidence from the future":  {newAttestedRequest(now.Add(time.Hour)), time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
+		"no attestation":            {unattested, time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
 	} {
 		var latest atomic.Pointer[pb.SearchRequest]
 		c, _ := startCluster(t, newMockLog(), recordSearch(&latest))
 		decision, err := c.FindEarlierDecision(newContext(t, testTimeout), test.request)
-		if decision != nil || err != nil || (latest.Load() != nil) != test.isSearched {
-			t.Errorf("%s: decision is %v, error is %v and search is %v", name, decision, err, latest.Load())
+		var start time.Time
+		if search := latest.Load(); search != nil {
+			start = time.UnixMilli(search.GetQuery().GetFirstTimeMs())
 		}
-		// The shipped policies accept evidence for 24 hours.
-		if query := latest.Load().GetQuery(); query.GetEndTimeMs()-query.GetFirstTimeMs() > (26 * time.Hour).Milliseconds() {
-			t.Errorf("%s: query is %v, expected a range of at most 26 hours", name, query)
+		if decision != nil || err != nil || !start.Equal(test.expectedStart) {
+			t.Errorf("%s: decision is %v, error is %v and the search starts at %v, expected %v", name, decision, err, start, test.expectedStart)
 		}
 	}
 }

@@ -24,9 +24,9 @@ type Request struct {
 	IdempotencyKey string
 	Change         *pb.Change
 	Bundle         *bundle.Bundle
-	// CreatedAt is a time before which this request was never submitted, and defaults to that of the newest
-	// attestation. If it is older than half of the idempotency window, Submit first searches the log for a decision.
-	// Set it to avoid that search for a new request with old evidence, and keep it for all retries.
+	// CreatedAt, if set, is a time before which this request was never submitted. Unless it or an attestation is
+	// newer than half of the idempotency window, Submit first searches the log since then for a decision.
+	// Set it to avoid that search for a new request with old evidence or none, and keep it for all retries.
 	CreatedAt time.Time
 }
 

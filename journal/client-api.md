@@ -46,3 +46,19 @@ Turning gzip off is the only clear gain. The expectation that frame and window s
 loopback: the defaults were no slower. The 4 MiB connection window stays for distant clients, because the default of
 1 MiB allows only about 260 typical bundles a second on one connection at an 80 ms round trip (calculated). The Go client
 uses the Connect protocol because it declares the body's length, so a validator can refuse a request before reading it.
+
+## Late retries
+
+Validators recognize a key for an hour, and the shipped policies accept evidence for a day. In between, repeating `declog submit` committed the change again.
+
+| Option | Result |
+|---|---|
+| A window of a day | 173 million keys at peak on every validator, and in every rejoin |
+| A creation time inside the proposal | A stateless retry would pick a new time, and so a new ID |
+| Refuse evidence older than the window | Safe, but an approval may rightly be days old |
+| The executor remembers proposal IDs | Covers neither the gate nor other consumers, and leaves two entries |
+| **The client searches the archive first** | Chosen. A proposal cannot be older than its newest attestation, so one with fresh evidence costs nothing |
+
+These were decided by argument. The first version searched only the range in which the policy allowed a commit, and nothing for a change without a domain.
+The fault run then found two escalations of one proposal, each of which operators could have approved. The search now covers every outcome, at the price
+that a proposal without an attestation or a creation time searches the whole log.

@@ -30,6 +30,8 @@ type Change struct {
 	Address string
 	// Gaps says why the action is ActionUnmapped, and is otherwise empty.
 	Gaps []string
+	// CreatedAt is zero, or a time before which no plan can have had this change.
+	CreatedAt time.Time
 }
 
 // GetDigest identifies the change.
@@ -128,12 +130,13 @@ func (m *resourceMapper) mapResource(digestKey []byte) {
 	}
 	// The digest covers sensitive values. Otherwise, marking a value would allow changing it after a resolution.
 	digest := hmac.New(sha256.New, digestKey)
-	m.err = errors.Join(m.err, json.MarshalWrite(digest, []any{m.resource, m.inputsDigest}, json.Deterministic(true)))
+	m.err = errors.Join(m.err, json.MarshalWrite(digest, []any{m.resource, m.inputsDigest, m.planTime}, json.Deterministic(true)))
 	m.addChange(ActionUnmapped, m.formatPlanResource(), attributes{
 		"actions": m.resource.Change.Actions, "attributes": m.resource.listChangedAttributes(), "gaps": m.gaps,
 		"values_digest": fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil)),
 	})
-	m.changes[len(m.changes)-1].Gaps = m.gaps
+	unmapped := &m.changes[len(m.changes)-1]
+	unmapped.Gaps, unmapped.CreatedAt = m.gaps, m.planTime
 }
 
 func (m *resourceMapper) applyMapping(mapping resourceType, before, after attributes) {

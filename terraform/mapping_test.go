@@ -160,6 +160,9 @@ func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
 			t.Errorf("the digest does not cover %s", value)
 		}
 	}
+	if later := listChanges(t, strings.Replace(plan, "2026-03-01", "2026-03-02", 1))[0]; later.GetContent() == content || later.CreatedAt.Day() != 2 {
+		t.Errorf("a later plan gives the content %s with the time %v", later.GetContent(), later.CreatedAt)
+	}
 	if listChangesWithKey(t, plan, "other key")[0].GetContent() == content {
 		t.Error("the digest does not depend on the key")
 	}

@@ -65,23 +65,20 @@ func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, cha
 	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
 		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", workspace.GetEvidenceDirectory(change))
 	}
-	return client.Request{Change: change.Change, Bundle: evidence}, nil
+	return client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}, nil
 }
 
 func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (*verify.Decision, error) {
+	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
+	path := workspace.GetCertificatePath(change)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	request, err := readPlanRequest(cluster, workspace, change)
 	if err != nil {
 		return nil, err
 	}
-	path := workspace.GetCertificatePath(change)
-	decision, err := findStoredDecision(ctx, cluster, request, path)
-	if decision == nil && err == nil {
-		// The certificate of another proposal must not pass the gate if this one stays undecided.
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		decision, err = cluster.Submit(ctx, request)
-	}
+	decision, err := cluster.Submit(ctx, request)
 	if err == nil {
 		decision, err = cluster.FollowEscalation(ctx, decision)
 	}
@@ -95,20 +92,4 @@ func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Cl
 		return nil, err
 	}
 	return decision, verify.WriteCertificateFile(path, decision.Certificate)
-}
-
-// findStoredDecision fetches the entry of the certificate at path again, or returns nil unless it is that of request.
-// Operators may resolve an escalation long after the validators have forgotten its key.
-func findStoredDecision(ctx context.Context, cluster *client.Client, request client.Request, path string) (*verify.Decision, error) {
-	proposal, err := request.BuildProposal(cluster.GetName())
-	if err != nil {
-		return nil, err
-	}
-	if certificate, err := verify.ReadCertificateFile(path); err == nil {
-		stored, err := verify.New(cluster.GetLatestEpoch()).VerifyCertificate(certificate)
-		if err == nil && stored.CheckProposal(proposal) == nil {
-			return cluster.GetByIndex(ctx, stored.Index)
-		}
-	}
-	return nil, nil
 }

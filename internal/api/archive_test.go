@@ -90,11 +90,13 @@ func TestEvictedEntriesAreServedThroughTheSameAPI(t *testing.T) {
 func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 	t.Parallel()
 	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
-	request := c.newRequest(0, workload.Valid)
-	first := require.Value(c.client.Submit(c.ctx, request))
+	uncalibrated, request := c.newRequest(1, workload.Uncalibrated), c.newRequest(0, workload.Valid)
+	escalation, first := require.Value(c.client.Submit(c.ctx, uncalibrated)), require.Value(c.client.Submit(c.ctx, request))
 	c.submitUntilEvicted(t, first)
-	if retried := require.Value(c.client.Submit(c.ctx, request)); retried.Index != first.Index {
-		t.Errorf("the retry is decided at index %d, expected %d", retried.Index, first.Index)
+	for expectedIndex, repeated := range map[uint64]client.Request{escalation.Index: uncalibrated, first.Index: request} {
+		if retried := require.Value(c.client.Submit(c.ctx, repeated)); retried.Index != expectedIndex {
+			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
+		}
 	}
 	request.CreatedAt = time.Now()
 	if repeated := require.Value(c.client.Submit(c.ctx, request)); repeated.Index == first.Index {
