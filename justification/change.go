@@ -25,6 +25,7 @@ type Change struct {
 }
 
 // ParseChange checks that change.Content is an RFC 8785 canonical JSON object of at most MaxContentBytes.
+// It refuses a number above 2^53-1, which would equal several integers in the evidence.
 func ParseChange(change *pb.Change) (*Change, error) {
 	content := change.GetContent()
 	if err := checkContentLimits(content); err != nil {
@@ -36,6 +37,11 @@ func ParseChange(change *pb.Change) (*Change, error) {
 	}
 	if string(canonical) != content {
 		return nil, fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
+	}
+	if mayHaveLargeNumber(content) {
+		if err := checkNumberRange(canonical); err != nil {
+			return nil, err
+		}
 	}
 	return &Change{Change: change, content: jsonObject{text: content}}, nil
 }
@@ -63,6 +69,20 @@ func canonicalizeObject(content jsontext.Value) (jsontext.Value, error) {
 		return nil, fmt.Errorf("change content is %.40s, expected a JSON object", content)
 	}
 	return content, nil
+}
+
+// mayHaveLargeNumber saves decoding most content again. In canonical form, a large number has 16 digits in a row or "e+".
+func mayHaveLargeNumber(canonical string) bool {
+	digitCount := 0
+	for _, character := range []byte(canonical) {
+		if digitCount++; character < '0' || character > '9' {
+			digitCount = 0
+		}
+		if digitCount == 16 || character == '+' {
+			return true
+		}
+	}
+	return false
 }
 
 func checkNumberRange(content []byte) error {

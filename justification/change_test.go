@@ -29,6 +29,8 @@ func TestMalformedContentIsRefused(t *testing.T) {
 		{`{"a":1}{}`, "not valid JSON"},
 		{`{"a":1,"a":2}`, "duplicate"},
 		{"{\"a\":\"\xff\"}", "UTF-8"},
+		{`{"a":-9007199254740992}`, "2^53-1"},
+		{`{"a":1e+21}`, "2^53-1"},
 		{`[1]`, "expected a JSON object"},
 		{`{"a":"` + strings.Repeat("x", justification.MaxContentBytes) + `"}`, "the limit is 16384"},
 		{strings.Repeat(`{"a":`, 33) + "1" + strings.Repeat("}", 33), "nesting"},

@@ -106,6 +106,17 @@ func TestLocationsAndValues(t *testing.T) {
 		"CIDR functions":        {`{"a":"10.1.0.0/16"}`, "/a", "cidr('10.0.0.0/8').containsCIDR(cidr(value))", ""},
 		"missing member":        {`{}`, "", "value.a == 1", "no such key"},
 		"result is not a bool":  {`{"a":1}`, "/a", "value", "false"},
+		"error beside true":     {`{}`, "", "value.a == 1 || true", ""},
+		"negated error":         {`{}`, "", "!(value.a == 1)", "no such key"},
+		"error in all":          {`[1,"a"]`, "", "value.all(a, a > 0)", "no such overload"},
+		"number types":          {`[2.5,2]`, "", "value[0] > 2 && int(value[0]) == 2 && value[1] in [2] && type(value[1]) == double", ""},
+		"integer overflow":      {`[1e300]`, "/0", "int(value) != 0", "overflow"},
+		"surrogates and NUL":    {`["\ud83d\ude00\u0000\/"]`, "/0", `value == '\U0001F600\x00/' && size(value) == 3`, ""},
+		"unanchored pattern":    {"xéAb\n", "", "value.matches('é') && value.matches('(?i)aB') && !value.matches('b$')", ""},
+		"hours are in UTC":      {`["2020-01-01T01:00:00+02:00"]`, "/0", "timestamp(value).getHours() == 23", ""},
+		"lenient timestamp":     {`["2020-01-01T1:00:00Z"]`, "/0", "timestamp(value) > timestamp(0)", "RFC 3339"},
+		"highest cost":          {"[" + strings.Repeat("1,", 19_998) + "1]", "", "value.all(a, a == 1)", ""},
+		"highest cost exceeded": {"[" + strings.Repeat("1,", 19_999) + "1]", "", "value.all(a, a == 1) || true", "cost limit"},
 		"cost limit":            {"[" + strings.Repeat("1,", 999) + "1]", "", "value.all(a, value.all(b, a == b))", "cost limit"},
 	} {
 		t.Run(name, func(t *testing.T) {

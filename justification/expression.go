@@ -1,14 +1,18 @@
 package justification
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
+	"regexp/syntax"
 	"strings"
 	"sync"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/cost"
+	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/ext"
@@ -20,6 +24,8 @@ import (
 const (
 	maxExpressionLength = 4096
 	maxExpressionCost   = 100_000
+	// costModelVersion keeps costs fixed under a later cel-go, which a module that imports this one may select.
+	costModelVersion = 1
 	// minEstimatedSize exceeds the length of policy.digest and of any number or time converted to a string.
 	minEstimatedSize = 256
 )
@@ -29,6 +35,8 @@ var loadMatchEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 		ext.Network(ext.NetworkVersion(ext.Version1)),
 		cel.CrossTypeNumericComparisons(true),
 		cel.DefaultUTCTimeZone(true),
+		cel.StrictTimestampParsing(true),
+		cel.CostModelVersion(costModelVersion),
 		cel.ParserExpressionSizeLimit(maxExpressionLength),
 		cel.ASTValidators(cel.ValidateRegexLiterals(), cel.ValidateTimestampLiterals(), cel.ValidateDurationLiterals()),
 		cel.Variable("change.action", cel.StringType),
@@ -50,7 +58,7 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 // only for inputs that are large enough to reach maxExpressionCost.
 type expression struct {
 	uncounted cel.Program
-	// loadCostLimit runs at the first evaluation, because verifying a receipt compiles predicates and evaluates none.
+	// loadCostLimit runs at the first evaluation, because loading a configuration compiles predicates and evaluates none.
 	loadCostLimit func() (costLimit, error)
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
@@ -123,10 +131,32 @@ func checkDeterminism(root ast.Expr) (err error) {
 		case ast.CallKind:
 			if call := node.AsCall(); strings.HasPrefix(call.FunctionName(), "get") && len(call.Args()) > 0 {
 				err = fmt.Errorf("%s with a time zone is not allowed, because it depends on the local time zone database", call.FunctionName())
+			} else if call.FunctionName() == overloads.Matches {
+				err = cmp.Or(err, checkPattern(call.Args()[len(call.Args())-1]))
 			}
 		}
 	}))
 	return err
+}
+
+var (
+	caseFoldingFlag = regexp.MustCompile(`\(\?[msU]*i`)
+	// nonASCIISyntax matches whatever can put a character outside ASCII into a regular expression.
+	nonASCIISyntax = regexp.MustCompile(`[^[:ascii:]]|\\[x0-7]`)
+)
+
+// checkPattern refuses a regular expression that depends on Go's Unicode tables, which change between releases.
+// A pattern from the evidence could also be arbitrarily expensive to compile, which CEL's cost does not cover.
+func checkPattern(argument ast.Expr) error {
+	pattern, isLiteral := argument.AsLiteral().(types.String)
+	if !isLiteral {
+		return errors.New("the pattern of matches must be a literal")
+	}
+	_, err := syntax.Parse(string(pattern), syntax.Perl&^syntax.UnicodeGroups)
+	if err != nil || caseFoldingFlag.MatchString(string(pattern)) && nonASCIISyntax.MatchString(string(pattern)) {
+		return fmt.Errorf("pattern %q has a Unicode class or folds the case of non-ASCII text, which depends on the Unicode version", pattern)
+	}
+	return nil
 }
 
 // activation binds the variables of one evaluation.

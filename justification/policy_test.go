@@ -25,6 +25,9 @@ func TestCompilePolicyNamesTheDefect(t *testing.T) {
 		"invalid matches":       func(p *pb.Policy) { p.Obligations[0].Predicate = "value.matches('(')" },
 		"iteration order":       func(p *pb.Policy) { p.Obligations[0].Predicate = "[1].all(a, {'b': 1}.all(key, true))" },
 		"time zone":             func(p *pb.Policy) { p.Obligations[0].Predicate = "timestamp(value).getHours('Europe/Paris') < 9" },
+		"must be a literal":     func(p *pb.Policy) { p.Obligations[0].Predicate = "matches(change.resource, value)" },
+		"has a Unicode class":   func(p *pb.Policy) { p.Obligations[0].Predicate = `value.matches(r'[\pL]')` },
+		"folds the case":        func(p *pb.Policy) { p.Obligations[0].Predicate = "value.matches('(?i)é')" },
 		"reference to 'value'":  func(p *pb.Policy) { p.Match = "value == 1" },
 	} {
 		t.Run(expected, func(t *testing.T) {

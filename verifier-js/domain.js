@@ -13,10 +13,28 @@ function isCIDR(text) {
   return family !== 0 && !isMapped && Number(length) <= (family === 4 ? 32 : 128);
 }
 
+/**
+ * Replaces the library's timestamp(string), which accepts whatever Date does and refuses more than 30 characters.
+ * @param {string} text
+ */
+function parseTimestamp(text) {
+  const [, day] = /^(\d{4}-\d\d-\d\d)T([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$/.exec(text) ?? [];
+  const time = new Date(text);
+  // Date turns February 30 into a day of March.
+  if (!day || !new Date(day).toJSON()?.startsWith(day) || time.getUTCFullYear() < 1 || time.getUTCFullYear() > 9999) {
+    throw new EvaluationError(`${JSON.stringify(text)} is not an RFC 3339 timestamp`);
+  }
+  return time;
+}
+
+/** Matches a string literal, or a call of timestamp whose argument is no integer literal. */
+const timestampCall = /("""|'''|["'])(?:\\.|[^\\])*?\1|(?<![\w.])timestamp\((?!-?\d+\))/gs;
+
 const environment = new Environment({homogeneousAggregateLiterals: false})
   .registerVariable('change', 'map')
   .registerVariable('policy', 'map')
-  .registerFunction('isCIDR(string): bool', isCIDR);
+  .registerFunction('isCIDR(string): bool', isCIDR)
+  .registerFunction('parseTimestamp(string): google.protobuf.Timestamp', parseTimestamp);
 
 /**
  * Returns the RFC 8785 form of a JSON value.
@@ -35,11 +53,12 @@ function canonicalizeJSON(value) {
  */
 function evaluateMatch(policy, change) {
   if (policy.match === '') return true;
+  const match = policy.match.replace(timestampCall, (/** @type {string} */ text, /** @type {string} */ quote) => quote ? text : 'parseTimestamp(');
   // An expression that this implementation cannot compile must not count as a mismatch.
-  const {valid, error} = environment.check(policy.match);
+  const {valid, error} = environment.check(match);
   requireCondition(valid, `the match of policy ${policy.domain} is not supported: ${error?.message}`);
   try {
-    return environment.evaluate(policy.match, {change, policy: {digest: `sha256:${hashMessage('policy', 'Policy', policy).toString('hex')}`}}) === true;
+    return environment.evaluate(match, {change, policy: {digest: `sha256:${hashMessage('policy', 'Policy', policy).toString('hex')}`}}) === true;
   } catch (failure) {
     if (failure instanceof EvaluationError) return false;
     throw failure;
@@ -52,7 +71,10 @@ function evaluateMatch(policy, change) {
  * @param {Message} change
  */
 export function matchPolicy(policies, {action, resource, content: text}) {
-  const content = JSON.parse(text);
+  const content = JSON.parse(text, (_, value) => {
+    requireCondition(typeof value !== 'number' || Math.abs(value) <= Number.MAX_SAFE_INTEGER, 'change content has a number above 2^53-1');
+    return value;
+  });
   requireCondition(text.startsWith('{') && canonicalizeJSON(content) === text, 'change content is not a canonical JSON object');
   const matches = policies.filter((policy) => policy.actions.includes(action) && evaluateMatch(policy, {action, resource, content}));
   return matches.length === 1 ? matches[0] : null;

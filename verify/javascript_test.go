@@ -24,6 +24,7 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -229,6 +230,8 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	replacements := []any{
 		nil, true, 0, -1, 1.5, 65535, 65536, "", "all", "22", "é\U0001F600", []any{}, []any{"a", 1}, map[string]any{"a": 1},
 		"10.0.0.1/8", "10.0.0.0/33", "010.0.0.0/8", "fd00::/8", "::ffff:10.0.0.0/104", "2020-01-01", "2020-01-01T00:00:00.5+02:00", "1969-01-01T00:00:00Z",
+		"2020-01-01T00:00:00.123456789+02:00", "2020-02-30T00:00:00Z", "2020-01-01T24:00:00Z", "2020-01-01t00:00:00z", "2020-01-01T00:00:00.000",
+		"January 1, 2020 00:00:00", "2020-01-01T00:00:00+24:00", "2016-12-31T23:59:60Z", "9999-12-31T23:59:59-01:00", "fe80::1%eth0/64", "::1.2.3.4/128",
 	}
 	for action, content := range map[string]map[string]any{
 		"access.grant":      {"principal": "user/bob", "actions": []any{"a"}, "resources": []any{"b"}, "duration_hours": 8, "reason": "r"},
@@ -258,6 +261,20 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 		}
 	}
 	s.requireClasses("invalid", "committed", "UNCALIBRATED")
+}
+
+func TestJavaScriptAgreesOnEdgeSignatures(t *testing.T) {
+	fixture := genesistest.New(4, signing.Ed25519Verifier{})
+	s, receipt := newVectorSet(t, fixture), newBuilder(t, fixture, workload.Valid).buildReceipt()
+	message := fixture.Log.Committee.BuildBlockVoteMessage(signing.HashBlockHeader(receipt.GetCheckpoint().GetHeader()))
+	valid, invalid := signingtest.ListEdgeSignatures(fixture.ValidatorKeys[0], message)
+	for _, signature := range append(valid, invalid...) {
+		copy(receipt.Checkpoint.Signatures, signature)
+		s.addVector(fmt.Sprintf("signature %x", signature), receipt)
+	}
+	if s.counts["committed"] != len(valid) {
+		t.Errorf("%d receipts are valid, expected %d", s.counts["committed"], len(valid))
+	}
 }
 
 func TestJavaScriptCommandExitsWithOutcome(t *testing.T) {
