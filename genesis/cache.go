@@ -32,8 +32,8 @@ func newCompileCache() *compileCache {
 	return &compileCache{policies: policies, rules: rules, keys: keys}
 }
 
-func (c *compileCache) compilePolicy(source *pb.Policy) (*justification.Policy, error) {
-	return getOrBuild(c.policies, signing.HashPolicy(source), func() (*justification.Policy, error) { return justification.CompilePolicy(source) })
+func (c *compileCache) openPolicy(source *pb.Policy) (*justification.Policy, error) {
+	return getOrBuild(c.policies, signing.HashPolicy(source), func() (*justification.Policy, error) { return justification.OpenPolicy(source) })
 }
 
 // deriveRule requires that the profile matches the validators, so that its digest covers them.

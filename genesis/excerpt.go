@@ -83,7 +83,7 @@ func (l *Log) openExcerpt(certificate *pb.Certificate) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.compileVersion(header.GetSequence(), l.Membership, configuration)
+	return l.compileExcerpt(header.GetSequence(), l.Membership, configuration)
 }
 
 func addExcerptMembers(configuration *pb.Configuration, certificate *pb.Certificate) error {

@@ -90,6 +90,9 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 	if err := log.compileConfiguration(verifier); err != nil {
 		return nil, err
 	}
+	if err := log.compilePredicates(); err != nil {
+		return nil, err
+	}
 	for _, domain := range log.domains {
 		if err := log.CheckAttestors(domain.Policy.Source); err != nil {
 			return nil, err
@@ -102,7 +105,7 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 	return log, nil
 }
 
-// compileConfiguration validates l.Configuration and derives the other fields from it.
+// compileConfiguration validates l.Configuration, except for the obligations, and derives the other fields from it.
 func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	configuration := l.Configuration
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
@@ -125,6 +128,15 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 		}
 	}
 	l.Leaders, l.Quarantined = orderLeaders(l.Validators), policy.FindQuarantined(l.Validators)
+	return nil
+}
+
+func (l *Log) compilePredicates() error {
+	for _, domain := range l.domains {
+		if err := domain.Policy.CompilePredicates(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -153,7 +165,7 @@ func (l *Log) addPolicy(source *pb.Policy) error {
 	if l.FindDomain(source.GetDomain()) != nil {
 		return errors.New("the domain has more than one policy")
 	}
-	compiled, err := l.cache.compilePolicy(source)
+	compiled, err := l.cache.openPolicy(source)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,18 @@ func (l *Log) Derive(configuration *pb.Configuration) (*Log, error) {
 }
 
 func (l *Log) compileVersion(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) (*Log, error) {
+	compiled, err := l.compileExcerpt(sequence, membership, configuration)
+	if err == nil {
+		err = compiled.compilePredicates()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return compiled, nil
+}
+
+// compileExcerpt is compileVersion without the obligations, which are compiled if a full certificate needs them.
+func (l *Log) compileExcerpt(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) (*Log, error) {
 	if size := proto.Size(configuration); size > MaxConfigurationBytes {
 		return nil, fmt.Errorf("configuration has %d bytes, limit is %d", size, MaxConfigurationBytes)
 	}

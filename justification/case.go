@@ -100,7 +100,7 @@ func (c *Case) checkLocation(key citationKey) error {
 	if parsed.err != nil {
 		return parsed.err
 	}
-	isReusable := key.isEndorsement && parsed.isShared() && !c.Policy.predicates[key.obligation-1].readsChange
+	isReusable := key.isEndorsement && parsed.isShared() && c.Policy.ignoresChange(key.obligation)
 	if isReusable && parsed.isSatisfied(key) {
 		return nil
 	}
@@ -134,7 +134,11 @@ func (c *Case) checkPredicate(obligation uint32, value gjson.Result) error {
 	if err := checkValueLimits(value.Raw); err != nil {
 		return err
 	}
-	return c.Policy.predicates[obligation-1].evaluate(&activation{
+	predicate, err := c.Policy.predicates[obligation-1]()
+	if err != nil {
+		return err
+	}
+	return predicate.evaluate(&activation{
 		policy: c.Policy, change: c.Change, value: convertValue(value), valueSize: max(len(value.Raw), len(value.Str)),
 	})
 }

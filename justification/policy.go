@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"cel.dev/cel-go/common/types"
@@ -23,13 +24,25 @@ type Policy struct {
 
 	digestValue ref.Val
 	match       *expression // Nil if the policy covers every change with one of its actions.
-	predicates  []*expression
+	predicates  []func() (*expression, error)
 
 	sharedItem atomic.Pointer[parsedItem]
 }
 
 // CompilePolicy validates source and compiles its CEL expressions.
 func CompilePolicy(source *pb.Policy) (*Policy, error) {
+	policy, err := OpenPolicy(source)
+	if err == nil {
+		err = policy.CompilePredicates()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return policy, nil
+}
+
+// OpenPolicy is CompilePolicy, except that it compiles each obligation at its first use. A receipt uses none.
+func OpenPolicy(source *pb.Policy) (*Policy, error) {
 	policy := &Policy{Source: source}
 	if err := policy.compileSource(); err != nil {
 		return nil, fmt.Errorf("policy %q: %w", source.GetDomain(), err)
@@ -58,11 +71,17 @@ func (p *Policy) compileSource() (err error) {
 		if slices.ContainsFunc(obligations[:index], func(other *pb.Obligation) bool { return other.GetName() == obligation.GetName() }) {
 			return fmt.Errorf("obligation name %q is repeated", obligation.GetName())
 		}
-		predicate, err := compileObligation(obligation)
-		if err != nil {
-			return fmt.Errorf("obligation %d (%q): %w", index+1, obligation.GetName(), err)
+		p.predicates = append(p.predicates, sync.OnceValues(func() (*expression, error) { return compileObligation(obligation) }))
+	}
+	return nil
+}
+
+// CompilePredicates completes the validation of a result of OpenPolicy.
+func (p *Policy) CompilePredicates() error {
+	for index, loadPredicate := range p.predicates {
+		if _, err := loadPredicate(); err != nil {
+			return fmt.Errorf("policy %q: obligation %d (%q): %w", p.Source.GetDomain(), index+1, p.Source.GetObligations()[index].GetName(), err)
 		}
-		p.predicates = append(p.predicates, predicate)
 	}
 	return nil
 }
@@ -79,6 +98,12 @@ func compileObligation(obligation *pb.Obligation) (*expression, error) {
 		return nil, errors.New("bound_to_resource and max_age_ms need at least one attestor")
 	}
 	return compileExpression(loadPredicateEnvironment, obligation.GetPredicate())
+}
+
+// ignoresChange reports whether the result of an obligation, from 1, depends only on the value and the policy.
+func (p *Policy) ignoresChange(obligation uint32) bool {
+	predicate, err := p.predicates[obligation-1]()
+	return err == nil && !predicate.readsChange
 }
 
 // Matches reports whether change belongs to the policy's domain. An evaluation error is a mismatch.

@@ -4,6 +4,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -62,12 +63,6 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	if err := v.verifyEpochs(certificate); err != nil {
 		return nil, err
 	}
-	if err := v.VerifyCheckpoint(certificate.GetCheckpoint()); err != nil {
-		return nil, err
-	}
-	if err := verifyInclusion(certificate); err != nil {
-		return nil, err
-	}
 	decision, err := v.verifyCertifiedEntry(certificate)
 	if err != nil {
 		return nil, err
@@ -94,10 +89,18 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	return decision, nil
 }
 
-// verifyCertifiedEntry is VerifyEntry under the configuration that the certificate proves.
+// verifyCertifiedEntry checks that the entry is in the log, and is VerifyEntry under the configuration that the certificate proves.
 func (v *Verifier) verifyCertifiedEntry(certificate *pb.Certificate) (*Decision, error) {
-	log, err := v.openExcerpt(certificate)
+	verifySignatures, isCached, err := v.prepareCheckpoint(certificate.GetCheckpoint())
 	if err != nil {
+		return nil, err
+	}
+	// Opening a new excerpt takes as long as the signatures, and trusts only the operators' own.
+	if !isCached && certificate.GetConfiguration() != nil {
+		go verifySignatures() //nolint:errcheck // The call below returns the result.
+	}
+	log, excerptErr := v.openExcerpt(certificate)
+	if err := cmp.Or(verifySignatures(), verifyInclusion(certificate), excerptErr); err != nil {
 		return nil, err
 	}
 	return v.verifyEntryUnder(log, certificate.GetEntry())
@@ -106,19 +109,28 @@ func (v *Verifier) verifyCertifiedEntry(certificate *pb.Certificate) (*Decision,
 // VerifyCheckpoint checks that an ordering quorum signed the checkpoint in the certificate's header.
 // Repeated and concurrent calls with an equal certificate verify its signatures once.
 func (v *Verifier) VerifyCheckpoint(certificate *pb.QuorumCertificate) error {
-	committee, err := v.findCommittee(certificate.GetHeader())
+	verifySignatures, _, err := v.prepareCheckpoint(certificate)
 	if err != nil {
 		return err
 	}
-	key := signing.Hash("checkpoint-cache", signing.Marshal(certificate))
-	getResult, isCached := v.checkpoints.Get(key)
-	if !isCached {
-		getResult = sync.OnceValue(func() error { return committee.VerifyCertificate(certificate) })
-		if concurrent, isPresent, _ := v.checkpoints.PeekOrAdd(key, getResult); isPresent {
-			getResult = concurrent
-		}
+	return verifySignatures()
+}
+
+// prepareCheckpoint returns the verification of the certificate's signatures, which runs at most once.
+func (v *Verifier) prepareCheckpoint(certificate *pb.QuorumCertificate) (verifySignatures func() error, isCached bool, err error) {
+	committee, err := v.findCommittee(certificate.GetHeader())
+	if err != nil {
+		return nil, false, err
 	}
-	return getResult()
+	key := signing.Hash("checkpoint-cache", signing.Marshal(certificate))
+	if verifySignatures, isCached = v.checkpoints.Get(key); isCached {
+		return verifySignatures, true, nil
+	}
+	verifySignatures = sync.OnceValue(func() error { return committee.VerifyCertificate(certificate) })
+	if concurrent, isPresent, _ := v.checkpoints.PeekOrAdd(key, verifySignatures); isPresent {
+		return concurrent, true, nil
+	}
+	return verifySignatures, false, nil
 }
 
 // verifyProfile checks that the certificate carries exactly the profile under which the entry was verified.
