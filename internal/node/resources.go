@@ -15,6 +15,8 @@ const (
 	gcPercent           = 400
 	minMemoryLimitBytes = 400 << 20
 	memoryLimitInterval = 250 * time.Millisecond
+	// runtimeOverheadBytes covers what the limit counts beside objects: stacks, metadata and partly used spans.
+	runtimeOverheadBytes = 64 << 20
 )
 
 // TuneGarbageCollector suits a small live heap with a high allocation rate: it collects rarely, and more often
@@ -30,7 +32,7 @@ func TuneGarbageCollector(ctx context.Context) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for ticks, limit := time.Tick(memoryLimitInterval), int64(0); ; {
 		metrics.Read(liveHeap)
-		if next := max(2*int64(liveHeap[0].Value.Uint64()), minMemoryLimitBytes); next != limit {
+		if next := getMemoryLimit(int64(liveHeap[0].Value.Uint64())); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
@@ -40,6 +42,11 @@ func TuneGarbageCollector(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// getMemoryLimit leaves a quarter of the live heap for garbage. A large heap is mostly evidence, which has no pointers to mark.
+func getMemoryLimit(liveHeapBytes int64) int64 {
+	return max(liveHeapBytes+liveHeapBytes/4+runtimeOverheadBytes, minMemoryLimitBytes)
 }
 
 // getUsage returns the counters of the process. The API adds those of the replica.
