@@ -346,3 +346,13 @@ func TestInvalidAttemptFailsOnlyItsOwnCheck(t *testing.T) {
 		checker.expectNotifications(submissions[index+1], "bundle", "check", "shard")
 	}
 }
+
+func TestIgnoredBundleIsPulledOnceRequired(t *testing.T) {
+	c := newCluster(t, 4)
+	behind := c.nodes[1]
+	behind.IgnorePushedBundles(true)
+	s := c.nodes[0].pushNewBundle()
+	behind.expectNotifications(s, "shard")
+	c.requireFor(requireInterval, s, c.getAllValidators(), true, behind)
+	behind.expectNotifications(s, "shard", "bundle", "check")
+}

@@ -7,6 +7,9 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// IgnorePushedBundles makes the service take only the shard of each push, or the bundle again. Require still obtains a bundle.
+func (s *Service) IgnorePushedBundles(isIgnored bool) { s.ignoresPushedBundles = isIgnored }
+
 // handlePushes verifies the pushes of one message in as few jobs as maxJobCost allows.
 func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 	if len(pushes) > maxBatchPushes {
@@ -43,6 +46,9 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	// Bytes that are not canonical have the ID of no ordered attempt, so their record expires.
 	attemptID := signing.HashEncodedAttempt(push.GetAttempt())
 	r, input := s.records[attemptID], input{shard: push.GetShard(), packed: push.GetPacked()}
+	if s.ignoresPushedBundles {
+		input.packed = nil
+	}
 	isLate := false
 	if r == nil {
 		var released tombstone

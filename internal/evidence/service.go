@@ -97,6 +97,8 @@ type Service struct {
 	// departed lists the peers that left with the last epoch, and predecessors the one whose index this validator has.
 	departed     []int
 	predecessors validatorset.Set
+
+	ignoresPushedBundles bool
 }
 
 // peerState is what one peer currently uses of its limits.

@@ -61,8 +61,8 @@ func (l *Ledger) updateStage(p *proposal, validEndorsers validatorset.Set) {
 	case isLate || !mayCommit && !mayRefuse:
 		l.widenProposal(p)
 	case p.widenAtMs == 0 && silent.Count() <= l.getSecondHalfSize(p.panel):
-		// The second half gets as long again as the first took, which adapts to slow judges and to queues.
-		p.widenAtMs = l.steadyMs + panelGraceMs + l.evidenceMs - p.available.admittedAtMs
+		// The second half gets 1.5 times as long as the first took, which adapts to slow judges and to queues.
+		p.widenAtMs = l.steadyMs + panelGraceMs + (l.evidenceMs-p.available.admittedAtMs)*3/2
 		p.widenTimer.moveTo(&l.awaitingPanel, p)
 	}
 }

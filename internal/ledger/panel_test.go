@@ -75,12 +75,12 @@ func TestPanelWidensOnceItCannotSucceed(t *testing.T) {
 	}
 }
 
-func TestLatePanelWidensAfterTwiceTheTimeOfItsFirstHalf(t *testing.T) {
+func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h := newPanelHarness(t)
 	h.runFor(2_000)
 	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
 	h.executeBlock(0)
-	h.requireWidened(h.runFor(2_000+panelGraceMs-1), false)
+	h.requireWidened(h.runFor(3_000+panelGraceMs-1), false)
 	h.requireWidened(h.executeBlock(1), true)
 }
 

@@ -82,14 +82,7 @@ func (o *outbox) hasQueuedContent() bool {
 	return o.voter.hasUnsent() || o.governor.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
 }
 
-func (o *outbox) canSend() bool { return o.overdue == nil && o.isFollowingChain() }
-
-// isFollowingChain is false for a replica that has been cut off for longer than the responsive window. A ballot of it
-// that arrived after the heal would make commits wait for its votes while it catches up.
-func (o *outbox) isFollowingChain() bool {
-	window := time.Duration(o.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
-	return o.isParticipating() && o.getElapsed()-o.chain.finalizedAt <= max(window, 2*o.getOrderingTimeout())
-}
+func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() && !o.isCutOff() }
 
 // sendBallot sends the queued content, or a heartbeat if one is due.
 func (o *outbox) sendBallot() {
@@ -161,7 +154,7 @@ func (o *outbox) restart() {
 
 // checkTimeouts sends a due heartbeat and reacts to a ballot that the leader has not finalized in time.
 func (o *outbox) checkTimeouts() {
-	if !o.isFollowingChain() {
+	if !o.isParticipating() || o.isCutOff() {
 		o.inFlight, o.overdue = nil, nil
 		return
 	}

@@ -35,6 +35,8 @@ const (
 type quotas struct {
 	term, height uint64
 	accounts     []account
+	// forged holds the validators in whose name the term has ordered an invalid signature.
+	forged validatorset.Set
 }
 
 // account holds two debts, because a leader can replay and forge ballots in any name.
@@ -67,7 +69,7 @@ func (d *debt) wasExceededBefore(header *pb.BlockHeader) bool {
 }
 
 func (q *quotas) enterTerm(term uint64) {
-	q.term = term
+	q.term, q.forged = term, validatorset.Set{}
 	clear(q.accounts)
 }
 
@@ -106,6 +108,11 @@ func (q *quotas) chargeBlock(state *ledger.Ledger, block *pb.Block, batch *ledge
 		if author := int(included.Ballot.GetValidator()); author < len(q.accounts) {
 			maxPayloadBytes += len(included.Signed.GetBody()) + ballotFramingBytes
 			isLeaderFaulty = q.accounts[author].chargeBallot(included).wasExceededBefore(header) || isLeaderFaulty
+			if !included.IsValid {
+				// An honest leader takes an unverified ballot only from its author, and at most t authors are faulty.
+				q.forged.Add(author)
+				isLeaderFaulty = isLeaderFaulty || q.forged.Count() > (len(q.accounts)-1)/3
+			}
 		} else {
 			isLeaderFaulty = true
 		}

@@ -83,3 +83,14 @@ func TestSmallBallotsInEveryBlockStayWithinTheQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidSignaturesOfMoreThanTAuthorsAreBlamedOnTheLeader(t *testing.T) {
+	c := newQuotaChain()
+	for validator, isBlameExpected := range []bool{false, true} {
+		body := signing.Marshal(&pb.Ballot{Version: signing.FormatVersion, Validator: uint32(validator), Sequence: 1})
+		payload := ballot.EncodePayload([]*pb.SignedBallot{{Body: body, Signature: make([]byte, signing.SignatureSize)}})
+		if isBlamed := c.executeBlock(payload); isBlamed != isBlameExpected {
+			t.Errorf("after invalid signatures of %d of 4 validators, blamed = %t, expected %t", validator+1, isBlamed, isBlameExpected)
+		}
+	}
+}

@@ -224,6 +224,7 @@ func (r *Replica) tickCore() {
 	r.publishView() // Clients need not wait while Tick executes the next block.
 	now := r.getElapsed()
 	next := r.core.Tick(now)
+	r.voter.updateParticipation(now)
 	r.publishView()
 	if r.tickAt != 0 && r.tickAt <= next {
 		return
@@ -260,6 +261,13 @@ func (r *Replica) isParticipating() bool {
 	}
 	status := r.core.GetStatus()
 	return status.IsRecovered && status.IsCaughtUp
+}
+
+// isCutOff reports whether the replica has finalized no block for the responsive window. It then sends and forwards
+// no ballot: one that arrived after the heal would make commits wait for its author, which must first catch up.
+func (r *Replica) isCutOff() bool {
+	window := time.Duration(r.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
+	return r.getElapsed()-r.chain.finalizedAt > max(window, 2*r.getOrderingTimeout())
 }
 
 // getBase returns the last finalized block, of which the ledger can be one block ahead.

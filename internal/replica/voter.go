@@ -33,8 +33,10 @@ type voter struct {
 	// orderedTasks lists the tasks by age, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
 	// unsent lists the tasks that may have something new to state.
-	unsent             []*task
-	judgeCallCount     uint64
+	unsent         []*task
+	judgeCallCount uint64
+	// participatedAt is the last time at which the replica was up to date.
+	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
 }
 
@@ -70,6 +72,15 @@ func newVoter(r *Replica) *voter {
 		Replica: r, tasks: map[signing.Digest]*task{},
 		checks: runloop.NewBatcher(r.config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(r.config.Scheduler, runloop.PoolDisk),
 	}
+}
+
+// updateParticipation drops the bundles that are pushed to a replica that is far behind. Their proposals are
+// decided before it can judge them, and they would take its memory and the processor time that it needs to catch up.
+func (v *voter) updateParticipation(now time.Duration) {
+	if v.isParticipating() {
+		v.participatedAt = now
+	}
+	v.evidence.IgnorePushedBundles(now-v.participatedAt > v.getLeaderTimeout())
 }
 
 func (v *voter) ensureTask(id signing.Digest) *task {

@@ -27,6 +27,8 @@ type watch struct {
 	deadline time.Duration
 	// startedAtMs is the wall clock time at which the ballot arrived.
 	startedAtMs int64
+	// obsoleteAtMs is the ledger time that shows that the other replicas are not timing the ballot.
+	obsoleteAtMs int64
 }
 
 func newWatcher(r *Replica) *watcher {
@@ -40,9 +42,11 @@ func wrapOverdueBallot(signed *pb.SignedBallot) *pb.PeerMessage {
 
 // getTimestampMs returns the timestamp of this validator's next ballot. It stands still while a ballot is overdue,
 // and so does ledger time. Otherwise leaders could omit a lineage until it counts as unresponsive, and thereby
-// commit a change that it rejects.
+// commit a change that it rejects. It also stands still in a long stall, because a later leader could order the
+// ballots of the stall in quick succession, and so use up a lineage's window before any ballot is overdue.
 func (w *watcher) getTimestampMs() int64 {
-	timestampMs := w.config.Scheduler.GetWallClockMs()
+	excessStall := max(w.getElapsed()-w.chain.finalizedAt-w.getOrderingTimeout(), 0)
+	timestampMs := w.config.Scheduler.GetWallClockMs() - excessStall.Milliseconds()
 	for _, watched := range w.watches {
 		if watched.signed != nil {
 			timestampMs = min(timestampMs, watched.startedAtMs)
@@ -72,7 +76,9 @@ func (w *watcher) handleOverdueBallot(peer int, signed *pb.SignedBallot) {
 		w.pool.addOverdue(author, sequence, signed)
 		return
 	}
-	w.watches[author] = watch{signed: signed, sequence: sequence, startedAtMs: w.config.Scheduler.GetWallClockMs()}
+	nowMs := w.config.Scheduler.GetWallClockMs()
+	obsoleteAtMs := max(nowMs, w.ledger.GetTimeMs()) + w.config.Log.Parameters.GetResponsiveWindowMs()
+	w.watches[author] = watch{signed: signed, sequence: sequence, startedAtMs: nowMs, obsoleteAtMs: obsoleteAtMs}
 	w.forwardBallot(author, w.getOrderingTimeout())
 }
 
@@ -99,20 +105,24 @@ func (w *watcher) enterTerm() {
 // dropSatisfied is called whenever the ledger has advanced.
 func (w *watcher) dropSatisfied() {
 	for author, watched := range w.watches {
-		if watched.signed != nil && (watched.sequence <= w.ledger.GetSequence(author) || !w.chain.quotas.allowsOverdue(author)) {
+		if watched.signed == nil {
+			continue
+		}
+		if watched.sequence <= w.ledger.GetSequence(author) || !w.chain.quotas.allowsOverdue(author) || w.ledger.GetTimeMs() > watched.obsoleteAtMs {
 			w.watches[author] = watch{}
 		}
 	}
 }
 
 func (w *watcher) checkTimeouts() {
+	if !w.isParticipating() || w.isCutOff() {
+		return
+	}
 	now := w.getElapsed()
 	for author, watched := range w.watches {
 		if watched.signed != nil && now >= watched.deadline {
 			w.forwardBallot(author, w.getOrderingTimeout())
-			if w.isParticipating() {
-				w.core.SuspectLeader(now)
-			}
+			w.core.SuspectLeader(now)
 		}
 	}
 }

@@ -38,13 +38,15 @@ func TestLineageThatCatchesUpDoesNotDelayCommits(t *testing.T) {
 		s.startSteadyLoad(100 * time.Millisecond)
 		s.runFor(time.Second)
 		others := s.listOthers(lineage)
-		unblockOutgoing, unblockIncoming := s.blockLinks(lineage, others), s.blockLinks(others, lineage)
+		unblockOutgoing := s.blockLinks(lineage, others)
+		s.runFor(500 * time.Millisecond) // Blocks without its ballots make those overdue within the lineage.
+		unblockIncoming := s.blockLinks(others, lineage)
 		s.runFor(6 * time.Second)
 		for _, n := range lineage {
 			n.blockDelay = blockDelay
 		}
 		unblockOutgoing() // The lineage reaches the leader before it learns that it is behind.
-		s.runFor(time.Second)
+		s.runFor(1500 * time.Millisecond)
 		unblockIncoming()
 		probe := s.submit(requestOptions{ingress: ingress})
 		if s.runFor(maxLatency); !probe.isAnswered() {
