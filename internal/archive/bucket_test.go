@@ -4,10 +4,15 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,6 +67,39 @@ func TestOpenS3BucketNamesTheMistake(t *testing.T) {
 	} {
 		if _, err := OpenS3Bucket(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%+v gives %v, expected an error with %q", config, err, expected)
+		}
+	}
+}
+
+func TestS3ReadErrorsAreLossesOnlyIfTheServerSaysSo(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	responses := map[string]struct {
+		status              int
+		body                string
+		missingBodyBytes    int
+		isExpectedToBeALoss bool
+	}{
+		"broken-connection": {status: http.StatusPartialContent, body: "01", missingBodyBytes: 2},
+		"range-ignored":     {status: http.StatusOK, body: "0123456789"},
+		"throttled":         {status: http.StatusServiceUnavailable, body: "<Error><Code>SlowDown</Code></Error>"},
+		"denied":            {status: http.StatusForbidden, body: "<Error><Code>AccessDenied</Code></Error>"},
+		"short-object":      {status: http.StatusPartialContent, body: "01", isExpectedToBeALoss: true},
+		"no-key":            {status: http.StatusNotFound, body: "<Error><Code>NoSuchKey</Code></Error>", isExpectedToBeALoss: true},
+		"no-bucket":         {status: http.StatusNotFound, body: "<Error><Code>NoSuchBucket</Code></Error>", isExpectedToBeALoss: true},
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		response := responses[path.Base(request.URL.Path)]
+		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		writer.Header().Set("Content-Length", strconv.Itoa(len(response.body)+response.missingBodyBytes))
+		writer.WriteHeader(response.status)
+		_, _ = io.WriteString(writer, response.body)
+	}))
+	defer server.Close()
+	bucket := require.Value(OpenS3Bucket(t.Context(), S3Config{URL: server.URL + "/bucket", Region: "us-east-1"}))
+	for key, response := range responses {
+		if _, err := bucket.GetRange(key, 0, 4); err == nil || isLoss(err) != response.isExpectedToBeALoss {
+			t.Errorf("reading %s gives %v, expected an error for which isLoss is %t", key, err, response.isExpectedToBeALoss)
 		}
 	}
 }

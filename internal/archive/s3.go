@@ -84,26 +84,36 @@ func (b *s3Bucket) GetRange(key string, offset, length uint64) ([]byte, error) {
 		return nil, err
 	}
 	data, err := b.download(key, options, s3ReadTimeout)
-	if err == nil && uint64(len(data)) != length {
+	switch {
+	case err != nil:
+		return nil, err
+	case uint64(len(data)) < length:
 		return nil, io.ErrUnexpectedEOF
+	case uint64(len(data)) > length:
+		return nil, fmt.Errorf("object %s: the server returned %d bytes for a range of %d", key, len(data), length)
 	}
-	return data, err
+	return data, nil
 }
 
 func (b *s3Bucket) download(key string, options minio.GetObjectOptions, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	defer cancel()
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	var data []byte
+	if err == nil {
+		defer body.Close()
+		data, err = io.ReadAll(body)
+	}
 	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
-		return nil, fmt.Errorf("object %s: %w", key, fs.ErrNotExist)
+	case response.Code == minio.NoSuchKey || response.Code == minio.NoSuchBucket:
+		return nil, fmt.Errorf("object %s: %w (%s)", key, fs.ErrNotExist, response.Code)
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, fmt.Errorf("object %s: %w", key, io.ErrUnexpectedEOF)
 	case err != nil:
-		return nil, err
+		// The cause is not wrapped: a broken connection gives io.ErrUnexpectedEOF, which would mean a truncated object.
+		return nil, fmt.Errorf("object %s: %s", key, err.Error())
 	}
-	defer body.Close()
-	return io.ReadAll(body)
+	return data, nil
 }
 
 func (b *s3Bucket) List(directoryKey string) ([]string, error) {
