@@ -81,7 +81,7 @@ func TestIdempotencyKeyIsDecidedOnce(t *testing.T) {
 		h.requireIgnored(1, retry, ErrDuplicateKey)
 	}
 	h.executeBlock(1)
-	requireEqual(t, "key count after the window", len(h.ledger.decidedKeys.counts), 0)
+	requireEqual(t, "key count after the window", h.ledger.decidedKeys.countKeys(), 0)
 }
 
 func TestPendingAttemptsAreLimitedPerIngress(t *testing.T) {

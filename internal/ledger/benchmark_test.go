@@ -173,5 +173,5 @@ func BenchmarkDuplicateWindow(b *testing.B) {
 		addKey()
 	}
 	b.ReportMetric(float64(measureHeap()-before)/(1<<20), "heap-MiB")
-	b.ReportMetric(float64(len(window.counts)), "keys")
+	b.ReportMetric(float64(window.countKeys()), "keys")
 }

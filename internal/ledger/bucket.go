@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/signing"
@@ -47,15 +48,46 @@ const bucketsPerWindow = 64
 type digestWindow struct {
 	durationMs int64
 	buckets    []*bucket
-	counts     map[shortDigest]uint32
+	// shards is indexed by the first byte of a digest.
+	shards *[256]countShard
+}
+
+// countShard is small enough to be copied within a block. Without that, the tombstones of deleted keys would make a map
+// grow to more than twice the size that its keys need.
+type countShard struct {
+	counts       map[shortDigest]uint32
+	deletedCount int
+}
+
+func (s *countShard) addKey(key shortDigest) {
+	if s.counts == nil {
+		s.counts = map[shortDigest]uint32{}
+	}
+	s.counts[key]++
+}
+
+func (s *countShard) removeKey(key shortDigest) {
+	if count := s.counts[key]; count > 1 {
+		s.counts[key] = count - 1
+		return
+	}
+	delete(s.counts, key)
+	if s.deletedCount++; s.deletedCount > len(s.counts) {
+		previous := s.counts
+		*s = countShard{}
+		if len(previous) > 0 {
+			s.counts = make(map[shortDigest]uint32, len(previous))
+			maps.Copy(s.counts, previous)
+		}
+	}
 }
 
 func newDigestWindow(durationMs int64) digestWindow {
-	return digestWindow{durationMs: durationMs, counts: map[shortDigest]uint32{}}
+	return digestWindow{durationMs: durationMs, shards: new([256]countShard)}
 }
 
 func (w *digestWindow) getCount(digest signing.Digest) uint32 {
-	return w.counts[shortDigest(digest[:])]
+	return w.shards[digest[0]].counts[shortDigest(digest[:])]
 }
 
 func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
@@ -64,18 +96,13 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 	}
 	key, newest := shortDigest(digest[:]), w.buckets[len(w.buckets)-1]
 	newest.data, newest.usedAtMs = append(newest.data, key[:]...), max(newest.usedAtMs, nowMs)
-	w.counts[key]++
+	w.shards[key[0]].addKey(key)
 }
 
 func (w *digestWindow) prune(nowMs int64) {
 	for len(w.buckets) > 0 && nowMs-w.buckets[0].usedAtMs >= w.durationMs {
 		for record := range slices.Chunk(w.buckets[0].data, len(shortDigest{})) {
-			key := shortDigest(record)
-			if count := w.counts[key]; count > 1 {
-				w.counts[key] = count - 1
-			} else {
-				delete(w.counts, key)
-			}
+			w.shards[record[0]].removeKey(shortDigest(record))
 		}
 		w.buckets = slices.Delete(w.buckets, 0, 1)
 	}
@@ -93,7 +120,7 @@ func (w *digestWindow) restoreBucket(b bucket) error {
 		return fmt.Errorf("digest bucket has %d bytes, expected a multiple of %d", len(b.data), len(shortDigest{}))
 	}
 	for record := range slices.Chunk(b.data, len(shortDigest{})) {
-		w.counts[shortDigest(record)]++
+		w.shards[record[0]].addKey(shortDigest(record))
 	}
 	w.buckets = append(w.buckets, &b)
 	return nil

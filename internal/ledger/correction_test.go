@@ -52,7 +52,7 @@ func TestSignatureFromDuringAJumpDecidesOnce(t *testing.T) {
 	requireEqual(t, "correction index", h.ledger.ListCorrectionIndexes()[0], 1)
 
 	h.executeBlock(dayMs - 1_000)
-	requireEqual(t, "remembered keys", len(h.ledger.decidedKeys.counts), 0)
+	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 0)
 	h.requireIgnored(0, postdated, ErrExpired)
 	h.executeBlock(120_000)
 	h.commitAttempt(h.newAttempt(newProposal("later", "c"), 60_000))

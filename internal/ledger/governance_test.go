@@ -252,7 +252,7 @@ func TestEscalationIsResolvedAtMostOnce(t *testing.T) {
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	// When the ledger forgets the resolution, the escalation is too old for another.
 	h.executeBlock(1)
-	requireEqual(t, "remembered resolutions", len(h.ledger.resolutions.counts), 0)
+	requireEqual(t, "remembered resolutions", h.ledger.resolutions.countKeys(), 0)
 	require.ErrorContains(t, h.rejectAction(approval), "ms old")
 }
 

@@ -306,3 +306,10 @@ func requireIDs(t testing.TB, name string, actual []signing.Digest, expected ...
 		t.Fatalf("%s is %v, expected %v", name, actual, expected)
 	}
 }
+
+func (w *digestWindow) countKeys() (keyCount int) {
+	for _, shard := range w.shards {
+		keyCount += len(shard.counts)
+	}
+	return keyCount
+}
