@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -48,15 +50,40 @@ func (b *keyBuffer) markWritten(count int) {
 }
 
 // sortPairs returns the pair with the smallest value of each key, sorted by key. It does not modify pairs.
+// Keys are uniform after their partition number, so a counting sort leaves only a few pairs per bucket to compare.
 func sortPairs(pairs []indexPair) []indexPair {
-	pairs = slices.Clone(pairs)
-	slices.SortFunc(pairs, func(a, b indexPair) int {
-		if order := cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:])); order != 0 {
-			return order
-		}
-		return cmp.Or(slices.Compare(a.key[:], b.key[:]), slices.Compare(a.value[:], b.value[:]))
+	bucketBits := bits.Len(uint(len(pairs) / 8))
+	getBucket := func(pair *indexPair) uint64 {
+		return binary.BigEndian.Uint64(pair.key[partitionNumberBytes:]) >> (64 - bucketBits)
+	}
+	offsets, sorted := make([]int32, 1<<bucketBits+1), make([]indexPair, len(pairs))
+	for i := range pairs {
+		offsets[getBucket(&pairs[i])+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		offsets[bucket+1] += offsets[bucket]
+	}
+	for i := range pairs {
+		offset := &offsets[getBucket(&pairs[i])]
+		sorted[*offset] = pairs[i]
+		*offset++
+	}
+	start := int32(0)
+	for _, end := range offsets {
+		slices.SortFunc(sorted[start:end], comparePairs)
+		start = end
+	}
+	slices.SortStableFunc(sorted, func(a, b indexPair) int {
+		return cmp.Compare(binary.BigEndian.Uint32(a.key[:]), binary.BigEndian.Uint32(b.key[:]))
 	})
-	return slices.CompactFunc(pairs, func(a, b indexPair) bool { return a.key == b.key })
+	return slices.CompactFunc(sorted, func(a, b indexPair) bool { return a.key == b.key })
+}
+
+func comparePairs(a, b indexPair) int {
+	if order := bytes.Compare(a.key[:], b.key[:]); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.value[:], b.value[:])
 }
 
 // slotRun holds adjacent encoded slots of one file. Its data is only appended to.

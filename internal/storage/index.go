@@ -85,7 +85,9 @@ func (s *Store) flushKeys(minCount int) error {
 	return nil
 }
 
-// makePartitionKey replaces the first 32 bits of key, so that the keys of one partition are adjacent.
+const partitionNumberBytes = 4
+
+// makePartitionKey replaces the first bytes of key, so that the keys of one partition are adjacent.
 func makePartitionKey(partitionNumber uint32, key indexKey) indexKey {
 	binary.BigEndian.PutUint32(key[:], partitionNumber)
 	return key

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,5 +31,24 @@ func TestPebbleIndexSurvivesCrashDuringOpen(t *testing.T) {
 			t.Fatalf("findValue = %v, %v; expected %v", value, err, pair.value)
 		}
 		require.NoError(t, index.close())
+	}
+}
+
+func TestSortPairsKeepsTheSmallestValueOfEachKey(t *testing.T) {
+	random := newRandom()
+	for _, pairCount := range []int{1, 7, 8, 1000} {
+		pairs, smallest := make([]indexPair, pairCount), map[indexKey]indexValue{}
+		for i := range pairs {
+			digest := makeDigest("key", random.Uint64N(300))
+			pairs[i] = indexPair{makePartitionKey(random.Uint32N(3), indexKey(digest[:])), encodeNumber(random.Uint64())}
+			if value, isFound := smallest[pairs[i].key]; !isFound || isLess(pairs[i].value, value) {
+				smallest[pairs[i].key] = pairs[i].value
+			}
+		}
+		sorted := sortPairs(pairs)
+		isWrong := func(pair indexPair) bool { return smallest[pair.key] != pair.value }
+		if len(sorted) != len(smallest) || !slices.IsSortedFunc(sorted, comparePairs) || slices.ContainsFunc(sorted, isWrong) {
+			t.Errorf("sortPairs(%v) = %v", pairs, sorted)
+		}
 	}
 }

@@ -6,16 +6,20 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// recentRecordCount is half a minute of peak load, which covers slow judges and the archive's wait for a seal.
-const recentRecordCount = 1 << 16
+// recentRecordCount is 49 s of peak load, which covers slow judges and the archive's wait for a seal. It fills a map to 3/4.
+const recentRecordCount = 3 << 15
 
 // recentRecords locates between one and two times recentRecordCount of the latest shards and rationales. The archive reads
 // each once, and an index lookup would cost it more than all its other work. The zero value is empty.
 type recentRecords struct{ current, previous map[uint64]location }
 
 func (r *recentRecords) putLocation(digest signing.Digest, target location) {
-	if r.current == nil || len(r.current) >= recentRecordCount {
-		r.current, r.previous = map[uint64]location{}, r.current
+	if len(r.current) >= recentRecordCount {
+		clear(r.previous)
+		r.current, r.previous = r.previous, r.current
+	}
+	if r.current == nil {
+		r.current = map[uint64]location{}
 	}
 	r.current[binary.BigEndian.Uint64(digest[:])] = target
 }
