@@ -19,11 +19,11 @@ var maxEntryCount = flag.Int("archive.entries", 1_000_000, "log size at which Be
 
 const (
 	historyAttemptsPerBlock = 400
-	historySnapshotInterval = 50
+	historySnapshotInterval = 512
 	historyLagBlocks        = 300
-	// A sample follows blocksPerSample blocks, and is taken half a snapshot interval after a snapshot.
-	blocksPerSample = 2 * historySnapshotInterval
-	samplesPerStop  = 7
+	replayedBlocks          = 25
+	blocksPerSample         = 100
+	samplesPerStop          = 7
 )
 
 func measureHeap() float64 {
@@ -48,6 +48,7 @@ func measureDirectory(path string) (size int64) {
 func (n *testNode) restart() time.Duration {
 	progress := callOnLoop(n, n.service.GetProgress)
 	n.stop()
+	runtime.GC()
 	start := time.Now()
 	recovered := n.openStore()
 	restored, _, err := ledger.Restore(n.fixture.Log, recovered.SnapshotParts)
@@ -77,7 +78,14 @@ func newHistory(b *testing.B) history {
 
 // growTo stops where sampleCount more samples end at entryCount entries.
 func (h history) growTo(entryCount, sampleCount int) {
-	h.appendBlocks(entryCount/historyAttemptsPerBlock+historySnapshotInterval/2-sampleCount*blocksPerSample-int(h.generator.height), historyLagBlocks)
+	h.appendBlocks(entryCount/historyAttemptsPerBlock-sampleCount*blocksPerSample-int(h.generator.height), historyLagBlocks)
+}
+
+// alignReplay appends blocks until a restart would execute replayedBlocks blocks. The ledger also takes snapshots by entry count.
+func (h history) alignReplay() {
+	for h.generator.height-h.ledger.GetCheckpoint().GetSnapshotHeight() != replayedBlocks {
+		h.appendBlocks(1, historyLagBlocks)
+	}
 }
 
 // measureAppend returns the process's CPU time per entry.
@@ -87,7 +95,17 @@ func (h history) measureAppend(sampleCount int) time.Duration {
 	return ((getProcessTime(h.b) - start) / time.Duration(sampleCount*blocksPerSample*historyAttemptsPerBlock)).Round(100 * time.Nanosecond)
 }
 
+// measureColdReceipts reads entries that the store has deleted.
+func (h history) measureColdReceipts() string {
+	n, evictedSize := h.nodes[0], h.ledger.GetCheckpoint().GetLogSize()
+	for _, err := n.store.GetEntries(evictedSize-1, 1, 0); err == nil && evictedSize > 1000; _, err = n.store.GetEntries(evictedSize-1, 1, 0) {
+		evictedSize -= 1000
+	}
+	return fmt.Sprintf("below %d: %s", evictedSize, measureLatency(h.b, evictedSize, n.checkReceipt))
+}
+
 func (h history) printStop() {
+	h.measureColdReceipts() // The heap includes the read caches.
 	var appendTime time.Duration
 	var heap, maxHeap float64
 	for range samplesPerStop {
@@ -95,16 +113,13 @@ func (h history) printStop() {
 		sample := measureHeap()
 		heap, maxHeap = heap+sample/samplesPerStop, max(maxHeap, sample)
 	}
-	n, logSize := h.nodes[0], h.ledger.GetCheckpoint().GetLogSize()
-	evictedSize := logSize
-	for _, err := n.store.GetEntries(evictedSize-1, 1, 0); err == nil && evictedSize > 1000; _, err = n.store.GetEntries(evictedSize-1, 1, 0) {
-		evictedSize -= 1000
-	}
+	n := h.nodes[0]
+	h.alignReplay()
 	restartTimes := []time.Duration{n.restart(), n.restart(), n.restart()}
 	slices.Sort(restartTimes)
-	fmt.Printf("%s entries %d: append %v, heap %.1f MiB (at most %.1f), restart %v, disk %d MiB, objects %d MiB, catalog %d records, cold receipt below %d: %s\n",
-		time.Now().Format(time.TimeOnly), logSize, appendTime, heap, maxHeap, restartTimes, measureDirectory(n.getPath("data"))>>20,
-		measureDirectory(n.getPath("bucket"))>>20, len(h.ledger.GetCatalog()), evictedSize, measureLatency(h.b, evictedSize, n.checkReceipt))
+	fmt.Printf("%s entries %d: append %v, heap %.1f MiB (at most %.1f), restart %v, disk %d MiB, objects %d MiB, catalog %d records, cold receipt %s\n",
+		time.Now().Format(time.TimeOnly), h.ledger.GetCheckpoint().GetLogSize(), appendTime, heap, maxHeap, restartTimes, measureDirectory(n.getPath("data"))>>20,
+		measureDirectory(n.getPath("bucket"))>>20, len(h.ledger.GetCatalog()), h.measureColdReceipts())
 }
 
 // BenchmarkHistory grows one log with the real ledger, stores and archives, and prints the costs that must not grow with it.
@@ -117,12 +132,13 @@ func BenchmarkHistory(b *testing.B) {
 			long.printStop()
 		}
 	}
-	const roundCount, samplesPerRound = 5, 5
+	const roundCount, samplesPerRound = 7, 3
 	short := newHistory(b)
 	short.growTo(1_000_000, samplesPerRound)
 	for range roundCount {
 		for _, h := range []history{short, long} {
 			appendTime := h.measureAppend(samplesPerRound)
+			h.alignReplay()
 			fmt.Printf("alternating, entries %d: append %v, restart %v\n", h.ledger.GetCheckpoint().GetLogSize(), appendTime, h.nodes[0].restart())
 		}
 	}
