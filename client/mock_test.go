@@ -255,7 +255,7 @@ func (l *mockLog) Search(_ context.Context, request *pb.SearchRequest) (*pb.Sear
 	size := uint64(len(l.entries))
 	l.mutex.Unlock()
 	index := request.GetFirstIndex()
-	if query := request.GetQuery(); query.GetProposalId() != nil && (index >= size || !search.Matches(query, l.buildReceipt(index).GetEntry())) {
+	if query := request.GetQuery(); index >= size || query.GetProposalId() != nil && !search.Matches(query, l.buildReceipt(index).GetEntry()) {
 		return &pb.SearchResponse{NextIndex: index + 1, EndIndex: size}, nil
 	}
 	return &pb.SearchResponse{Certificates: []*pb.Certificate{l.buildReceipt(index)}, NextIndex: index + 1, EndIndex: size}, nil

@@ -1,13 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"math"
 	"slices"
-	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -16,72 +20,91 @@ import (
 const searchHedgeDelay = 2 * baseHedgeDelay
 
 type searchPage struct {
+	source              *endpoint
 	decisions           []*verify.Decision
 	nextIndex, endIndex uint64
 }
 
-// Search yields, in log order, the entries from firstIndex on that match query, up to the end of the log at its start.
-// It stops after the first error. Without the reader role, it finds only the client's own proposals.
+// Search yields, in log order, the entries from firstIndex on that match query, at least up to the end of the log at
+// its start. It stops after the first error. Without the reader role, it finds only the client's own proposals.
 //
-// Each result is verified and checked against query. No proof shows that a validator has omitted none;
-// to rule that out, read the range with ReadLog.
+// Each result is verified and checked against query. No proof shows that a validator has omitted none,
+// so each part of the log is searched by more validators than may lie.
 func (c *Client) Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return c.searchLog(ctx, query, firstIndex, 0)
+}
+
+// searchProposal returns the first result of a query with a proposal ID, or ErrNotFound.
+func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minLedgerTimeMs int64) (*verify.Decision, error) {
+	for decision, err := range c.searchLog(ctx, query, 0, minLedgerTimeMs) {
+		return decision, err
+	}
+	return nil, &claimError{kind: ErrNotFound, text: fmt.Sprintf("proposal %x is neither decided nor pending", query.GetProposalId())}
+}
+
+// searchLog asks only validators whose ledger time has reached minLedgerTimeMs.
+func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex uint64, minLedgerTimeMs int64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
-		for request := (&pb.SearchRequest{Query: query, FirstIndex: firstIndex}); ; {
-			page, err := c.fetchSearchPage(ctx, request)
+		// The end is not sent, because a liar may have inflated it and no other validator could then answer.
+		for nextIndex, endIndex := firstIndex, uint64(math.MaxUint64); nextIndex < endIndex; {
+			pages, err := c.fetchSearchPages(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs})
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, decision := range page.decisions {
+			merged := mergeSearchPages(pages)
+			for _, decision := range merged.decisions {
 				if !yield(decision, nil) {
 					return
 				}
 			}
-			if page.nextIndex >= page.endIndex {
-				return
-			}
-			request = &pb.SearchRequest{Query: query, FirstIndex: page.nextIndex, EndIndex: page.endIndex}
+			nextIndex, endIndex = merged.nextIndex, min(endIndex, merged.endIndex)
 		}
 	}
 }
 
-func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest) (searchPage, error) {
+// mergeSearchPages returns the union of pages, up to the index that all have examined or beyond which they have no log.
+func mergeSearchPages(pages []searchPage) searchPage {
+	merged := searchPage{nextIndex: math.MaxUint64}
+	for _, page := range pages {
+		merged.decisions, merged.endIndex = append(merged.decisions, page.decisions...), max(merged.endIndex, page.endIndex)
+		if page.nextIndex < page.endIndex {
+			merged.nextIndex = min(merged.nextIndex, page.nextIndex)
+		}
+	}
+	merged.decisions = slices.DeleteFunc(merged.decisions, func(decision *verify.Decision) bool { return decision.Index >= merged.nextIndex })
+	slices.SortFunc(merged.decisions, func(a, b *verify.Decision) int { return cmp.Compare(a.Index, b.Index) })
+	merged.decisions = slices.CompactFunc(merged.decisions, func(a, b *verify.Decision) bool { return a.Index == b.Index })
+	return merged
+}
+
+// fetchSearchPages returns the answers of more distinct validators than may lie, which it asks in parallel.
+func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest) ([]searchPage, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (searchPage, error) {
 		return c.requestSearchPage(ctx, target, request)
 	}
-	return execute(ctx, c.pool, operation[searchPage]{send: send, hedgeDelay: searchHedgeDelay})
-}
-
-// searchProposal returns the first result of a query with a proposal ID. It returns ErrNotFound only if, for each part
-// of the log, more validators than may lie have found none, and if their ledger time had reached minLedgerTimeMs.
-func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minLedgerTimeMs int64) (*verify.Decision, error) {
-	for firstIndex := uint64(0); ; {
-		request := &pb.SearchRequest{Query: query, FirstIndex: firstIndex, MinLedgerTimeMs: minLedgerTimeMs}
-		var mutex sync.Mutex
-		var nextIndexes []uint64 // Of the pages that end before the log.
-		send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-			page, err := c.requestSearchPage(ctx, target, request)
-			switch {
-			case err != nil:
-				return nil, err
-			case len(page.decisions) > 0:
-				return page.decisions[0], nil
-			case page.nextIndex < page.endIndex:
-				mutex.Lock()
-				defer mutex.Unlock()
-				nextIndexes = append(nextIndexes, page.nextIndex)
-			}
-			return nil, &claimError{kind: ErrNotFound, text: fmt.Sprintf("proposal %x is neither decided nor pending", query.GetProposalId())}
+	pages := map[*endpoint]searchPage{}
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		op := operation[searchPage]{send: send, hedgeDelay: searchHedgeDelay, avoided: slices.Collect(maps.Keys(pages))}
+		received := make([]searchPage, max(c.pool.getClaimQuorum()-len(pages), 0))
+		group, groupCtx := errgroup.WithContext(ctx)
+		for index := range received {
+			group.Go(func() (err error) {
+				received[index], err = execute(groupCtx, c.pool, op)
+				return err
+			})
 		}
-		decision, err := execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: searchHedgeDelay})
-		mutex.Lock()
-		received := slices.Clone(nextIndexes)
-		mutex.Unlock()
-		if !errors.Is(err, ErrNotFound) || len(received) == 0 {
-			return decision, err
+		if err := group.Wait(); err != nil {
+			return nil, err
 		}
-		firstIndex = slices.Min(received)
+		for _, page := range received {
+			pages[page.source] = page
+		}
+		if quorum := c.pool.getClaimQuorum(); len(pages) >= quorum {
+			return slices.Collect(maps.Values(pages)), nil
+		} else if !clock.Sleep(ctx, backoff) {
+			return nil, fmt.Errorf("%w; %d validators answered the search, expected %d", ctx.Err(), len(pages), quorum)
+		}
 	}
 }
 
@@ -90,7 +113,7 @@ func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, reques
 	if err != nil {
 		return searchPage{}, err
 	}
-	page := searchPage{nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex()}
+	page := searchPage{source: target, nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex()}
 	if page.nextIndex < page.endIndex && page.nextIndex <= request.GetFirstIndex() {
 		return page, newVerificationError("next_index is %d, expected more than first_index %d", page.nextIndex, request.GetFirstIndex())
 	}

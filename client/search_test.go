@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -38,6 +40,34 @@ func TestSearchChecksEachResult(t *testing.T) {
 		if !slices.Equal(indexes, test.expectedIndexes) || !errors.Is(lastErr, test.expectedErr) {
 			t.Errorf("%s: Search gave %v and error %v, expected %v and %v", name, indexes, lastErr, test.expectedIndexes, test.expectedErr)
 		}
+	}
+}
+
+func TestSearchIsCompleteDespiteTwoLyingValidators(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog("a", "b", "c")
+	for name, lie := range map[string]func(*pb.SearchResponse){
+		"omits results":    func(r *pb.SearchResponse) { r.Certificates = nil },
+		"skips entries":    func(r *pb.SearchResponse) { r.Certificates, r.NextIndex = nil, r.NextIndex+1 },
+		"empty log":        func(r *pb.SearchResponse) { r.Reset() },
+		"inflates the end": func(r *pb.SearchResponse) { r.Certificates, r.NextIndex, r.EndIndex = nil, 1<<59, 1<<60 },
+	} {
+		c, _ := startCluster(t, shared, alterResponse(lie), alterResponse(lie), answerHonestly, answerHonestly, answerHonestly)
+		var indexes []uint64
+		for decision, err := range c.Search(newContext(t, testTimeout), nil, 0) {
+			indexes = append(indexes, require.Value(decision, err).Index)
+		}
+		if !slices.Equal(indexes, []uint64{0, 1, 2}) {
+			t.Errorf("%s: Search gave %v, expected all three entries", name, indexes)
+		}
+	}
+}
+
+func TestSearchDoesNotCountOneValidatorTwice(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog("a"), answerHonestly, answerHonestly, failWith(connect.CodeUnavailable))
+	if _, err := c.searchProposal(newContext(t, 300*time.Millisecond), &pb.SearchQuery{ProposalId: make([]byte, 32)}, 0); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error is %v, expected %v", err, context.DeadlineExceeded)
 	}
 }
 

@@ -27,7 +27,7 @@ func newSearchCommand(app *application) *cobra.Command {
 		Use:   "search FILTERS --config C",
 		Short: "Print the entries that match all filters, archived ones included",
 		Long: `Print the matching entries in log order, as 'declog log' does. Each is verified and checked against the filters.
-Nothing proves that a validator has omitted none; 'declog log' reads a range without gaps.
+More validators than may lie search each range, so that they cannot omit a result.
 The time grows with the range that is searched, so give --since and --until on a long log.`,
 		Example: "  declog search --config D/client.toml --resource network/prod --outcome committed --since 2027-01-01",
 		Args:    cobra.NoArgs,
