@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -15,12 +14,8 @@ type cursor struct {
 	NextIndex uint64 `json:"next_index"`
 }
 
-// readCursor returns the start of the log if path does not exist.
 func readCursor(path, logID string) (cursor, error) {
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return cursor{LogID: logID}, nil
-	}
 	var position cursor
 	if err == nil {
 		err = json.Unmarshal(text, &position)

@@ -65,6 +65,8 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 		e.command = []string{"sh", "-c", fmt.Sprintf(`! tee -a "$0" | grep -q '"index":%d,'`, failingIndex), appliedPath}
 		return e.followLog(ctx)
 	}
+	require.ErrorIs(t, followUntilFailure(0), os.ErrNotExist)
+	e.firstIndex = new(uint64)
 	if err := followUntilFailure(0); !errors.Is(err, verify.ErrSimulation) {
 		t.Fatalf("error is %v, expected %v", err, verify.ErrSimulation)
 	}
@@ -101,7 +103,7 @@ func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
 	require.NoError(t, err)
 
 	options := verify.GateOptions{AllowSimulation: true, AcceptResolution: true}
-	e := executor{configPath: deployment.GetClientConfigPath(), cursorPath: filepath.Join(t.TempDir(), "cursor.json"), options: options, command: []string{"false"}}
+	e := executor{configPath: deployment.GetClientConfigPath(), cursorPath: filepath.Join(t.TempDir(), "cursor.json"), firstIndex: new(uint64), options: options, command: []string{"false"}}
 	if err := e.followLog(ctx); !strings.HasPrefix(err.Error(), "entry 1: command") {
 		t.Errorf("error is %v, expected that the command runs for the resolution", err)
 	}

@@ -13,10 +13,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
 	"os/signal"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -31,12 +33,19 @@ type executor struct {
 	configPath, cursorPath string
 	options                verify.GateOptions
 	command                []string
+	// firstIndex is nil unless the cursor may be created.
+	firstIndex *uint64
 }
 
 func main() {
 	var e executor
 	flag.StringVar(&e.configPath, "config", "", "client configuration `file`; the client needs the reader role")
 	flag.StringVar(&e.cursorPath, "cursor", "", "`file` that holds the index of the next entry")
+	flag.Func("first-index", "create a missing cursor at this `index`; changes from there on may have been applied already", func(text string) error {
+		index, err := strconv.ParseUint(text, 10, 64)
+		e.firstIndex = &index
+		return err
+	})
 	flag.BoolVar(&e.options.AcceptResolution, "accept-resolution", false, "also apply escalations that the operators approved")
 	flag.BoolVar(&e.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges")
 	flag.Parse()
@@ -66,7 +75,12 @@ func (e *executor) followLog(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	position, err := readCursor(e.cursorPath, cluster.GetLog().ID.String())
-	if err != nil {
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case isMissing && e.firstIndex != nil:
+		position = cursor{LogID: cluster.GetLog().ID.String(), NextIndex: *e.firstIndex}
+	case isMissing: // Starting at 0 after the loss of a cursor would apply recent changes again.
+		return fmt.Errorf("%w; -first-index creates it", err)
+	case err != nil:
 		return err
 	}
 	// An unwritable cursor must fail before a change is applied.
