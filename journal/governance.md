@@ -71,3 +71,23 @@ configuration took 1.26, 1.11 and 1.21 s before and 1.24, 1.25 and 1.28 s after,
   refused handshake as a validator's claim, and confirms a bad attestation against the configuration in force.
 - The digest of a votes file covers the committee's digest. With the quarantine inside the latter, no retained file could match after a quarantine, so the profile has its own bitmap.
 - A quarantine was expected to leave a feasible threshold. On 16 simulated validators, removing one lineage of eight made one domain infeasible at its previous risks and outage reserve.
+
+## The first receipt, again
+
+A profile of the first receipt gave 1.5 ms for the checkpoint's signatures and 2.4 ms for the excerpt, of which 0.7 ms compiled obligations that a receipt never
+evaluates. Those are now compiled on first use, and the signatures are verified in parallel. `BenchmarkVerifyGovernedReceipt/cold`, alternately, at a load average of 65:
+
+| Cores | Before | After |
+|---|---|---|
+| 1 | 2.7, 3.3, 3.8 ms | 2.1, 3.4, 3.4 ms |
+| 4 | 3.7, 3.2, 3.8 ms | 2.7, 2.7, 2.4 ms |
+
+The size stays. Of the 8,057 bytes, signatures are 2,755, the excerpt 2,640 with a policy of 1,122, and the inclusion proof 1,292. A measured profile adds 650 and the
+firewall policy 490. Sending only the policy's `match` would save under 1 KB and leave `explain` and `recount` without the obligations. Only aggregated signatures would
+save enough, and they are no standard Ed25519 that a second verifier could take from a library.
+
+## Retired keys
+
+`gate --trusted-receipt` was the only way to tell a gate of a later epoch, so by default it knew none. An online gate would need a client key and a reachable cluster.
+Instead every verifier and client now stores the epoch proofs that it sees beside genesis; they verify from genesis, so the directory needs no trust. A verifier that sees
+nothing at all remains exposed, but only until the retired committee's profiles expire, because operators sign each for one committee.
