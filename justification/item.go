@@ -37,7 +37,7 @@ func (p *Policy) parseOrReuseItem(source *pb.Item, content []byte) *parsedItem {
 	}
 	parsed := &parsedItem{}
 	if parsed.root, parsed.err = parseDocument(content); isShared && parsed.err == nil {
-		parsed.digest = source.GetDigest()
+		parsed.digest = bytes.Clone(source.GetDigest()) // The copy does not keep the bundle alive.
 		p.sharedItem.Store(parsed)
 	}
 	return parsed

@@ -78,7 +78,7 @@ func newPushFlood(a *Adversary) strategy {
 		attempt := signing.Marshal(&pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: proposal}, Encoding: encoding})
 		for _, peer := range a.listPeers() {
 			// Without a bundle, nothing shows the receiver that the shard is useless.
-			push := &pb.Push{Attempt: attempt, Shard: shards[peer]}
+			push := &pb.Push{Attempt: attempt, ShardData: shards[peer].GetData(), ShardProof: shards[peer].GetProof()}
 			if a.random.IntN(2) == 0 {
 				push.Packed = packed
 			}

@@ -64,7 +64,8 @@ func newInconsistentShards(a *Adversary) strategy {
 		var pushes []*pb.Push
 		for _, push := range batch.GetPushes() {
 			forged := ensureForgery(push.GetAttempt())
-			pushes = append(pushes, &pb.Push{Attempt: forged.attempt, Shard: forged.shards[peer], Packed: push.GetPacked()})
+			shard := forged.shards[peer]
+			pushes = append(pushes, &pb.Push{Attempt: forged.attempt, ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: push.GetPacked()})
 		}
 		return wrapPushes(pushes...)
 	}}

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,14 +36,14 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	}
 	reader := wire.NewReader(body)
 	ballot := &pb.Ballot{Version: reader.ReadUint32(1), Validator: reader.ReadUint32(2), Sequence: reader.ReadUint64(3), TimestampMs: int64(reader.ReadUint64(4))}
-	count := countMessages(reader, 5)
+	count := reader.CountMessages(5)
 	if limit := 1 + len(body)/bytesPerAttempt; count > limit {
 		return nil, nil, fmt.Errorf("ballot body of %d bytes has %d attempts, limit is %d", len(body), count, limit)
 	}
 	ballot.Attempts = make([]*pb.Attempt, count)
 	for index := range count {
 		// The copy keeps a pending attempt from retaining its whole block.
-		attempt, parts, err := decodeAttempt(bytes.Clone(reader.ReadMessage(5)))
+		attempt, parts, err := DecodeAttempt(bytes.Clone(reader.ReadMessage(5)))
 		if err != nil {
 			return nil, nil, fmt.Errorf("decode attempt %d of the ballot: %w", index, err)
 		}
@@ -69,7 +67,8 @@ func PeekValidator(signed *pb.SignedBallot) uint32 {
 	return reader.ReadUint32(2)
 }
 
-func decodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
+// DecodeAttempt parses a canonical attempt, whose memory the result shares.
+func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	messages, parts := new(struct {
 		attempt  pb.Attempt
 		signed   pb.SignedProposal
@@ -113,7 +112,7 @@ func selectIfPresent[T any](encoded []byte, message *T) *T {
 // decodeBallots parses a pb.Payload, whose memory the result shares.
 func decodeBallots(encoded []byte) ([]*pb.SignedBallot, error) {
 	reader := wire.NewReader(encoded)
-	count := countMessages(reader, 1)
+	count := reader.CountMessages(1)
 	if count > MaxPayloadBallots {
 		return nil, fmt.Errorf("payload has %d ballots, limit is %d", count, MaxPayloadBallots)
 	}
@@ -129,12 +128,4 @@ func decodeBallots(encoded []byte) ([]*pb.SignedBallot, error) {
 		return nil, fmt.Errorf("decode payload: %w", err)
 	}
 	return ballots, nil
-}
-
-// countMessages returns the length of the repeated field at which its copy of the reader stands.
-func countMessages(reader wire.Reader, field protowire.Number) (count int) {
-	for reader.ReadMessage(field) != nil {
-		count++
-	}
-	return count
 }

@@ -137,11 +137,12 @@ func (m *evidenceMeans) addBundle(sampled sampledProposal, pushes []*pb.PeerMess
 	m.packedBytes += weight * float64(sampled.encoding.GetPackedSize())
 	for _, message := range pushes {
 		push := message.GetEvidence().GetPushBatch().GetPushes()[0]
-		dataBytes := len(push.GetPacked()) + len(push.GetShard().GetData())
+		dataBytes := len(push.GetPacked()) + len(push.GetShardData())
 		m.pushDataBytes += weight * float64(dataBytes)
 		m.pushHeaderBytes += weight * float64(proto.Size(message)-dataBytes)
 	}
-	shard, previousBytes := pushes[0].GetEvidence().GetPushBatch().GetPushes()[0].GetShard(), store.GetStoredBytes()
+	push, previousBytes := pushes[0].GetEvidence().GetPushBatch().GetPushes()[0], store.GetStoredBytes()
+	shard := &pb.Shard{ShardRoot: sampled.encoding.GetShardRoot(), Index: 1, Data: push.GetShardData(), Proof: push.GetShardProof()}
 	store.AppendShard(shard)
 	m.shardRecordBytes += weight * float64(store.GetStoredBytes()-previousBytes-uint64(len(shard.GetData())))
 }

@@ -24,15 +24,15 @@ type idleHost struct {
 	work, done func()
 }
 
-func (*idleHost) GetElapsed() time.Duration                                { return 0 }
-func (*idleHost) GetWallClockMs() int64                                    { return 0 }
-func (*idleHost) RunAfter(time.Duration, func())                           {}
-func (h *idleHost) RunJob(_ runloop.Pool, work, done func())               { h.work, h.done = work, done }
-func (*idleHost) AppendShard(*pb.Shard)                                    {}
-func (*idleHost) HandleShard(signing.Digest)                               {}
-func (*idleHost) HandleBundle(signing.Digest, *pb.Attempt, *bundle.Bundle) {}
-func (*idleHost) HandleCheck(signing.Digest)                               {}
-func (*idleHost) HandleExpiry(signing.Digest)                              {}
+func (*idleHost) GetElapsed() time.Duration                                         { return 0 }
+func (*idleHost) GetWallClockMs() int64                                             { return 0 }
+func (*idleHost) RunAfter(time.Duration, func())                                    {}
+func (h *idleHost) RunJob(_ runloop.Pool, work, done func())                        { h.work, h.done = work, done }
+func (*idleHost) AppendShard(*pb.Shard)                                             {}
+func (*idleHost) HandleShard(signing.Digest)                                        {}
+func (*idleHost) HandleBundle(_, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle) {}
+func (*idleHost) HandleCheck(signing.Digest)                                        {}
+func (*idleHost) HandleExpiry(signing.Digest)                                       {}
 
 // benchmarkSetup is one of 64 validators with real signatures, and a stream of bundles that it has seen once.
 type benchmarkSetup struct {
@@ -102,7 +102,7 @@ func BenchmarkReceive(b *testing.B) {
 			message := s.buildPush(1)
 			messages = append(messages, message)
 			messageBytes += len(signing.Marshal(message))
-			shardBytes += len(signing.Marshal(getFirstPush(message).GetShard()))
+			shardBytes += len(getFirstPush(message).GetShardData()) + len(getFirstPush(message).GetShardProof())
 		}
 		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
 			if index == 0 {

@@ -214,7 +214,13 @@ func (n *node) pushNewBundle(extraItems ...bundle.Item) submission {
 }
 
 func (s submission) buildPush(receiver int) *pb.EvidenceMessage {
-	return wrapPushes(proto.CloneOf(&pb.Push{Attempt: signing.Marshal(s.attempt), Shard: s.encoded.shards[receiver], Packed: s.encoded.pushed}))
+	return wrapPushes(proto.CloneOf(s.buildSharedPush(receiver)))
+}
+
+// buildSharedPush returns a push that shares the memory of s.
+func (s submission) buildSharedPush(receiver int) *pb.Push {
+	shard := s.encoded.shards[receiver]
+	return &pb.Push{Attempt: signing.Marshal(s.attempt), ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: s.encoded.pushed}
 }
 
 func wrapPushes(pushes ...*pb.Push) *pb.EvidenceMessage {
@@ -333,7 +339,10 @@ func (n *node) HandleShard(id signing.Digest)  { n.addNotification(id, "shard") 
 func (n *node) HandleCheck(id signing.Digest)  { n.addNotification(id, "check") }
 func (n *node) HandleExpiry(id signing.Digest) { n.addNotification(id, "expiry") }
 
-func (n *node) HandleBundle(id signing.Digest, _ *pb.Attempt, b *bundle.Bundle) {
+func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle) {
+	if expected := signing.HashProposal(attempt.GetSignedProposal().GetProposal()); proposalID != expected {
+		n.cluster.t.Fatalf("proposal ID is %s, expected %s", proposalID, expected)
+	}
 	n.addNotification(id, "bundle")
 	n.bundles[id] = b
 }

@@ -45,14 +45,6 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 	return v.packed.marshal()
 }
 
-// checkManifestEncoding refuses a manifest that a reader would re-encode to another digest.
-func (v *verifiedBundle) checkManifestEncoding() error {
-	if !bytes.Equal(signing.Marshal(v.manifest), v.packed.manifest) {
-		return errors.New("manifest is not in canonical encoding")
-	}
-	return nil
-}
-
 // packBundle returns b in packed form, and the bytes to push, which omit the items that peers should have cached.
 func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed []byte) {
 	packed := packedBundle{contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest), items: make([][]byte, len(b.Contents))}
@@ -123,8 +115,8 @@ func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.
 	if digest := signing.Hash("manifest", packed.manifest); !bytes.Equal(digest[:], manifestDigest) {
 		return nil, fmt.Errorf("%w: manifest has digest %s, expected %x", bundle.ErrWrongDigest, digest, manifestDigest)
 	}
-	manifest := new(pb.Manifest)
-	if err := signing.Unmarshal(packed.manifest, manifest); err != nil {
+	manifest, err := decodeManifest(packed.manifest)
+	if err != nil {
 		return nil, fmt.Errorf("decode manifest: %w", err)
 	}
 	if err := bundle.ValidateManifest(manifest, c.maxBundleBytes); err != nil {

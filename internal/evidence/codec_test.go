@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/bundle"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
@@ -127,6 +130,20 @@ func FuzzUnpackBundle(f *testing.F) {
 			if _, err := bundle.Open(unpacked.bundle.GetEvidence(), digest[:], 1<<20); err != nil {
 				t.Fatalf("unpacked bundle is invalid: %v", err)
 			}
+		}
+	})
+}
+
+func FuzzDecodeManifest(f *testing.F) {
+	encoded := signing.Marshal(newCluster(f, 4).newBundle().Manifest)
+	f.Add(encoded)
+	f.Add(append(encoded, 0x08, 0x01))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		expected := new(pb.Manifest)
+		isCanonical := signing.Unmarshal(encoded, expected) == nil && bytes.Equal(signing.Marshal(expected), encoded)
+		actual, err := decodeManifest(encoded)
+		if (err == nil) != (isCanonical && len(expected.GetItems()) <= bundle.MaxItems) || err == nil && !proto.Equal(actual, expected) {
+			t.Fatalf("manifest is %v with error %v, expected %v; the input is canonical: %t", actual, err, expected, isCanonical)
 		}
 	})
 }

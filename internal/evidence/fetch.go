@@ -29,7 +29,7 @@ type fetchState struct {
 func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) {
 	r := s.ensureRecord(attemptID, s.fetchAccount)
 	if r.attempt == nil {
-		s.setAttempt(r, attempt)
+		s.setAttempt(r, attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 		r.isInvalid = s.validateEncoding(attempt.GetEncoding()) != nil
 	}
 	r.needsCheck = r.needsCheck || needsCheck

@@ -73,7 +73,7 @@ func (s *Service) completeChecks(verifications []*verification) {
 func (v *verification) appendClaims(claims []signing.Claim) ([]signing.Claim, error) {
 	verified := v.result.verified
 	clientClaim, err := v.log.InspectAttempt(v.attempt)
-	if err := errors.Join(err, verified.checkManifestEncoding(), checkItemKinds(v.log, verified.manifest)); err != nil {
+	if err := errors.Join(err, checkItemKinds(v.log, verified.manifest)); err != nil {
 		return claims, err
 	}
 	return bundle.AppendAttestationClaims(append(claims, clientClaim), verified.manifest, v.log.ID, v.log.FindAttestorKey)

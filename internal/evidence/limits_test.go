@@ -63,8 +63,7 @@ func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {
 	const pendingCount = 5 * 4000
 	for index := range pendingCount {
 		renewed := c.renewSubmission(s, index)
-		push := &pb.Push{Attempt: signing.Marshal(renewed.attempt), Shard: s.encoded.shards[1], Packed: s.encoded.pushed}
-		n.HandleMessage(0, wrapPushes(push))
+		n.HandleMessage(0, wrapPushes(renewed.buildSharedPush(1)))
 		c.runFor(250 * time.Microsecond)
 		n.Retain(renewed.id)
 	}

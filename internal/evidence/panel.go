@@ -40,11 +40,11 @@ func IsChecker(log *genesis.Log, panel *policy.Panel, attempt *pb.Attempt, valid
 }
 
 // setAttempt gives a record its attempt, and with it the panel and this validator's duty to check.
-func (s *Service) setAttempt(r *record, attempt *pb.Attempt) {
-	r.attempt, r.encoding = attempt, attempt.GetEncoding()
+func (s *Service) setAttempt(r *record, attempt *pb.Attempt, proposalID signing.Digest) {
+	r.attempt, r.encoding, r.proposalID = attempt, attempt.GetEncoding(), proposalID
 	if log := s.config.FindConfiguration(attempt.GetConfigurationSequence()); log != nil {
 		if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil {
-			r.panel = domain.Rule.SelectPanel(signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
+			r.panel = domain.Rule.SelectPanel(proposalID)
 		}
 	}
 	r.needsCheck = r.needsCheck || IsChecker(s.config.Log, r.panel, attempt, s.config.Self)

@@ -56,7 +56,7 @@ func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validators
 	self, encodedAttempt := s.config.Self, signing.Marshal(attempt)
 	s.queuePush(outgoingPush{attempt: encodedAttempt, encoded: encoded, readers: readers})
 	r := s.ensureRecord(signing.HashEncodedAttempt(encodedAttempt), self)
-	s.setAttempt(r, attempt)
+	s.setAttempt(r, attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 	r.pendingPushCount++
 	s.config.Scheduler.RunAfter(0, func() {
 		r.pendingPushCount--
@@ -114,11 +114,12 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 	messageBytes := 0
 	for index, source := range outgoing {
 		push := &values[index]
-		push.Attempt, push.Shard = source.attempt, source.encoded.shards[peer]
+		shard := source.encoded.shards[peer]
+		push.Attempt, push.ShardData, push.ShardProof = source.attempt, shard.GetData(), shard.GetProof()
 		if source.readers.Contains(peer) {
 			push.Packed = source.encoded.pushed
 		}
-		pushBytes := len(push.Attempt) + len(push.Shard.Data) + len(push.Shard.Proof) + len(push.Packed)
+		pushBytes := len(push.Attempt) + len(push.ShardData) + len(push.ShardProof) + len(push.Packed)
 		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {
 			sendBatch()
 			pushes, messageBytes = pushes[len(pushes):], pushBytes

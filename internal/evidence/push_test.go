@@ -145,11 +145,11 @@ func TestBadShardIsDerivedFromThePushedBundle(t *testing.T) {
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
 		switch push := getFirstPush(message); to % 3 {
 		case 0:
-			push.Shard = nil
+			push.ShardData, push.ShardProof = nil, nil
 		case 1:
-			push.Shard.Data[0] ^= 1
+			push.ShardData[0] ^= 1
 		case 2:
-			push.Shard.Index++
+			push.ShardProof[0] ^= 1
 		}
 		return 0, true
 	}
@@ -176,7 +176,7 @@ func TestCorruptCopyDoesNotBlockTheIngressPush(t *testing.T) {
 	for _, n := range c.nodes[1:3] {
 		corrupt := s.buildPush(n.index)
 		getFirstPush(corrupt).Packed[len(s.encoded.pushed)-10] ^= 1
-		getFirstPush(corrupt).Shard.Data[0] ^= 1
+		getFirstPush(corrupt).ShardData[0] ^= 1
 		n.HandleMessage(3, corrupt)
 		n.HandleMessage(0, s.buildPush(n.index))
 		n.HandleMessage(0, s.buildPush(n.index))
@@ -309,7 +309,7 @@ func TestMalformedPushDoesNotAffectItsBatch(t *testing.T) {
 	c := newCluster(t, 4)
 	valid, corrupt := c.nodes[0].prepareSubmission(c.newBundle()), c.nodes[0].prepareSubmission(c.newBundle())
 	corruptPush := getFirstPush(corrupt.buildPush(1))
-	corruptPush.Shard.Data[0] ^= 1
+	corruptPush.ShardData[0] ^= 1
 	corruptPush.Packed = corruptPush.Packed[:100]
 	c.nodes[1].HandleMessage(0, wrapPushes(&pb.Push{Attempt: []byte{0xff}}, corruptPush, getFirstPush(valid.buildPush(1))))
 	c.runFor(time.Millisecond)

@@ -3,12 +3,11 @@ package evidence
 import (
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
-
-// IgnorePushedBundles makes the service take only the shard of each push, or the bundle again. Require still obtains a bundle.
-func (s *Service) IgnorePushedBundles(isIgnored bool) { s.ignoresPushedBundles = isIgnored }
 
 // handlePushes verifies the pushes of one message in as few jobs as maxJobCost allows.
 func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
@@ -43,26 +42,28 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	if attemptSize > maxAttemptBytes {
 		return nil, fmt.Errorf("attempt has %d bytes, the limit is %d", attemptSize, maxAttemptBytes)
 	}
-	// Bytes that are not canonical have the ID of no ordered attempt, so their record expires.
-	attemptID := signing.HashEncodedAttempt(push.GetAttempt())
-	r, input := s.records[attemptID], input{shard: push.GetShard(), packed: push.GetPacked()}
-	if s.ignoresPushedBundles {
-		input.packed = nil
+	attemptID, encoding := signing.HashEncodedAttempt(push.GetAttempt()), decodeEncoding(push.GetAttempt())
+	if err := s.validateEncoding(encoding); err != nil {
+		return nil, err
 	}
+	r := s.records[attemptID]
+	var released tombstone
 	isLate := false
 	if r == nil {
-		var released tombstone
-		if released, isLate = s.tombstones.findTombstone(attemptID); released.hasShard {
-			return nil, nil
-		} else if isLate {
-			input.packed = nil
-		}
-	} else if r.isSettled() {
+		released, isLate = s.tombstones.findTombstone(attemptID)
+	}
+	if released.hasShard || r != nil && r.isSettled() {
 		return nil, nil
 	}
-	attempt, encoding, err := s.decodeAttempt(push.GetAttempt(), len(input.packed) > 0)
-	if err != nil {
-		return nil, err
+	input := input{shard: &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(s.config.Self), Data: push.GetShardData(), Proof: push.GetShardProof()}}
+	var attempt *pb.Attempt
+	var parts ballot.AttemptBytes
+	if !isLate && !s.ignoresPushedBundles && len(push.GetPacked()) > 0 {
+		var err error
+		if attempt, parts, err = ballot.DecodeAttempt(push.GetAttempt()); err != nil {
+			return nil, fmt.Errorf("decode attempt: %w", err)
+		}
+		input.packed = push.GetPacked()
 	}
 	reserved := reservation{account: peer, size: attemptSize + s.estimateMemory(input)}
 	if !s.memory.hasCapacity(reserved) {
@@ -75,10 +76,12 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	}
 	if r.encoding == nil {
 		r.encoding = encoding
+		if !isLate {
+			s.resizeRecord(r, peer, attemptSize)
+		}
 	}
 	if r.attempt == nil && attempt != nil {
-		s.setAttempt(r, attempt)
-		s.resizeRecord(r, peer, attemptSize)
+		s.setAttempt(r, attempt, signing.HashEncodedProposal(parts.Proposal))
 	}
 	r.pendingPushCount++
 	return s.newVerification(r, reserved, input, func(outcome result) {
@@ -91,19 +94,14 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	}), nil
 }
 
-// decodeAttempt returns the validated encoding, which is all that a shard needs, and the attempt if needsAttempt is set.
-func (s *Service) decodeAttempt(encoded []byte, needsAttempt bool) (attempt *pb.Attempt, encoding *pb.Encoding, err error) {
-	if needsAttempt {
-		attempt = new(pb.Attempt)
-		err = signing.Unmarshal(encoded, attempt)
-		encoding = attempt.GetEncoding()
-	} else {
-		var partial pb.AttemptEncoding
-		err = signing.Unmarshal(encoded, &partial)
-		encoding = partial.GetEncoding()
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("decode attempt: %w", err)
-	}
-	return attempt, encoding, s.validateEncoding(encoding)
+// decodeEncoding reads only what a shard needs of an attempt. The attempt ID covers the rest, so a malformed attempt
+// has the ID of no ordered one, and its record expires.
+func decodeEncoding(attempt []byte) *pb.Encoding {
+	reader := wire.NewReader(attempt)
+	reader.ReadMessage(1)
+	fields := wire.NewReader(reader.ReadMessage(2))
+	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}
 }
+
+// IgnorePushedBundles makes the service take only the shard of each push, or the bundle again. Require still obtains a bundle.
+func (s *Service) IgnorePushedBundles(isIgnored bool) { s.ignoresPushedBundles = isIgnored }

@@ -13,8 +13,9 @@ import (
 type record struct {
 	id signing.Digest
 	// attempt is nil until a push with a bundle or Require supplies it. Any push supplies encoding.
-	attempt  *pb.Attempt
-	encoding *pb.Encoding
+	attempt    *pb.Attempt
+	encoding   *pb.Encoding
+	proposalID signing.Digest
 	// panel is nil if the attempt has none, or if its configuration was unknown.
 	panel       *policy.Panel
 	reservation reservation

@@ -42,7 +42,7 @@ type Handler interface {
 	HandleShard(attemptID signing.Digest)
 	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
 	// The Handler should call RecycleBundle once it has read the bundle.
-	HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
+	HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
 	// HandleCheck reports that the shard root commits to the bundle, that Inspect and genesis.Log.InspectAttempt
 	// passed, and that the client's signature is valid.
 	HandleCheck(attemptID signing.Digest)

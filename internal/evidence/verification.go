@@ -189,7 +189,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 
 	// Each call may release the record.
 	if isNewBundle {
-		s.config.Handler.HandleBundle(r.id, r.attempt, outcome.contents.bundle)
+		s.config.Handler.HandleBundle(r.id, r.proposalID, r.attempt, outcome.contents.bundle)
 	}
 	if isNewCheck && !r.isRemoved {
 		s.config.Handler.HandleCheck(r.id)

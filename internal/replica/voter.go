@@ -52,8 +52,9 @@ type task struct {
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
-	// signed is set once the bundle has arrived.
-	signed *pb.SignedProposal
+	// signed and proposalID are set once the bundle has arrived.
+	signed     *pb.SignedProposal
+	proposalID signing.Digest
 	// earlyBundle arrived before the ledger had the attempt's configuration.
 	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
@@ -107,9 +108,9 @@ func (v *voter) HandleShard(attemptID signing.Digest) {
 	v.markUnsent(t)
 }
 
-func (v *voter) HandleBundle(attemptID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
+func (v *voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
 	t := v.ensureTask(attemptID)
-	t.signed = attempt.GetSignedProposal()
+	t.signed, t.proposalID = attempt.GetSignedProposal(), proposalID
 	v.prepareCase(t, attempt, received)
 }
 
@@ -128,7 +129,7 @@ func (v *voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 		return // The ledger would ignore a vote.
 	}
 	t.judged = &justification.Case{
-		ProposalID: signing.HashProposal(proposal), Change: change, Bundle: received, Policy: domain.Policy,
+		ProposalID: t.proposalID, Change: change, Bundle: received, Policy: domain.Policy,
 		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
 	}
 	v.startJudging(t)

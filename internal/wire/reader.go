@@ -63,6 +63,14 @@ func (r *Reader) ReadMessage(field protowire.Number) []byte {
 	return value
 }
 
+// CountMessages returns the length of the repeated field that comes next, without consuming it.
+func (r *Reader) CountMessages(field protowire.Number) (count int) {
+	for next := *r; next.ReadMessage(field) != nil; {
+		count++
+	}
+	return count
+}
+
 // ReadBytes reads a bytes field.
 func (r *Reader) ReadBytes(field protowire.Number) []byte {
 	next := *r

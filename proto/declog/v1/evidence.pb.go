@@ -234,58 +234,14 @@ func (x *PushBatch) GetPushes() []*Push {
 	return nil
 }
 
-// AttemptEncoding decodes only the encoding of an Attempt.
-type AttemptEncoding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Encoding      *Encoding              `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AttemptEncoding) Reset() {
-	*x = AttemptEncoding{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AttemptEncoding) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AttemptEncoding) ProtoMessage() {}
-
-func (x *AttemptEncoding) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AttemptEncoding.ProtoReflect.Descriptor instead.
-func (*AttemptEncoding) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *AttemptEncoding) GetEncoding() *Encoding {
-	if x != nil {
-		return x.Encoding
-	}
-	return nil
-}
-
 // Push is what an ingress sends to each validator for a new attempt.
 type Push struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The canonical encoding of the Attempt, of which the attempt ID is the digest.
 	Attempt []byte `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The receiver's shard.
-	Shard *Shard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The data and the proof of the receiver's Shard.
+	ShardData  []byte `protobuf:"bytes,2,opt,name=shard_data,json=shardData,proto3" json:"shard_data,omitempty"`
+	ShardProof []byte `protobuf:"bytes,4,opt,name=shard_proof,json=shardProof,proto3" json:"shard_proof,omitempty"`
 	// The packed bundle, without the items that the receiver is expected to have cached.
 	// It is the same for all receivers. A push without it delivers only the shard.
 	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
@@ -295,7 +251,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +263,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[4]
+	mi := &file_declog_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +276,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Push) GetAttempt() []byte {
@@ -330,9 +286,16 @@ func (x *Push) GetAttempt() []byte {
 	return nil
 }
 
-func (x *Push) GetShard() *Shard {
+func (x *Push) GetShardData() []byte {
 	if x != nil {
-		return x.Shard
+		return x.ShardData
+	}
+	return nil
+}
+
+func (x *Push) GetShardProof() []byte {
+	if x != nil {
+		return x.ShardProof
 	}
 	return nil
 }
@@ -358,7 +321,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[5]
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +333,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[5]
+	mi := &file_declog_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +346,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PullRequest) GetRequestId() uint64 {
@@ -448,7 +411,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_declog_v1_evidence_proto_msgTypes[6]
+	mi := &file_declog_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +423,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_evidence_proto_msgTypes[6]
+	mi := &file_declog_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +436,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PullResponse) GetRequestId() uint64 {
@@ -501,7 +464,7 @@ var File_declog_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\x1a\x18declog/v1/proposal.proto\"f\n" +
+	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\"f\n" +
 	"\x05Shard\x12\x1d\n" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x14\n" +
@@ -515,12 +478,13 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\rpull_response\x18\x03 \x01(\v2\x17.declog.v1.PullResponseH\x00R\fpullResponseB\x06\n" +
 	"\x04body\"4\n" +
 	"\tPushBatch\x12'\n" +
-	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"B\n" +
-	"\x0fAttemptEncoding\x12/\n" +
-	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\"`\n" +
+	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"x\n" +
 	"\x04Push\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\fR\aattempt\x12&\n" +
-	"\x05shard\x18\x02 \x01(\v2\x10.declog.v1.ShardR\x05shard\x12\x16\n" +
+	"\aattempt\x18\x01 \x01(\fR\aattempt\x12\x1d\n" +
+	"\n" +
+	"shard_data\x18\x02 \x01(\fR\tshardData\x12\x1f\n" +
+	"\vshard_proof\x18\x04 \x01(\fR\n" +
+	"shardProof\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\"x\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
@@ -550,30 +514,26 @@ func file_declog_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_declog_v1_evidence_proto_rawDescData
 }
 
-var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declog_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_declog_v1_evidence_proto_goTypes = []any{
 	(*Shard)(nil),           // 0: declog.v1.Shard
 	(*EvidenceMessage)(nil), // 1: declog.v1.EvidenceMessage
 	(*PushBatch)(nil),       // 2: declog.v1.PushBatch
-	(*AttemptEncoding)(nil), // 3: declog.v1.AttemptEncoding
-	(*Push)(nil),            // 4: declog.v1.Push
-	(*PullRequest)(nil),     // 5: declog.v1.PullRequest
-	(*PullResponse)(nil),    // 6: declog.v1.PullResponse
-	(*Encoding)(nil),        // 7: declog.v1.Encoding
+	(*Push)(nil),            // 3: declog.v1.Push
+	(*PullRequest)(nil),     // 4: declog.v1.PullRequest
+	(*PullResponse)(nil),    // 5: declog.v1.PullResponse
 }
 var file_declog_v1_evidence_proto_depIdxs = []int32{
 	2, // 0: declog.v1.EvidenceMessage.push_batch:type_name -> declog.v1.PushBatch
-	5, // 1: declog.v1.EvidenceMessage.pull_request:type_name -> declog.v1.PullRequest
-	6, // 2: declog.v1.EvidenceMessage.pull_response:type_name -> declog.v1.PullResponse
-	4, // 3: declog.v1.PushBatch.pushes:type_name -> declog.v1.Push
-	7, // 4: declog.v1.AttemptEncoding.encoding:type_name -> declog.v1.Encoding
-	0, // 5: declog.v1.Push.shard:type_name -> declog.v1.Shard
-	0, // 6: declog.v1.PullResponse.shard:type_name -> declog.v1.Shard
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 1: declog.v1.EvidenceMessage.pull_request:type_name -> declog.v1.PullRequest
+	5, // 2: declog.v1.EvidenceMessage.pull_response:type_name -> declog.v1.PullResponse
+	3, // 3: declog.v1.PushBatch.pushes:type_name -> declog.v1.Push
+	0, // 4: declog.v1.PullResponse.shard:type_name -> declog.v1.Shard
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_evidence_proto_init() }
@@ -581,13 +541,12 @@ func file_declog_v1_evidence_proto_init() {
 	if File_declog_v1_evidence_proto != nil {
 		return
 	}
-	file_declog_v1_proposal_proto_init()
 	file_declog_v1_evidence_proto_msgTypes[1].OneofWrappers = []any{
 		(*EvidenceMessage_PushBatch)(nil),
 		(*EvidenceMessage_PullRequest)(nil),
 		(*EvidenceMessage_PullResponse)(nil),
 	}
-	file_declog_v1_evidence_proto_msgTypes[5].OneofWrappers = []any{
+	file_declog_v1_evidence_proto_msgTypes[4].OneofWrappers = []any{
 		(*PullRequest_AttemptId)(nil),
 		(*PullRequest_ShardRoot)(nil),
 	}
@@ -597,7 +556,7 @@ func file_declog_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_evidence_proto_rawDesc), len(file_declog_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
