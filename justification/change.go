@@ -31,19 +31,23 @@ func ParseChange(change *pb.Change) (*Change, error) {
 	if err := checkContentLimits(content); err != nil {
 		return nil, err
 	}
-	canonical, err := canonicalizeObject(jsontext.Value(content))
-	if err != nil {
-		return nil, err
-	}
-	if string(canonical) != content {
-		return nil, fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
-	}
-	if mayHaveLargeNumber(content) {
-		if err := checkNumberRange(canonical); err != nil {
+	if !isPlainCanonicalObject(content) {
+		if err := checkCanonicalObject(content); err != nil {
 			return nil, err
 		}
 	}
 	return &Change{Change: change, content: jsonObject{text: content}}, nil
+}
+
+func checkCanonicalObject(content string) error {
+	canonical, err := canonicalizeObject(jsontext.Value(content))
+	if err != nil {
+		return err
+	}
+	if string(canonical) != content {
+		return fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
+	}
+	return checkNumberRange(canonical)
 }
 
 // CanonicalizeContent converts a JSON object, as a user saved it, to the form that ParseChange accepts.
@@ -69,20 +73,6 @@ func canonicalizeObject(content jsontext.Value) (jsontext.Value, error) {
 		return nil, fmt.Errorf("change content is %.40s, expected a JSON object", content)
 	}
 	return content, nil
-}
-
-// mayHaveLargeNumber saves decoding most content again. In canonical form, a large number has 16 digits in a row or "e+".
-func mayHaveLargeNumber(canonical string) bool {
-	digitCount := 0
-	for _, character := range []byte(canonical) {
-		if digitCount++; character < '0' || character > '9' {
-			digitCount = 0
-		}
-		if digitCount == 16 || character == '+' {
-			return true
-		}
-	}
-	return false
 }
 
 func checkNumberRange(content []byte) error {
