@@ -209,6 +209,7 @@ func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
 		`{"format_version":"1.2","planned_values":{},"action_invocations":[{}]}`: "action_invocations",
 		`{"format_version":"1.2","resource_changes":[{"address":"a"}]}`:          "no change.actions",
 		`{"format_version":"1.2","planned_values":{},"configuration":[]}`:        `"/configuration"`,
+		`{"format_version":"1.2","planned_values":{},"deferred_changes":[{}]}`:   "deferred_changes",
 		`{"format_version":"1.2","resource_changes":{}}`:                         `"/resource_changes"`,
 		`{"format_version":"1.2","resource_changes":[],"resource_changes":[]}`:   "duplicate key",
 	} {

@@ -41,6 +41,7 @@ type planDocument struct {
 	Errored           bool             `json:"errored"`
 	PlannedValues     *struct{}        `json:"planned_values"`
 	ResourceChanges   []resourceChange `json:"resource_changes"`
+	DeferredChanges   []struct{}       `json:"deferred_changes"`
 	ActionInvocations []struct{}       `json:"action_invocations"`
 	Configuration     jsontext.Value   `json:"configuration"`
 	Variables         any              `json:"variables"`
@@ -112,6 +113,8 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 		return nil, fmt.Errorf("document has neither planned_values nor resource_changes, so it may be a state; %s", advice)
 	case document.Errored:
 		return nil, errors.New("planning failed (errored is true), so the plan is incomplete")
+	case len(document.DeferredChanges) > 0:
+		return nil, errors.New("plan has deferred_changes, so it is incomplete")
 	case len(document.ActionInvocations) > 0:
 		return nil, errors.New("plan has action_invocations, which cannot be gated")
 	}
