@@ -44,10 +44,14 @@ type shortDigest [16]byte
 // bucketsPerWindow bounds by how much a digest outlives its window: one bucket's share of the duration.
 const bucketsPerWindow = 64
 
+// maxCooldownBytes bounds the cooldown at 524,288 records, which is an hour of 145 dissents per second.
+const maxCooldownBytes = 8 << 20
+
 // digestWindow counts the digests that were added within a duration. It holds no pointer per digest.
 type digestWindow struct {
 	durationMs int64
 	buckets    []*bucket
+	byteCount  int
 	// shards is indexed by the first byte of a digest.
 	shards *[256]countShard
 }
@@ -97,15 +101,28 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 	key, newest := shortDigest(digest[:]), w.buckets[len(w.buckets)-1]
 	newest.data, newest.usedAtMs = append(newest.data, key[:]...), max(newest.usedAtMs, nowMs)
 	w.shards[key[0]].addKey(key)
+	w.byteCount += len(key)
 }
 
 func (w *digestWindow) prune(nowMs int64) {
 	for len(w.buckets) > 0 && nowMs-w.buckets[0].usedAtMs >= w.durationMs {
-		for record := range slices.Chunk(w.buckets[0].data, len(shortDigest{})) {
-			w.shards[record[0]].removeKey(shortDigest(record))
-		}
-		w.buckets = slices.Delete(w.buckets, 0, 1)
+		w.removeOldestBucket()
 	}
+}
+
+// limitBytes forgets the oldest digests early while the buckets hold more than maxBytes.
+func (w *digestWindow) limitBytes(maxBytes int) {
+	for w.byteCount > maxBytes {
+		w.removeOldestBucket()
+	}
+}
+
+func (w *digestWindow) removeOldestBucket() {
+	for record := range slices.Chunk(w.buckets[0].data, len(shortDigest{})) {
+		w.shards[record[0]].removeKey(shortDigest(record))
+	}
+	w.byteCount -= len(w.buckets[0].data)
+	w.buckets = slices.Delete(w.buckets, 0, 1)
 }
 
 // limitTimes restarts the window of the digests that were added after nowMs.
@@ -122,6 +139,6 @@ func (w *digestWindow) restoreBucket(b bucket) error {
 	for record := range slices.Chunk(b.data, len(shortDigest{})) {
 		w.shards[record[0]].addKey(shortDigest(record))
 	}
-	w.buckets = append(w.buckets, &b)
+	w.buckets, w.byteCount = append(w.buckets, &b), w.byteCount+len(b.data)
 	return nil
 }

@@ -99,6 +99,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
+	l.cooldown.limitBytes(maxCooldownBytes)
 	l.resolutions.prune(l.getMinTimeMs())
 	l.throttle.decayCounts(l.steadyMs)
 
