@@ -130,17 +130,20 @@ func (r *Rule) MeetsPanel(panel *Panel, endorsers, rejecters validatorset.Set) b
 	if r.SumWeight(panel.Members.Intersect(endorsers)) < panel.Threshold {
 		return false
 	}
-	for index, lineage := range panel.Lineages {
-		if r.SumWeight(lineage.Members.Subtract(endorsers).Subtract(rejecters)) > lineage.AbstentionBudget || r.exceedsPanelRejections(panel, index, rejecters) {
+	abstainers := panel.Members.Subtract(endorsers).Subtract(rejecters)
+	for index := range panel.Lineages {
+		if lineage := &panel.Lineages[index]; r.sumCommonWeight(&lineage.Members, &abstainers) > lineage.AbstentionBudget {
 			return false
 		}
 	}
-	return true
+	return !r.exceedsPanelRejections(panel, &rejecters)
 }
 
-func (r *Rule) exceedsPanelRejections(panel *Panel, lineage int, rejecters validatorset.Set) bool {
-	part := &panel.Lineages[lineage]
-	return r.SumWeight(part.Members.Intersect(rejecters)) > part.RejectionBudget || r.exceedsRejectionBudget(lineage, rejecters)
+func (r *Rule) exceedsPanelRejections(panel *Panel, rejecters *validatorset.Set) bool {
+	return !rejecters.IsEmpty() && r.containsLineage(func(lineage int) bool {
+		part := &panel.Lineages[lineage]
+		return r.sumCommonWeight(&part.Members, rejecters) > part.RejectionBudget || r.exceedsRejectionBudget(lineage, rejecters)
+	})
 }
 
 // commitsByPanel also waits for the outstanding validators that have been asked to judge.
@@ -153,5 +156,5 @@ func (r *Rule) commitsByPanel(tally *Tally) bool {
 		outstanding = outstanding.Intersect(tally.Panel.Members)
 	}
 	possibleRejecters := tally.Rejecters.Union(outstanding)
-	return tally.IsPastDeadline || !r.containsLineage(func(lineage int) bool { return r.exceedsPanelRejections(tally.Panel, lineage, possibleRejecters) })
+	return tally.IsPastDeadline || !r.exceedsPanelRejections(tally.Panel, &possibleRejecters)
 }

@@ -112,7 +112,7 @@ func (r *Rule) Evaluate(tally Tally) Result {
 	if r.SumWeight(tally.Rejecters) > r.TotalWeight-r.Threshold {
 		return Result{Outcome: pb.Outcome_OUTCOME_REFUSED}
 	}
-	exceedsRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, tally.Rejecters) }
+	exceedsRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, &tally.Rejecters) }
 	exceedsAbstentions := func(lineage int) bool {
 		abstainers := r.Lineages[lineage].Members.Subtract(tally.Endorsers).Subtract(tally.Rejecters)
 		return r.SumWeight(abstainers) > r.Profile.GetLineages()[lineage].GetAbstentionBudget()
@@ -123,7 +123,7 @@ func (r *Rule) Evaluate(tally Tally) Result {
 			return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections)
 		}
 		possibleRejecters := tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))
-		mayExceedRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, possibleRejecters) }
+		mayExceedRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, &possibleRejecters) }
 		if !r.containsLineage(exceedsAbstentions) && (tally.IsPastDeadline || !r.containsLineage(mayExceedRejections)) {
 			return Result{Outcome: pb.Outcome_OUTCOME_COMMITTED}
 		}
@@ -142,8 +142,8 @@ func (r *Rule) Evaluate(tally Tally) Result {
 	}
 }
 
-func (r *Rule) exceedsRejectionBudget(lineage int, rejecters validatorset.Set) bool {
-	return r.SumWeight(rejecters.Intersect(r.Lineages[lineage].Members)) > r.Profile.GetLineages()[lineage].GetRejectionBudget()
+func (r *Rule) exceedsRejectionBudget(lineage int, rejecters *validatorset.Set) bool {
+	return r.sumCommonWeight(rejecters, &r.Lineages[lineage].Members) > r.Profile.GetLineages()[lineage].GetRejectionBudget()
 }
 
 func (r *Rule) containsLineage(matches func(lineage int) bool) bool {

@@ -159,11 +159,14 @@ func (w *Weights) scaleLineages(maxSharePPB uint64) {
 }
 
 // SumWeight returns the effective weight of a set of committee members.
-func (w *Weights) SumWeight(set validatorset.Set) uint64 {
+func (w *Weights) SumWeight(set validatorset.Set) uint64 { return w.sumCommonWeight(&set, &set) }
+
+// sumCommonWeight is SumWeight of an intersection, without copies of the sets.
+func (w *Weights) sumCommonWeight(a, b *validatorset.Set) uint64 {
 	var sum uint64
 	for index := range w.classes {
 		class := &w.classes[index]
-		sum += class.weight * uint64(class.members.CountCommon(&set))
+		sum += class.weight * uint64(class.members.CountCommon(a, b))
 	}
 	return sum
 }

@@ -93,9 +93,9 @@ func (s Set) Count() int {
 	return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) + bits.OnesCount64(s[2]) + bits.OnesCount64(s[3])
 }
 
-// CountCommon returns the number of members of both sets.
-func (s *Set) CountCommon(other *Set) int {
-	return bits.OnesCount64(s[0]&other[0]) + bits.OnesCount64(s[1]&other[1]) + bits.OnesCount64(s[2]&other[2]) + bits.OnesCount64(s[3]&other[3])
+// CountCommon returns the number of members that are also in both a and b.
+func (s *Set) CountCommon(a, b *Set) int {
+	return bits.OnesCount64(s[0]&a[0]&b[0]) + bits.OnesCount64(s[1]&a[1]&b[1]) + bits.OnesCount64(s[2]&a[2]&b[2]) + bits.OnesCount64(s[3]&a[3]&b[3])
 }
 
 // Union returns the members of either set.

@@ -74,8 +74,15 @@ func (r *Reader) Read(encoded []byte) ([]Record, error) {
 		if len(r.records) == MaxStatements {
 			return nil, fmt.Errorf("ballot has more than %d statements", MaxStatements)
 		}
-		r.records = append(r.records, Record{Position: position})
+		r.records = append(r.records, Record{})
 		record := &r.records[len(r.records)-1]
+		if encoded[r.cursor] == flagStored && position.Offset < math.MaxUint32 { // More than half of all statements.
+			r.cursor++
+			position.Offset++
+			record.Position, record.Stored = position, true
+			continue
+		}
+		record.Position = position
 		r.readRecord(record)
 		position = record.Position
 	}
@@ -182,7 +189,12 @@ func (r *Reader) readConfirmations() span {
 }
 
 func (r *Reader) readItemAndLocation(verdict pb.Verdict, obligation uint32) {
-	item, index := r.readUint32(), r.readUint32()
+	var item, index uint32
+	if next := r.encoded[r.cursor:]; len(next) >= 2 && next[0]|next[1] < 0x80 {
+		item, index, r.cursor = uint32(next[0]), uint32(next[1]), r.cursor+2
+	} else {
+		item, index = r.readUint32(), r.readUint32()
+	}
 	if index >= uint32(len(r.locations)) {
 		r.setError(fmt.Errorf("citation has location index %d, but the table has %d locations", index, len(r.locations)))
 		return

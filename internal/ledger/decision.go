@@ -37,6 +37,7 @@ func (l *Ledger) evaluateChanged() {
 		return p.available == nil
 	})
 	slices.SortFunc(due, compareProposals)
+	l.result.Entries, l.result.Closed = slices.Grow(l.result.Entries, len(due)), slices.Grow(l.result.Closed, len(due))
 	for _, p := range due {
 		l.evaluateProposal(p)
 	}

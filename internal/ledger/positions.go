@@ -27,7 +27,7 @@ type positionTable struct {
 	buckets   []*positionBucket
 	blocks    map[uint64]*blockPositions
 	byteCount int
-	// pinned resolves the position of each pending attempt, also if its bucket went early.
+	// pinned resolves the position of each pending attempt whose bucket went early.
 	pinned map[ballot.Position]*Attempt
 }
 
@@ -96,19 +96,21 @@ func (b *blockPositions) getAttemptID(offset uint32) *signing.Digest {
 }
 
 func (t *positionTable) pinAttempt(attempt *Attempt) {
-	t.pinned[attempt.Position] = attempt
 	if block := t.blocks[attempt.Position.Height]; block.hasOffset(attempt.Position.Offset) {
 		block.pending[attempt.Position.Offset] = attempt
 		block.bucket.pendingCount++
+	} else {
+		t.pinned[attempt.Position] = attempt
 	}
 }
 
 func (t *positionTable) unpinAttempt(attempt *Attempt, nowMs int64) {
-	delete(t.pinned, attempt.Position)
 	if block := t.blocks[attempt.Position.Height]; block.hasOffset(attempt.Position.Offset) {
 		block.pending[attempt.Position.Offset] = nil
 		block.bucket.pendingCount--
 		block.bucket.usedAtMs = nowMs
+	} else {
+		delete(t.pinned, attempt.Position)
 	}
 }
 
@@ -118,6 +120,11 @@ func (t *positionTable) prune(nowMs int64) {
 			return false
 		}
 		for _, height := range b.heights {
+			for _, attempt := range t.blocks[height].pending {
+				if attempt != nil {
+					t.pinned[attempt.Position] = attempt
+				}
+			}
 			delete(t.blocks, height)
 		}
 		t.byteCount -= len(b.data)

@@ -131,7 +131,7 @@ func (l *Ledger) addProposal(p *proposal) {
 		p.panel = p.domain.Rule.SelectPanel(p.id)
 	}
 	if p.needsVotes() {
-		p.votes.excluded = p.configuration.Quarantined
+		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable()
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
@@ -148,6 +148,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		l.closeAttempt(attempt)
 	}
 	p.attempts, p.available = nil, nil
+	p.votes.releaseMemory()
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
 	p.confirmTimer.remove()

@@ -1,19 +1,12 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
-)
-
-// These size a new citation table.
-const (
-	typicalCitationsPerObligation = 4
-	typicalLocationBytes          = 16
 )
 
 // voteTable holds the votes on one proposal. Only a validator's one final vote adds citations, which bounds its size.
@@ -27,23 +20,8 @@ type voteTable struct {
 	excluded validatorset.Set
 
 	endorsedBy, rejectedBy validatorset.Set
-	// tags, citations and supports have one element per distinct citation, in order of first use.
-	tags        []byte
-	citations   []citationKey
-	supports    []policy.CitationSupport
-	locations   []byte
+	citationTable
 	abstentions []abstention
-}
-
-// citationKey identifies a citation. Its location is a range of voteTable.locations.
-type citationKey struct {
-	citationTarget
-	locationStart, locationEnd uint32
-}
-
-type citationTarget struct {
-	verdict          pb.Verdict
-	obligation, item uint32
 }
 
 type abstention struct {
@@ -91,10 +69,6 @@ func (t *voteTable) excludeValidators(validators validatorset.Set) {
 	}
 }
 
-func getTarget(citation *ballot.Citation) citationTarget {
-	return citationTarget{verdict: citation.Verdict, obligation: citation.Obligation, item: citation.Item}
-}
-
 // applyFinalVote ignores an endorsement or a rejection whose form could not pass the justification check.
 func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record *ballot.Record) bool {
 	citations := reader.GetCitations(record)
@@ -109,7 +83,9 @@ func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record 
 		}
 		t.rejectedBy.Add(validator)
 	}
-	t.removeAbstention(validator)
+	if len(t.abstentions) > 0 {
+		t.removeAbstention(validator)
+	}
 	for index := range citations {
 		citation := &citations[index]
 		location := reader.GetLocation(citation)
@@ -157,40 +133,6 @@ func (t *voteTable) removeAbstention(validator int) {
 			t.abstentions = slices.Delete(t.abstentions, index, index+1)
 		}
 	}
-}
-
-// computeTag returns a one-byte hash of a citation, which lets findCitation compare all rows in one vector operation.
-func computeTag(citation *ballot.Citation) byte {
-	return citation.LocationHash + byte(citation.Obligation*31+citation.Item)
-}
-
-func (t *voteTable) findCitation(citation *ballot.Citation, location []byte) int {
-	tag, target := computeTag(citation), getTarget(citation)
-	for index := 0; ; index++ {
-		distance := bytes.IndexByte(t.tags[index:], tag)
-		if distance < 0 {
-			return -1
-		}
-		index += distance
-		if key := &t.citations[index]; key.citationTarget == target && bytes.Equal(t.locations[key.locationStart:key.locationEnd], location) {
-			return index
-		}
-	}
-}
-
-func (t *voteTable) addCitation(citation *ballot.Citation, location []byte) int {
-	if t.citations == nil {
-		capacity := typicalCitationsPerObligation * int(t.obligationCount)
-		t.citations, t.supports = make([]citationKey, 0, capacity), make([]policy.CitationSupport, 0, capacity)
-		buffer := make([]byte, capacity*(1+typicalLocationBytes))
-		t.tags, t.locations = buffer[:0:capacity], buffer[capacity:capacity]
-	}
-	t.tags = append(t.tags, computeTag(citation))
-	start := uint32(len(t.locations))
-	t.locations = append(t.locations, location...)
-	t.citations = append(t.citations, citationKey{citationTarget: getTarget(citation), locationStart: start, locationEnd: uint32(len(t.locations))})
-	t.supports = append(t.supports, policy.CitationSupport{Verdict: citation.Verdict, Obligation: citation.Obligation})
-	return len(t.citations) - 1
 }
 
 func (t *voteTable) getVerdict(validator int) pb.Verdict {

@@ -144,7 +144,7 @@ var mutants = []mutant{
 	},
 	{
 		"lineage rejection budget of a panel",
-		[]patch{{"policy/panel.go", "r.SumWeight(part.Members.Intersect(rejecters)) > part.RejectionBudget ||", "part == nil ||"}},
+		[]patch{{"policy/panel.go", "r.sumCommonWeight(&part.Members, rejecters) > part.RejectionBudget ||", "part == nil ||"}},
 		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16",
 	},
 }
