@@ -71,12 +71,13 @@ type Ledger struct {
 	awaitingPanel list.List
 
 	// The remaining fields carry nothing from one block to the next.
-	result     *Result
-	changed    []*proposal
-	reader     ballot.Reader
-	writer     wire.Writer
-	attemptIDs []signing.Digest
-	targets    []*Attempt
+	result       *Result
+	changed      []*proposal
+	reader       ballot.Reader
+	writer       wire.Writer
+	attemptIDs   []signing.Digest
+	preloadedSum uint64
+	targets      []*Attempt
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;

@@ -7,6 +7,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+// maxCachedProposals is about the number of pending proposals whose state fits in the cache of one core.
+const maxCachedProposals = 512
+
 // applyStatements applies all statements of a validly signed ballot, or none if they are malformed or if their
 // positions do not name the attempts that the validator signed over.
 func (l *Ledger) applyStatements(source *pb.Ballot) {
@@ -17,12 +20,35 @@ func (l *Ledger) applyStatements(source *pb.Ballot) {
 	if digest := ballot.HashAttemptIDs(l.attemptIDs); !bytes.Equal(digest[:], source.GetAttemptIdsDigest()) {
 		return
 	}
+	if len(l.pending) > maxCachedProposals {
+		l.preloadVotes(records)
+	}
 	validator := int(source.GetValidator())
 	for index, attempt := range l.targets {
 		if attempt != nil {
 			l.applyStatement(validator, &records[index], attempt)
 		}
 	}
+}
+
+// preloadVotes loads the memory that the votes will update. These loads do not depend on each other, so their cache
+// misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
+func (l *Ledger) preloadVotes(records []ballot.Record) {
+	var sum uint64
+	for index, attempt := range l.targets {
+		if attempt == nil || records[index].Verdict == pb.Verdict_VERDICT_UNSPECIFIED {
+			continue
+		}
+		t := &attempt.proposal.votes
+		sum += t.excluded[0] + t.endorsedBy[0]
+		for row := range min(len(t.tags), typicalCitationCount) {
+			sum += uint64(t.citations[row].item) + t.supports[row].CitedBy[0]
+		}
+		if last := len(t.locations) - 1; last >= 0 {
+			sum += uint64(t.locations[0]) + uint64(t.locations[last])
+		}
+	}
+	l.preloadedSum = sum
 }
 
 // resolvePositions fills l.attemptIDs and l.targets, the pending attempt or nil, with one element per record.
