@@ -151,7 +151,10 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	attempt := l.attempts[ordered.ID]
 	if attempt == nil {
-		attempt = &Attempt{ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Position: position, proposal: p, isVerified: rival != nil}
+		attempt = &Attempt{
+			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, HeaderSize: len(ordered.encoded.Attempt), Position: position,
+			proposal: p, isVerified: rival != nil,
+		}
 		l.addAttempt(attempt)
 	}
 	l.addIngress(attempt, ingress)

@@ -186,8 +186,9 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
 			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
 		}
+		encoded := signing.Marshal(header)
 		attempts = append(attempts, &Attempt{
-			ID: signing.HashAttempt(header), ProposalID: p.id, Header: header, proposal: p, isVerified: source.GetVerified(),
+			ID: signing.HashEncodedAttempt(encoded), ProposalID: p.id, Header: header, HeaderSize: len(encoded), proposal: p, isVerified: source.GetVerified(),
 			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
 			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
 		})

@@ -3,8 +3,6 @@ package replica
 import (
 	"errors"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -154,7 +152,7 @@ func getCreditBytes(state *ledger.Ledger, result *ledger.Result) int {
 	creditBytes := blockCreditBytes
 	for _, id := range result.Available {
 		if attempt := state.FindAttempt(id); attempt != nil {
-			creditBytes += proto.Size(attempt.Header)
+			creditBytes += attempt.HeaderSize
 		}
 	}
 	for _, entry := range result.Entries {

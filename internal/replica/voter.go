@@ -180,16 +180,16 @@ func (v *voter) handleExecuted(result *ledger.Result) {
 			v.adoptAttempt(attempt)
 		}
 	}
-	storedRoots := make(map[string]bool, len(result.Closed))
+	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
 	for _, id := range result.Closed {
 		if t := v.tasks[id]; t != nil && t.shardSyncNumber != 0 && t.admitted != nil {
-			storedRoots[string(t.admitted.Header.GetEncoding().GetShardRoot())] = true
+			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
 		}
 		v.removeTask(id)
 		v.evidence.Release(id)
 	}
 	for _, entry := range result.Entries {
-		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[string(decision.GetEncoding().GetShardRoot())] {
+		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())] {
 			v.shardRepair.addRange(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
 	}
