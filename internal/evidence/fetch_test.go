@@ -141,6 +141,17 @@ func TestInvalidAttemptIsNeverCheckedNorRetried(t *testing.T) {
 			s.encoded.pushed = verified.packed.marshal()
 			return c.renewSubmission(s, 0)
 		},
+		"forged client signature": func(c *cluster) submission {
+			s := c.nodes[0].prepareSubmission(c.newBundle())
+			s.attempt.SignedProposal.ExpiresAtMs++
+			return s.withProposal(s.attempt.GetSignedProposal())
+		},
+		"policy of another domain": func(c *cluster) submission {
+			s := c.nodes[0].prepareSubmission(c.newBundle())
+			s.attempt.PolicyDigest = c.fixture.Log.FindDomain("access").GetPolicyDigest()
+			s.id = signing.HashAttempt(s.attempt)
+			return s
+		},
 		"forged attestation": func(c *cluster) submission {
 			b := c.newBundle()
 			b.Manifest.Items[0].Attestation.IssuedAtMs++

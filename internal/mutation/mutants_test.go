@@ -105,6 +105,21 @@ var mutants = []mutant{
 		simPackage, "TestSlowEvidenceDoesNotChangeTheLeader", "validators stored the evidence",
 	},
 	{
+		"checkers verify the client's signature",
+		[]patch{{"internal/evidence/inspect.go", "errInvalidClientSignature; results[inspected.firstClaim] {", "errInvalidClientSignature; true {"}},
+		"./internal/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "forged_client_signature",
+	},
+	{
+		"a forged attempt reserves no key",
+		[]patch{{"internal/ledger/authentication.go", "CheckedBy.Count() > l.log.ByzantineCount", "CheckedBy.Count() >= 0"}},
+		"./internal/ledger", "TestForgedAttemptReservesNoKey", "undecided proposal with other content",
+	},
+	{
+		"a correction of ledger time revokes signatures",
+		[]patch{{"internal/ledger/correction.go", "isRevoked = true", "isRevoked = false"}},
+		"./internal/ledger", "TestSignatureFromDuringAJumpDecidesOnce", "ignored attempts are []",
+	},
+	{
 		"first verdict is final",
 		[]patch{{"internal/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
 			{"internal/replica/judging.go", " && !isFinal(t.admitted.GetVerdict(v.config.Self))", ""}},
