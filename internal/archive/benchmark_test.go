@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -91,10 +92,18 @@ func BenchmarkBuild(b *testing.B) {
 	c.appendBlocks(200, 700)
 	n := c.nodes[0]
 	for b.Loop() {
-		builder := newBuilder(n.service, 0, Catalog(nil).GetEnd(), 0)
+		b.StopTimer()
+		service := NewService(n.service.config, nil)
+		for height := uint64(1); height <= c.generator.height; height++ {
+			service.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
+		}
+		b.StartTimer()
+		builder := newBuilder(service, 0, Catalog(nil).GetEnd(), 0)
 		for require.Value(builder.advance(n.state.Load().Finalized)) {
 			continue
 		}
+		builder.isFull = true
+		require.Value(builder.advance(n.state.Load().Finalized))
 		builder.finish(nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")

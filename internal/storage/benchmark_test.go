@@ -2,6 +2,8 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
+	"log/slog"
 	"syscall"
 	"testing"
 	"time"
@@ -120,5 +122,46 @@ func BenchmarkOpenForSimulation(b *testing.B) {
 		store, _, err := Open(makeOptions(vfs.NewMem(), OpenMemoryIndex))
 		require.NoError(b, err)
 		require.NoError(b, store.Close())
+	}
+}
+
+// BenchmarkFullIndex fills the index as the default hot window does at peak load, and prints CPU times per partition.
+func BenchmarkFullIndex(b *testing.B) {
+	const snapshotsPerPartition, decisionsPerSnapshot, keysPerDecision, lookupsPerSnapshot = 180, 20_000, 3, 200
+	index := require.Value(OpenPebbleIndex(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))).(*pebbleIndex)
+	defer index.close()
+	random := newRandom()
+	drawKey := func(partitionNumber uint32) (key indexKey) {
+		binary.BigEndian.PutUint64(key[partitionNumberBytes:], random.Uint64())
+		return makePartitionKey(partitionNumber, key)
+	}
+	measureCPU := func(operation func()) time.Duration {
+		userBefore, systemBefore := getProcessTime(b)
+		operation()
+		user, system := getProcessTime(b)
+		return user + system - userBefore - systemBefore
+	}
+	pairs := make([]indexPair, decisionsPerSnapshot*keysPerDecision)
+	for partitionNumber := range uint32(admissionThreshold) {
+		var writeTime, lookupTime time.Duration
+		for range snapshotsPerPartition {
+			for i := range pairs {
+				pairs[i].key = drawKey(partitionNumber)
+			}
+			writeTime += measureCPU(func() {
+				require.NoError(b, index.writeValues(sortPairs(pairs)))
+				for index.db.Metrics().Compact.NumInProgress > 0 {
+					time.Sleep(5 * time.Millisecond)
+				}
+			})
+			lookupTime += measureCPU(func() {
+				for count := range lookupsPerSnapshot * (partitionNumber + 1) {
+					_, _, err := index.findValue(drawKey(count % (partitionNumber + 1)))
+					require.NoError(b, err)
+				}
+			})
+		}
+		fmt.Printf("%d partitions: writing a decision's keys %v, lookup of an absent key %v\n", partitionNumber+1,
+			writeTime/(snapshotsPerPartition*decisionsPerSnapshot), lookupTime/(snapshotsPerPartition*lookupsPerSnapshot))
 	}
 }

@@ -58,7 +58,7 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 		MemTableSize:          64 << 10, // It stays empty.
 		DisableTableStats:     true,     // They only guide the compaction of deletions.
 		MaxOpenFiles:          128,
-		L0CompactionThreshold: 48,            // Only the ingress reads a key, but every validator writes it.
+		L0CompactionThreshold: 24,            // Every validator writes a key, and only the ingress and the checkers read it.
 		L0StopWritesThreshold: math.MaxInt32, // A write stall never ends while compactions fail.
 		Merger:                &pebble.Merger{Name: "declog.minimum.v1", Merge: newMinimumMerger},
 		EventListener: &pebble.EventListener{
@@ -66,7 +66,10 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = p.recordCorruption(info.Details) },
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Later levels inherit these.
+	// A lookup reads a table's whole filter, and those of the lower levels would not fit in the cache.
+	options.Levels[0].FilterPolicy, options.Levels[1].FilterPolicy = bloom.FilterPolicy(10), pebble.NoFilterPolicy
+	// With large tables, the default hot window needs fewer than MaxOpenFiles.
+	options.TargetFileSizes[0], options.TargetFileSizes[1] = 32<<20, 32<<20
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.EnsureDefaults()
 	p.writerOptions = options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat())
@@ -101,7 +104,7 @@ func (p *pebbleIndex) findValue(key indexKey) (indexValue, bool, error) {
 	return value, true, closer.Close()
 }
 
-// writeValues ingests one table, which costs a fifth of inserting the keys into a memtable and flushing that.
+// writeValues ingests one table, which is cheaper than inserting the keys into a memtable and flushing that.
 func (p *pebbleIndex) writeValues(pairs []indexPair) error {
 	path := p.directory.getPath(ingestedFileName)
 	file, err := p.guard.Create(path, vfs.WriteCategoryUnspecified)
