@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -39,9 +38,9 @@ func (r *recorder) auditCluster(ctx context.Context) error {
 		reads[validator], finalSizes[validator] = r.recordFinalRead(ctx, validator, logSize, func(uint64, []byte) {})
 		return nil
 	})
-	source, coldCount := r.honest[0], uint64(math.MaxUint64)
+	source := r.honest[0]
 	for _, validator := range r.honest {
-		if coldCount = min(coldCount, reads[validator].ColdCount); finalSizes[validator] > finalSizes[source] {
+		if finalSizes[validator] > finalSizes[source] {
 			source = validator
 		}
 	}
@@ -60,7 +59,7 @@ func (r *recorder) auditCluster(ctx context.Context) error {
 			searched = append(searched, entry)
 		}
 	})
-	r.retrieveSample(ctx, committed, coldCount)
+	r.retrieveSample(ctx, committed, reads)
 	r.Logger.Info("searching", "queries", len(searched))
 	r.searchSample(ctx, searched, logSize)
 	return ctx.Err()
@@ -125,8 +124,8 @@ func (r *recorder) recordFinalRead(ctx context.Context, validator int, minSize u
 	return read, getLogSize()
 }
 
-// retrieveSample stops at the first failure, because each takes repairTimeout. No honest validator has the first coldCount entries on its disk.
-func (r *recorder) retrieveSample(ctx context.Context, committed []uint64, coldCount uint64) {
+// retrieveSample stops at the first failure, because each takes repairTimeout. reads is indexed by validator.
+func (r *recorder) retrieveSample(ctx context.Context, committed []uint64, reads []history.FinalRead) {
 	random := rand.New(rand.NewPCG(r.Seed, streamSample))
 	random.Shuffle(len(committed), func(a, b int) { committed[a], committed[b] = committed[b], committed[a] })
 	sample := committed[:min(len(committed), r.EvidenceSampleSize)]
@@ -136,10 +135,12 @@ func (r *recorder) retrieveSample(ctx context.Context, committed []uint64, coldC
 	for position := 0; position < len(sample) && groupContext.Err() == nil; position++ {
 		index := sample[position]
 		group.Go(func() error {
-			requestCount := position
-			err := r.recordRetrieval(ctx, &history.Retrieval{Index: index, IsCold: index < coldCount}, func(ctx context.Context) (*pb.Evidence, error) {
+			requestCount, retrieval := position, &history.Retrieval{Index: index}
+			err := r.recordRetrieval(ctx, retrieval, func(ctx context.Context) (*pb.Evidence, error) {
 				requestCount++
-				return r.fetchEvidence(ctx, r.honest[requestCount%len(r.honest)], index)
+				validator := r.honest[requestCount%len(r.honest)]
+				retrieval.IsCold = index < reads[validator].ColdCount
+				return r.fetchEvidence(ctx, validator, index)
 			})
 			if err != nil || position >= fullCertificateCount {
 				return err

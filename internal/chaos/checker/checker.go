@@ -68,7 +68,7 @@ type Report struct {
 	RetrievalCount int                    `json:"evidence_retrievals"`
 	// ColdReadCount sums, over the final reads, the entries that came from the archive.
 	ColdReadCount uint64 `json:"cold_reads"`
-	// ColdRetrievalCount counts the retrieved bundles of entries that every honest validator had deleted from its disk.
+	// ColdRetrievalCount counts the retrieved bundles that came from the archive.
 	ColdRetrievalCount int `json:"cold_evidence_retrievals"`
 	// CompleteCount counts the honest validators that reported a complete history after the load.
 	CompleteCount int            `json:"complete_validators"`

@@ -175,7 +175,7 @@ type FinalRead struct {
 	BlockID   Digest `json:"block_id,omitzero"`
 	// Root is the Merkle root that the recorder computed from the entries that the checkpoint BlockID covers.
 	Root Digest `json:"root,omitzero"`
-	// ColdCount is the number of entries that the validator had deleted from its disk before the read.
+	// ColdCount is the number of entries that the validator had evicted from its hot window before the read.
 	ColdCount uint64 `json:"cold_count,omitzero"`
 	Error     string `json:"error,omitzero"`
 }
@@ -193,7 +193,7 @@ type Retrieval struct {
 	ManifestDigest Digest `json:"manifest_digest,omitzero"`
 	// IsFull is set if the evidence came in a full certificate, with the signed ballots.
 	IsFull bool `json:"full,omitzero"`
-	// IsCold is set if every honest validator had deleted the entry from its disk.
+	// IsCold is set if the validator that was asked had evicted the entry from its hot window.
 	IsCold bool `json:"cold,omitzero"`
 	// IsUnderLoad is set for a retrieval that does not belong to the final sample.
 	IsUnderLoad bool   `json:"under_load,omitzero"`
