@@ -132,6 +132,9 @@ func (s *simulation) checkSealedHistory() {
 	floor, checkpoint := n.process.store.GetFloor(), n.process.replica.GetView().Certificate
 	var index, height uint64 = n.getArchiveStatus().GetFirstRetainedIndex(), 1
 	if index > 0 {
+		if !s.isExpired(index - 1) {
+			s.failf("%v has deleted entry %d within the retention period", n, index-1)
+		}
 		height = s.checker.entries[min(index, uint64(len(s.checker.entries)-1))].Entry.GetHeight() + 1
 	}
 	for ; index < min(floor.Index, uint64(len(s.checker.entries))); index++ {
@@ -144,13 +147,13 @@ func (s *simulation) checkSealedHistory() {
 			configuration.AttachExcerpt(receipt)
 			_, err = s.checker.verifier.VerifyCertificate(receipt)
 		}
-		if err != nil && !errors.Is(err, archive.ErrPruned) || err == nil && receipt.GetEntry().GetIndex() != index {
+		if err != nil && (!errors.Is(err, archive.ErrPruned) || !s.isExpired(index)) || err == nil && receipt.GetEntry().GetIndex() != index {
 			s.failf("%v has no valid receipt for the sealed entry %d: %v", n, index, err)
 		}
 	}
 	for ; height < min(floor.Height, uint64(len(s.checker.finalizedIDs))); height += 1 + s.random.Uint64N(8) {
 		block, err := readHistory(n, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
-		if !errors.Is(err, archive.ErrPruned) && (err != nil || signing.HashBlockHeader(block.GetHeader()) != s.checker.finalizedIDs[height-1]) {
+		if (!errors.Is(err, archive.ErrPruned) || !s.isExpired(0)) && (err != nil || signing.HashBlockHeader(block.GetHeader()) != s.checker.finalizedIDs[height-1]) {
 			s.failf("%v does not return the sealed block %d: %v", n, height, err)
 		}
 	}

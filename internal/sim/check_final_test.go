@@ -134,6 +134,11 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 	return lastErr
 }
 
+// isExpired reports whether the entry at index is older than the retention period.
+func (s *simulation) isExpired(index uint64) bool {
+	return startTimeMs+s.now.Milliseconds()-s.checker.entries[index].Entry.GetLedgerTimeMs() >= s.log.GetArchiveParameters().GetRetentionMs()
+}
+
 // checkEvidenceIsRetrievable restores the bundle of every entry through a random honest node.
 func (s *simulation) checkEvidenceIsRetrievable() {
 	outstandingCount := 0
@@ -154,7 +159,7 @@ func (s *simulation) checkEvidenceIsRetrievable() {
 		outstandingCount++
 		n, expected := drawElement(s, runningNodes), s.requestsByID[decision.ProposalID].source.Bundle
 		n.process.replica.RetrieveBundle(decision.Entry, func(restored *bundle.Bundle, err error) {
-			if outstandingCount--; errors.Is(err, archive.ErrPruned) && s.committee.retention > 0 {
+			if outstandingCount--; errors.Is(err, archive.ErrPruned) && s.isExpired(decision.Index) {
 				return
 			} else if err != nil || !proto.Equal(restored.GetEvidence(), expected.GetEvidence()) {
 				s.failf("the evidence of entry %d is lost or wrong at %v: %v", decision.Index, n, err)

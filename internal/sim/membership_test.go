@@ -209,6 +209,12 @@ func runRandomMembershipFaults(s *simulation) {
 	}
 	s.startNodes()
 	for _, spare := range spares[:1+s.random.IntN(len(spares))] {
+		for _, n := range injector.expendable {
+			if n.clockOffset != 0 { // This change may give the budget of wrong clocks to another node.
+				n.clockOffset = 0
+				s.runFor(2 * time.Second)
+			}
+		}
 		current := s.listHonestNodes()
 		entering, departing := []*node{spare}, drawSubset(s, current, 1)
 		switch draw := s.random.IntN(4); {
@@ -234,10 +240,6 @@ func runRandomMembershipFaults(s *simulation) {
 		s.runFor(duration)
 		s.heal()
 		s.runUntilHandedOver()
-		for _, n := range injector.expendable { // The next change may give its budget to another node.
-			n.clockOffset = 0
-		}
-		s.runFor(2 * time.Second)
 		applyFault(slices.DeleteFunc(departing, func(*node) bool { return s.drawChance(0.5) }), (*node).retire, nil)
 	}
 }
