@@ -128,6 +128,7 @@ func (app *application) runChaos(ctx context.Context, flags *chaosFlags) error {
 	flags.options.Logger = app.newLogger(slog.LevelInfo)
 	flags.options.Logger.Info("starting", "seed", flags.options.Seed, "history", flags.historyPath)
 	if err = app.recordHistory(ctx, flags, directory); err == nil {
+		flags.options.Logger.Info("checking the history")
 		err = app.checkHistories(append(flags.checkedPaths, flags.historyPath))
 	}
 	if kept, _ := os.ReadDir(directory); err != nil && ctx.Err() == nil && len(kept) > 0 {
