@@ -51,7 +51,7 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	}
 	expiries := []int64{decision.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs()}
 	for index, attempt := range attempts {
-		if err := v.verifyClientSignature(decision, attempt.GetSignedProposal()); err != nil {
+		if err := decision.verifyClientSignature(attempt.GetSignedProposal()); err != nil {
 			return fmt.Errorf("attempt %d: %w", index, err)
 		}
 		expiries = append(expiries, attempt.GetSignedProposal().GetExpiresAtMs())

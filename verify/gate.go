@@ -72,6 +72,9 @@ func (d *Decision) CheckExecutable(options GateOptions, now time.Time) error {
 		return fmt.Errorf("%w: it was %s", ErrExpired, d.GetExecuteBy().Format(time.RFC3339))
 	case now.Before(decidedAt.Add(-maxSkew)):
 		return fmt.Errorf("local time %s is more than %s before the decision at %s", now.UTC().Format(time.RFC3339), maxSkew, decidedAt.Format(time.RFC3339))
+	case d.client != nil:
+		// VerifyEntry leaves the signature out, and only f+1 validators need have verified it.
+		return d.verifyClientSignature(d.Entry.GetDecision().GetSignedProposal())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -40,6 +41,14 @@ func TestGatePassesOnlyACommitOfThisChangeInTime(t *testing.T) {
 	if _, err := New(otherLog.Log).AuthorizeChange(receipt, valid.labelled.Change, widest, decidedAt); err == nil {
 		t.Error("a commit authorizes its change in another log")
 	}
+}
+
+func TestEntryWithoutItsClientsSignatureIsNotExecutable(t *testing.T) {
+	fixture := genesistest.New(8, signing.Ed25519Verifier{})
+	entry := newBuilder(t, fixture, workload.Valid).buildReceipt().GetEntry()
+	entry.Decision.SignedProposal.Signature[0] ^= 1
+	decision := require.Value(New(fixture.Log).VerifyEntry(entry))
+	require.ErrorContains(t, decision.CheckExecutable(GateOptions{AllowSimulation: true}, time.UnixMilli(entry.GetLedgerTimeMs())), "signature of client")
 }
 
 func TestGateAcceptsResolutionsAndSimulationsOnlyByChoice(t *testing.T) {

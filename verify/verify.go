@@ -78,7 +78,7 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 		}
 		return decision, nil
 	}
-	if err := v.verifyClientSignature(decision, decision.Entry.GetDecision().GetSignedProposal()); err != nil {
+	if err := decision.verifyClientSignature(decision.Entry.GetDecision().GetSignedProposal()); err != nil {
 		return nil, err
 	}
 	if decision.IsFull {
@@ -145,17 +145,17 @@ func verifyProfile(profile *pb.Profile, decision *Decision) error {
 }
 
 // verifyClientSignature checks that signed is the decision's proposal, signed by its client.
-func (v *Verifier) verifyClientSignature(decision *Decision, signed *pb.SignedProposal) error {
-	if err := decision.CheckProposal(signed.GetProposal()); err != nil {
+func (d *Decision) verifyClientSignature(signed *pb.SignedProposal) error {
+	if err := d.CheckProposal(signed.GetProposal()); err != nil {
 		return err
 	}
 	claim := signing.Claim{
-		Key:       decision.client.Key,
-		Message:   signing.BuildProposalMessage(v.log.ID, decision.ProposalID, signed.GetExpiresAtMs()),
+		Key:       d.client.Key,
+		Message:   signing.BuildProposalMessage(d.Configuration.ID, d.ProposalID, signed.GetExpiresAtMs()),
 		Signature: signed.GetSignature(),
 	}
-	if !v.log.Committee.Verifier.Verify(claim)[0] {
-		return fmt.Errorf("signature of client %q on proposal %s is invalid", decision.client.Name, decision.ProposalID)
+	if !d.Configuration.Committee.Verifier.Verify(claim)[0] {
+		return fmt.Errorf("signature of client %q on proposal %s is invalid", d.client.Name, d.ProposalID)
 	}
 	return nil
 }

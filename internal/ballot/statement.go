@@ -50,7 +50,7 @@ type Statement struct {
 	AttemptID signing.Digest
 	// Stored acknowledges that the validator's shard is durable.
 	Stored bool
-	// Checked confirms the shard root, the manifest digest and the attestor signatures.
+	// Checked confirms the shard root, the manifest digest, the domain and the signatures of the client and the attestors.
 	Checked bool
 	// Vote is optional, and must have passed justification.CheckVote: the encoding omits the obligation
 	// numbers of an endorsement, and the limits on citations and locations apply when it is decoded.

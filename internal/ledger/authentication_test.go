@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
@@ -26,7 +27,7 @@ func isForged(attempt *pb.Attempt) bool {
 func (h *harness) requireInvalid(attempt *pb.Attempt) {
 	h.t.Helper()
 	id := h.queueAttempt(3, attempt)
-	ignored := append(h.executeBlock(0).Ignored, h.executeBlock(authenticationDelayMs).Ignored...)
+	ignored := slices.Concat(h.executeBlock(0).Ignored, h.executeBlock(authenticationDelayMs).Ignored)
 	if len(ignored) != 1 || ignored[0].AttemptID != id || ignored[0].Ingress != 3 {
 		h.t.Fatalf("ignored attempts are %v, expected %s of validator 3", ignored, id)
 	}

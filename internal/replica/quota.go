@@ -13,7 +13,7 @@ const (
 	ballotCostBytes = 256
 	// blockCreditBytes is what each block repays, whatever it holds. A heartbeat costs about an eighth of it.
 	blockCreditBytes = 2 << 10
-	// invalidAttemptCostBytes is charged per block, because one wrong client signature fails the block's whole batch.
+	// invalidAttemptCostBytes is charged per block, because every ledger must examine a forged attempt itself.
 	invalidAttemptCostBytes = 64 << 10
 	maxFreshDebtBytes       = 4 << 20
 	maxStaleDebtBytes       = 1 << 20

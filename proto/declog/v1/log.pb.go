@@ -1033,7 +1033,7 @@ type Decision struct {
 	Encoding    *Encoding `protobuf:"bytes,9,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// Validators that acknowledged their shard after fsync.
 	StoredBy []byte `protobuf:"bytes,10,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
-	// Validators that confirmed the shard root and the attestor signatures.
+	// Validators that confirmed the shard root, the domain and the signatures of the client and the attestors.
 	CheckedBy []byte     `protobuf:"bytes,11,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
 	Votes     *VoteTable `protobuf:"bytes,12,opt,name=votes,proto3" json:"votes,omitempty"`
 	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
