@@ -111,8 +111,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		if rule == nil {
 			continue
 		}
-		// Up to F of the responsive weight may send heartbeats without voting, or may be silent to stop the clock.
-		if rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight) {
+		if l.isVoteClockRunning(d) {
 			d.voteMs += stepMs
 		}
 		hasExpired := rule.IsInForce(previousTimeMs) && !rule.IsInForce(l.timeMs)
@@ -121,6 +120,12 @@ func (l *Ledger) advanceTime(batch *Batch) {
 			l.markAllChanged(&d.deadlineTimers)
 		}
 	}
+}
+
+// isVoteClockRunning allows for F of the responsive weight to send heartbeats without voting, or to be silent to stop the clock.
+func (l *Ledger) isVoteClockRunning(d *domain) bool {
+	rule := d.Rule
+	return rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
 }
 
 // selectTimestamp returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop.

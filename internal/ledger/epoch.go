@@ -27,11 +27,11 @@ func (l *Ledger) IsEpochEnding() bool { return l.drain != nil || l.successor != 
 // GetNextMembership returns nil until the last block of the epoch is executed. No further block may be.
 func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMembership() }
 
-// advanceDrain ends the epoch once no proposal is pending. The wait is bounded by the steady clock, because the
+// advanceDrain ends the epoch once no pending proposal is worth waiting for. The wait is bounded by the steady clock, because the
 // clocks of proposals stop while too few validators respond, and the change may be what replaces those.
 func (l *Ledger) advanceDrain() {
 	drain := l.drain
-	if drain == nil || len(l.pending) > 0 && l.steadyMs-drain.GetOrderedAtSteadyClockMs() < l.log.Parameters.GetDecisionDeadlineMs() {
+	if drain == nil || l.delaysEpochEnd(l.steadyMs-drain.GetOrderedAtSteadyClockMs()) {
 		return
 	}
 	l.closeProposals()
@@ -42,6 +42,28 @@ func (l *Ledger) advanceDrain() {
 	}
 	l.appendGovernance(&pb.Entry{Governance: record}, signing.HashAction(signed.GetAction()), signing.HashActionKey(signed.GetAction()))
 	l.drain, l.successor, l.suspensions = nil, next.Log.Version, next.Suspensions
+}
+
+// delaysEpochEnd reports whether a pending proposal may still be decided by its votes. Admission is closed meanwhile.
+// At peak load some proposal is always waiting for its deadline with all votes in, and would close it for that long.
+func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
+	if drainMs >= l.log.Parameters.GetDecisionDeadlineMs() {
+		return false
+	}
+	for _, p := range l.pending {
+		switch {
+		case p.available == nil:
+			// Dropping the attempt leaves no entry, so its client can retry with the next committee.
+			if drainMs < l.log.Parameters.GetLeaderTimeoutMs() {
+				return true
+			}
+		case !l.isVoteClockRunning(p.domain):
+			return true
+		case !l.isPastJudgeTimeout(p) && (p.confirmAtMs != 0 || !l.awaited.Subtract(p.votes.getAnswered()).IsEmpty()):
+			return true
+		}
+	}
+	return false
 }
 
 // closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.

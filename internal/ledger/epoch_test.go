@@ -44,6 +44,22 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	require.ErrorIs(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
 }
 
+func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
+	h := newHarness(t)
+	undecidable := h.startVoting("undecidable", "a")
+	h.admitProposal("without evidence", "b")
+	h.orderReplacement()
+	h.queueVote(newSpan(1, len(h.Validators)), undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.runFor(2 * h.Log.Parameters.GetLeaderTimeoutMs())
+	if h.ledger.GetNextMembership() != nil {
+		t.Fatal("the epoch ended while a vote was outstanding")
+	}
+	h.queueVote(newSpan(0, 1), undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 2)
+	requireEqual(t, "reason", result.Entries[0].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
+}
+
 func TestSnapshotOfAnEarlierEpochIsNotRestored(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 1 }))
 	second, _ := h.ReplaceValidator(0, len(h.Validators), 0)
