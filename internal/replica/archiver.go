@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -27,6 +25,8 @@ type archiver struct {
 	steadyClockMs int64
 	// settlement is nil unless a partition awaits SettlePartitions.
 	settlement *settlement
+	// prefersColdTier is set if the archive won the last retrieval that asked both tiers.
+	prefersColdTier bool
 }
 
 type settlement struct {
@@ -135,43 +135,4 @@ func (a *archiver) checkWindow() error {
 			ErrUnavailable, usage.LimitBytes)
 	}
 	return nil
-}
-
-// RetrieveBundle restores the evidence of a decision from the shards in either tier, and runs done on the loop.
-func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	// A replica that lost its snapshots, with or without its floor, regains the catalog only as it catches up.
-	index := entry.GetIndex()
-	if index >= r.archiver.getSealedSize() && (index < r.config.Store.GetFloor().Index || r.GetView() == nil) {
-		r.config.Scheduler.RunAfter(maintenanceInterval, func() { r.RetrieveBundle(entry, done) })
-		return
-	}
-	decision := entry.GetDecision()
-	manifestDigest := decision.GetSignedProposal().GetProposal().GetManifestDigest()
-	first := func(done func(*bundle.Bundle, error)) {
-		r.evidence.Retrieve(entry.GetEpoch(), decision.GetEncoding(), manifestDigest, done)
-	}
-	second := func(done func(*bundle.Bundle, error)) {
-		archive.Read(r.archiver.service, func(reader *archive.Reader) (*bundle.Bundle, error) {
-			packed, err := reader.GetPackedBundle(entry.GetIndex())
-			if err != nil {
-				return nil, err
-			}
-			return r.evidence.Unpack(packed, manifestDigest)
-		}, done)
-	}
-	if entry.GetIndex() < r.config.Store.GetFloor().Index {
-		first, second = second, first
-	}
-	first(func(restored *bundle.Bundle, firstErr error) {
-		if firstErr == nil || entry.GetIndex() >= r.archiver.getSealedSize() {
-			done(restored, firstErr)
-			return
-		}
-		second(func(restored *bundle.Bundle, err error) {
-			if err != nil {
-				err = errors.Join(firstErr, err)
-			}
-			done(restored, err)
-		})
-	})
 }
