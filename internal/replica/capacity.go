@@ -39,7 +39,7 @@ func (in *ingress) checkReadiness() error {
 	if in.isDraining {
 		return errDraining
 	}
-	if in.GetView() == nil || !in.isParticipating() {
+	if in.GetView() == nil || !in.isParticipating() || in.ledgerTimeMs.Load() == 0 {
 		return errCatchingUp
 	}
 	if stall := in.getElapsed() - in.chain.finalizedAt; stall > 2*in.getOrderingTimeout() {
