@@ -15,7 +15,29 @@ const (
 	maxUnstoredBytes    = 48 << 20
 	// maxHeldEvidenceBytes bounds the memory of bundles that wait for slow judges.
 	maxHeldEvidenceBytes = 1 << 30
+	// maxJudgedBytes bounds the memory of bundles that wait only for other validators, as after the loss of a lineage.
+	maxJudgedBytes = 192 << 20
+	// bundleOverheadBytes is about the memory of a pending proposal beside its packed bundle.
+	bundleOverheadBytes = 8 << 10
 )
+
+// backlog measures the bundles of available proposals that this validator holds. No faulty ingress can raise it,
+// because an available proposal is decided without its help.
+type backlog struct {
+	judgedBytes, unjudgedBytes uint64
+}
+
+func (b *backlog) addBundle(packedSize uint64, isJudged bool) {
+	if isJudged {
+		b.judgedBytes += packedSize + bundleOverheadBytes
+	} else {
+		b.unjudgedBytes += packedSize + bundleOverheadBytes
+	}
+}
+
+// isStalled is false while the validator's own judge accounts for most of the backlog: all judges are then slow,
+// and refusing proposals would only lower the throughput.
+func (b *backlog) isStalled() bool { return b.judgedBytes > max(maxJudgedBytes, b.unjudgedBytes) }
 
 // CheckCapacity returns the error that Submit is likely to give, so that the caller can refuse a request
 // before it reads the evidence. It is safe for concurrent use.
@@ -60,6 +82,9 @@ func (in *ingress) checkCapacity() error {
 	}
 	if heldBytes, _ := in.evidence.GetBacklog(); heldBytes > maxHeldEvidenceBytes {
 		return fmt.Errorf("%w: %d bytes of evidence await a decision", ErrOverloaded, heldBytes)
+	}
+	if backlog := in.voter.backlog; backlog.isStalled() {
+		return fmt.Errorf("%w: %d bytes of judged evidence await the votes of other validators", ErrOverloaded, backlog.judgedBytes)
 	}
 	var unstoredBytes uint64
 	for _, entered := range in.unstored {

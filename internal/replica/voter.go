@@ -35,6 +35,8 @@ type voter struct {
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
+	// backlog is as of the last reconciliation.
+	backlog backlog
 	// participatedAt is the last time at which the replica was up to date.
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
@@ -241,9 +243,13 @@ func (v *voter) reconcile() {
 	isParticipating := v.isParticipating()
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
+	v.backlog = backlog{}
 	for _, t := range v.orderedTasks {
 		switch {
 		case t.admitted != nil && isParticipating:
+			if t.signed != nil && t.admitted.IsAvailable() {
+				v.backlog.addBundle(t.admitted.Header.GetEncoding().GetPackedSize(), t.vote != nil)
+			}
 			v.requireEvidence(t, now-t.admittedAt)
 			v.completeCheck(t)
 			v.startJudging(t)
