@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			output, err := command.CombinedOutput()
 			if _, report, hasFailed := strings.Cut(string(output), "--- FAIL: "+m.testName); hasFailed {
 				for line := range strings.Lines(report) {
-					if strings.Contains(line, "_test.go:") && strings.Contains(line, m.expectedMessage) {
+					if strings.Contains(line, "_test.go:") && regexp.MustCompile(m.expectedMessage).MatchString(line) {
 						t.Logf("detected by %s: %.250s", m.testName, strings.TrimSpace(line))
 						return
 					}

@@ -23,7 +23,8 @@ type mutant struct {
 	name                  string
 	patches               []patch
 	testPackage, testName string
-	expectedMessage       string
+	// expectedMessage is a regular expression. Timing decides which check sees some violations first.
+	expectedMessage string
 }
 
 var mutants = []mutant{
@@ -67,7 +68,7 @@ var mutants = []mutant{
 	{
 		"quorum size",
 		[]patch{{"signing/committee.go", "c.GetFaultTolerance())/2 + 1", "c.GetFaultTolerance())/2"}},
-		simPackage, "TestTwinLeadersInSeparatePartitions", "fork",
+		simPackage, "TestTwinLeadersInSeparatePartitions", "fork|has different receipts",
 	},
 	{
 		"start-up recovery",
@@ -138,7 +139,7 @@ var mutants = []mutant{
 	{
 		"record checksum",
 		[]patch{{"internal/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
-		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong",
+		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong|fork",
 	},
 	{
 		"no snapshot below an installed one",
