@@ -71,8 +71,10 @@ func (p packedBundle) getSize() int {
 	return size
 }
 
-func (p packedBundle) marshal() []byte {
-	data := append(make([]byte, 0, p.getSize()), signing.FormatVersion)
+func (p packedBundle) marshal() []byte { return p.appendEncoding(make([]byte, 0, p.getSize())) }
+
+func (p packedBundle) appendEncoding(data []byte) []byte {
+	data = append(data, signing.FormatVersion)
 	data = binary.BigEndian.AppendUint64(data, p.contentSize)
 	data = appendSection(data, p.manifest)
 	for _, item := range p.items {

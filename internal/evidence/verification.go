@@ -125,13 +125,24 @@ func (v *verification) computeResult() {
 		return
 	}
 	if needsRoot && !outcome.isRootConfirmed {
-		shard, err := s.coder.DeriveShard(encoding, outcome.verified.getPackedBytes(), s.config.Self)
+		shard, err := s.deriveShard(encoding, outcome.verified)
 		if err != nil {
 			outcome.err, outcome.hasWrongPacking, outcome.needsAllItems = err, true, outcome.verified.complete == nil
 			return
 		}
 		outcome.shard, outcome.isRootConfirmed = shard, true
 	}
+}
+
+// deriveShard re-encodes verified and returns this validator's shard, if the root is that of encoding.
+func (s *Service) deriveShard(encoding *pb.Encoding, verified *verifiedBundle) (*pb.Shard, error) {
+	packed := verified.complete
+	if packed == nil {
+		buffer := acquireBuffer(verified.packed.getSize())
+		defer recycleBuffer(buffer)
+		packed = verified.packed.appendEncoding((*buffer)[:0])
+	}
+	return s.coder.DeriveShard(encoding, packed, s.config.Self)
 }
 
 // unpackInput sets result.verified and reports whether the input has a valid bundle.
