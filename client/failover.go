@@ -48,6 +48,8 @@ type operation[T any] struct {
 	hedgeDelay time.Duration
 	// first, if not nil, is asked first.
 	first *endpoint
+	// joinBurst, if not nil, may choose the endpoint of a retry. A retry on its own costs the cluster more than a first try.
+	joinBurst func(isEligible func(*endpoint) bool) *endpoint
 	// avoided lists endpoints that are asked only after the others.
 	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
@@ -158,7 +160,10 @@ func (e *execution[T]) startRequest(ctx context.Context) {
 		silent = append(silent, pending.target)
 	}
 	target := e.first
-	if e.first = nil; target == nil {
+	if e.first = nil; target == nil && e.joinBurst != nil && len(silent) == 0 {
+		target = e.joinBurst(func(candidate *endpoint) bool { return e.useCount[candidate] == 0 })
+	}
+	if target == nil {
 		target = e.pool.selectEndpoint(func(candidate *endpoint) int {
 			if e.verdicts[candidate] != nil || slices.Contains(silent, candidate) {
 				return -1

@@ -27,7 +27,7 @@ func TestBusyClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
 	selectIngresses := func() map[*endpoint]bool {
 		selected := map[*endpoint]bool{}
 		for range 2 * len(endpoints) * maxBurstSize {
-			selected[c.pool.selectIngress()] = true
+			selected[c.pool.selectIngress(0)] = true
 		}
 		return selected
 	}
@@ -56,7 +56,7 @@ func TestTrialIntervalDoublesUntilARequestSucceeds(t *testing.T) {
 		intervals = append(intervals, time.Until(target.avoidUntil).Round(suspicionTime)/time.Second)
 		target.avoidUntil = time.Now()
 		for range endpoints {
-			c.pool.selectIngress()
+			c.pool.selectIngress(0)
 		}
 	}
 	if expected := []time.Duration{2, 4, 8, 16, 32, 32}; !slices.Equal(intervals, expected) {

@@ -162,7 +162,8 @@ func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, err
 		s.startedAt.Store(new(time.Now()))
 		s.hasSlot.Store(true)
 		op := operation[*verify.Decision]{
-			send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), first: pool.selectIngress(), window: pool.window,
+			send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), first: pool.selectIngress(s.bundle.GetSize()), window: pool.window,
+			joinBurst: func(isEligible func(*endpoint) bool) *endpoint { return pool.joinBurst(s.bundle.GetSize(), isEligible) },
 		}
 		decision, err := execute(ctx, pool, op)
 		s.releaseSlot(err == nil || errors.Is(err, ErrPending))

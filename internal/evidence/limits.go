@@ -33,7 +33,7 @@ const (
 	maxPushDelay   = 16 * time.Millisecond
 	maxBatchPushes = 64
 	// maxBatchPackedBytes is the size from which a larger batch would only delay the transfer.
-	maxBatchPackedBytes = 512 << 10
+	maxBatchPackedBytes = 256 << 10
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
 	maxMessageDataBytes = 120 << 10
 )
