@@ -104,6 +104,11 @@ func (r slotRange) getValue(number uint64) []byte {
 
 func (s *Store) readSlot(id tableID, number uint64) ([]byte, error) {
 	slots, err := s.readSlots(id, number, number+1)
+	if err != nil || slots.getValue(number) == nil {
+		// The cached descriptor may be that of a lost file, which a later write has created anew.
+		s.tables[id].files.close()
+		slots, err = s.readSlots(id, number, number+1)
+	}
 	if err != nil {
 		return nil, err
 	}
