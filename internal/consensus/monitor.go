@@ -15,6 +15,8 @@ type leaderMonitor struct {
 	slowestRecentRound time.Duration
 	// suspectedUntil is the time until which the replica complains despite progress.
 	suspectedUntil time.Duration
+	// hasProposed reports that the leader is known to have proposed in this term.
+	hasProposed bool
 	// isEstablished reports that the term has certified a new checkpoint.
 	isEstablished bool
 }
@@ -33,7 +35,18 @@ func (c *Core) SuspectLeader(now time.Duration) {
 func (c *Core) Resign() { c.isResigned = true }
 
 func (c *Core) resetMonitor() {
-	c.monitor = leaderMonitor{progressAt: c.now, deadline: c.now + c.timers.getStartTimeout(c.term)}
+	c.monitor = leaderMonitor{progressAt: c.now, deadline: c.now + c.timers.getFirstProposalTimeout(c.term)}
+}
+
+// recordFirstProposal grants the whole start timeout once the leader has shown that it runs.
+func (c *Core) recordFirstProposal() {
+	m := &c.monitor
+	if m.hasProposed || m.isEstablished {
+		return
+	}
+	if m.hasProposed = c.isLeader() || maxView(c.voter.proposedView, c.highest.getView()).term == c.term; m.hasProposed {
+		m.deadline += c.timers.getStartTimeout(c.term) - c.timers.getFirstProposalTimeout(c.term)
+	}
 }
 
 // recordProgress restarts the timer after a new certificate of the current term. The first rounds share one
@@ -60,6 +73,7 @@ func (c *Core) compensateLocalStall(lateness time.Duration) {
 }
 
 func (c *Core) advanceMonitor() {
+	c.recordFirstProposal()
 	if c.recovery.isComplete && !c.isTermAbandoned() && c.shouldComplain() {
 		c.broadcastComplaint()
 	}

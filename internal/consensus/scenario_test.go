@@ -182,6 +182,19 @@ func TestHealAfterPartition(t *testing.T) {
 	}
 }
 
+func TestSilentLeadersAreSkippedEarly(t *testing.T) {
+	c := startStableCluster(t, 64)
+	term := c.getTerm()
+	for offset := range maxByzantineCount {
+		c.getFutureLeader(offset + 1).adversary = silentAdversary
+	}
+	c.partition(validatorset.NewRange(32))
+	c.runFor(3 * time.Second)
+	c.isBlocked = nil
+	t.Logf("progress after %v", c.requireProgress(2200*time.Millisecond))
+	c.requireTerm(term + maxByzantineCount + 1)
+}
+
 func TestReplicasInDifferentTermsConverge(t *testing.T) {
 	c := startStableCluster(t, 16)
 	var isolated validatorset.Set

@@ -47,6 +47,12 @@ func (t timers) getStartTimeout(term uint64) time.Duration {
 	return t.leader * 3 / 2
 }
 
+// getFirstProposalTimeout returns the part of the start timeout in which the first proposal must arrive.
+// That takes one message, where the rest takes three rounds.
+func (t timers) getFirstProposalTimeout(term uint64) time.Duration {
+	return t.getStartTimeout(term) / 4
+}
+
 // getRoundTimeout returns the time that an established leader has for its next certificate.
 // It rises above the leader timeout while recent rounds were slow.
 func (t timers) getRoundTimeout(slowestRecentRound time.Duration) time.Duration {
