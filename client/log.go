@@ -31,13 +31,13 @@ const (
 )
 
 // ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
-// log size among more validators than may lie, or among all that are reachable; it may be stale. An error ends the
-// sequence. The decisions have no Certificate.
+// log size among more validators than may lie, or among all that are reachable; it may be stale. While it lacks an entry
+// that the client has verified, further validators are asked. An error ends the sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		var witnesses []*endpoint
-		for len(witnesses) < c.pool.getClaimQuorum() {
+		for knownSize := c.knownLogSize.Load(); len(witnesses) < c.pool.getClaimQuorum() || reader.position.checkpoint.GetLogSize() < knownSize; {
 			reader.source = nil
 			if !reader.readPage(ctx, 0, witnesses) {
 				return

@@ -258,3 +258,20 @@ func TestGetRationaleAsksEveryValidator(t *testing.T) {
 		t.Fatalf("GetRationale returned %q, %v", text, err)
 	}
 }
+
+func TestReadLogIncludesTheEntriesThatTheClientHasVerified(t *testing.T) {
+	t.Parallel()
+	var validators []*mockValidator
+	for _, log := range append(slices.Repeat([]*mockLog{newMockLog("a")}, 4), newMockLog("a", "b")) {
+		validators = append(validators, &mockValidator{log: log, behavior: answerHonestly})
+	}
+	c, entryCount := startValidators(t, validators...), 0
+	require.Value(c.verifyCertificate(validators[4].log.buildReceipt(1)))
+	for decision, err := range c.ReadLog(newContext(t, testTimeout), 0) {
+		require.Value(decision, err)
+		entryCount++
+	}
+	if entryCount != 2 {
+		t.Errorf("read %d entries, expected 2", entryCount)
+	}
+}
