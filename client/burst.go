@@ -1,14 +1,18 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/verify"
+)
 
 const (
 	// maxBurstSize submissions that start within maxBurstTime go to one ingress, which then sends their evidence
 	// to each peer in one message. See journal/batching.md.
 	maxBurstSize = 16
 	maxBurstTime = 10 * time.Millisecond
-	// maxBurstBytes spreads large bundles, each of which occupies the network of its ingress.
-	maxBurstBytes = 2 << 20
+	// maxBurstBytes bounds the expected packed size of a burst. The ingress sends about 30 times as much, which delays its ballots.
+	maxBurstBytes = 224 << 10
 	// minBurstConcurrency is the number of submissions in progress below which batching gains nothing.
 	minBurstConcurrency = 32
 )
@@ -27,7 +31,8 @@ func (p *pool) joinBurst(bundleBytes uint64, isEligible func(*endpoint) bool) *e
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := &p.burst
-	hasRoom := current.size < maxBurstSize && current.bundleBytes+bundleBytes <= maxBurstBytes && now.Sub(current.startedAt) < maxBurstTime
+	packedBytes := float64(current.bundleBytes+bundleBytes) * (1 - p.packingSaving)
+	hasRoom := current.size < maxBurstSize && packedBytes <= maxBurstBytes && now.Sub(current.startedAt) < maxBurstTime
 	if !isBusy || !hasRoom || !current.ingress.avoidUntil.IsZero() || !isEligible(current.ingress) {
 		return nil
 	}
@@ -36,14 +41,25 @@ func (p *pool) joinBurst(bundleBytes uint64, isEligible func(*endpoint) bool) *e
 	return current.ingress
 }
 
-// selectIngress returns the endpoint for the first request of a submission.
+// recordDecision notes how well a submitted bundle was packed, and the leader at the time of its receipt.
+func (p *pool) recordDecision(decision *verify.Decision, bundleBytes uint64) {
+	log, term := p.verifier.GetLatestEpoch(), decision.Certificate.GetCheckpoint().GetHeader().GetTerm()
+	saving := max(1-float64(getPackedSize(decision))/float64(bundleBytes+1), 0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.packingSaving += averagingGain * (saving - p.packingSaving)
+	p.leaderAddress = log.Validators[log.Leaders[term%uint64(len(log.Leaders))]].GetApiAddress()
+}
+
+// selectIngress returns the endpoint for the first request of a submission. A busy client avoids the slow ones,
+// and the leader, whose blocks would queue behind the evidence.
 func (p *pool) selectIngress(bundleBytes uint64) *endpoint {
 	if joined := p.joinBurst(bundleBytes, func(*endpoint) bool { return true }); joined != nil {
 		return joined
 	}
 	now, isBusy := time.Now(), p.window.countActive() >= minBurstConcurrency
 	selected := p.selectEndpoint(func(candidate *endpoint) int {
-		if isBusy && candidate.excess.isSlow(now) {
+		if isBusy && (candidate.excess.isSlow(now) || candidate.address == p.leaderAddress) {
 			return 1
 		}
 		return 0

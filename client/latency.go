@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// latencyGain is the weight of one submission in the mean latency of the pool, and in the excess of its ingress.
-	latencyGain = 1.0 / 16
+	// averagingGain is the weight of one submission in the means of the pool, and in the excess of its ingress.
+	averagingGain = 1.0 / 16
 	// maxSampleExcess limits the effect of one submission with a large bundle or a slow judge.
 	maxSampleExcess = 2
 	// An ingress is slow while its excess is above maxIngressExcess. The excess decays, so it is tried again.
@@ -37,7 +37,7 @@ func (p *pool) recordLatency(ingress *endpoint, latency time.Duration, now time.
 		return
 	}
 	sample := min(float64(latency)/p.meanLatency-1, maxSampleExcess)
-	p.meanLatency += latencyGain * sample * p.meanLatency
+	p.meanLatency += averagingGain * sample * p.meanLatency
 	fraction := ingress.excess.getFraction(now)
-	ingress.excess = latencyExcess{fraction: fraction + latencyGain*(sample-fraction), updatedAt: now}
+	ingress.excess = latencyExcess{fraction: fraction + averagingGain*(sample-fraction), updatedAt: now}
 }

@@ -63,6 +63,9 @@ type pool struct {
 	readSource   readSource
 	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
 	meanLatency float64
+	// packingSaving is the moving average of the fraction by which packing shrinks their bundles.
+	packingSaving float64
+	leaderAddress string
 
 	retryCount, hedgeCount, overloadCount, verificationFailureCount atomic.Uint64
 }

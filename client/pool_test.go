@@ -8,6 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func TestBusyClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
@@ -101,6 +103,34 @@ func TestReadSourceIsDroppedWhenSlowSuspectOrOld(t *testing.T) {
 		}
 		if invalidate(); c.pool.getReadSource(now) != nil {
 			t.Errorf("%s: the endpoint is still the read source", name)
+		}
+	}
+}
+
+func TestBusyClientSkipsTheLeaderAndBoundsBurstsByPackedSize(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+	const term, bundleBytes = 1, maxBurstBytes * 3 / 2
+	leader := c.pool.listEndpoints()[0]
+	leader.address = c.log.Validators[c.log.Leaders[term]].GetApiAddress()
+	for range 100 {
+		c.pool.recordDecision(&verify.Decision{
+			Entry:       &pb.Entry{Decision: &pb.Decision{Encoding: &pb.Encoding{PackedSize: bundleBytes / 4}}},
+			Certificate: &pb.Certificate{Checkpoint: &pb.QuorumCertificate{Header: &pb.BlockHeader{Term: term}}},
+		}, bundleBytes)
+	}
+	for range minBurstConcurrency {
+		require.NoError(t, c.pool.window.acquire(t.Context()))
+	}
+	for range 6 {
+		if c.pool.selectIngress(8*bundleBytes) == leader {
+			t.Fatal("the leader was selected as an ingress")
+		}
+	}
+	for joinedCount, isRoomExpected := range []bool{true, true, false} {
+		c.pool.burst = burst{ingress: leader, startedAt: time.Now().Add(time.Hour), size: joinedCount, bundleBytes: uint64(joinedCount) * bundleBytes}
+		if hasRoom := c.pool.joinBurst(bundleBytes, func(*endpoint) bool { return true }) != nil; hasRoom != isRoomExpected {
+			t.Errorf("a burst of %d bundles has room: %t, expected %t", joinedCount, hasRoom, isRoomExpected)
 		}
 	}
 }

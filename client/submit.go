@@ -250,8 +250,11 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 	case s.detach && response.GetCertificate() == nil:
 		s.isClaimedStored.Store(true)
 		return nil, newPendingClaim(s.proposalID)
-	default:
-		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
-		return s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
 	}
+	decision, err := s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
+	if err == nil {
+		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
+		s.client.pool.recordDecision(decision, s.bundle.GetSize())
+	}
+	return decision, err
 }

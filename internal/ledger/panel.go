@@ -5,8 +5,13 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// panelGraceMs is the least time that the second half of a panel gets to vote, or to have its votes confirmed.
-const panelGraceMs = 200
+const (
+	// panelGraceMs is the least time that the second half of a panel gets to vote, or to have its votes confirmed.
+	panelGraceMs = 200
+	// The backlog delay is 1 ms for each backlogProposalsPerMs available proposals, up to maxBacklogDelayMs.
+	backlogProposalsPerMs = 2
+	maxBacklogDelayMs     = 1000
+)
 
 // stage says which validators are asked to judge a proposal.
 type stage struct {
@@ -62,9 +67,19 @@ func (l *Ledger) updateStage(p *proposal, validEndorsers validatorset.Set) {
 		l.widenProposal(p)
 	case p.widenAtMs == 0 && silent.Count() <= l.getSecondHalfSize(p.panel):
 		// The second half gets 1.5 times as long as the first took, which adapts to slow judges and to queues.
-		p.widenAtMs = l.steadyMs + panelGraceMs + (l.evidenceMs-p.available.admittedAtMs)*3/2
+		p.widenAtMs = l.steadyMs + panelGraceMs + l.GetBacklogDelayMs() + (l.evidenceMs-p.available.admittedAtMs)*3/2
 		p.widenTimer.moveTo(&l.awaitingPanel, p)
 	}
+}
+
+// GetBacklogDelayMs returns the time by which the fallbacks for late votes, checks and pushes are postponed.
+// Each multiplies the work of a proposal, so with fixed delays they would turn a backlog into a collapse.
+func (l *Ledger) GetBacklogDelayMs() int64 {
+	availableCount := 0
+	for _, d := range l.domains {
+		availableCount += d.judgeTimers.Len()
+	}
+	return min(int64(availableCount/backlogProposalsPerMs), maxBacklogDelayMs)
 }
 
 func (l *Ledger) findSilentMembers(p *proposal) validatorset.Set {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,6 +82,20 @@ func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
 	h.executeBlock(0)
 	h.requireWidened(h.runFor(3_000+panelGraceMs-1), false)
+	h.requireWidened(h.executeBlock(1), true)
+}
+
+func TestBacklogPostponesTheWideningOfALatePanel(t *testing.T) {
+	const backlogDelayMs = 3
+	h := newPanelHarness(t)
+	for index := range backlogDelayMs*backlogProposalsPerMs - 1 {
+		h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index))
+	}
+	requireEqual(t, "backlog delay", h.ledger.GetBacklogDelayMs(), backlogDelayMs)
+	firstHalfMs := h.ledger.evidenceMs - h.requirePending(h.id).admittedAtMs
+	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
+	h.executeBlock(0)
+	h.requireWidened(h.runFor(firstHalfMs*3/2+panelGraceMs+backlogDelayMs-1), false)
 	h.requireWidened(h.executeBlock(1), true)
 }
 

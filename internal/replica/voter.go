@@ -240,7 +240,7 @@ func (v *voter) adoptLedger() {
 func (v *voter) reconcile() {
 	now := v.getElapsed()
 	evidenceTimeout := time.Duration(v.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-	isParticipating := v.isParticipating()
+	isParticipating, backlogDelay := v.isParticipating(), time.Duration(v.ledger.GetBacklogDelayMs())*time.Millisecond
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
 	v.backlog = backlog{}
@@ -250,7 +250,7 @@ func (v *voter) reconcile() {
 			if t.signed != nil && t.admitted.IsAvailable() {
 				v.backlog.addBundle(t.admitted.Header.GetEncoding().GetPackedSize(), t.vote != nil)
 			}
-			v.requireEvidence(t, now-t.admittedAt)
+			v.requireEvidence(t, now-t.admittedAt-backlogDelay)
 			v.completeCheck(t)
 			v.startJudging(t)
 			v.checkJudgeTimeout(t, now)
