@@ -108,7 +108,7 @@ var mutants = []mutant{
 	{
 		"checkers verify the client's signature",
 		[]patch{{"internal/evidence/inspect.go", "errInvalidClientSignature; results[inspected.firstClaim] {", "errInvalidClientSignature; true {"}},
-		"./internal/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "forged_client_signature",
+		"./internal/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "bundle check shard",
 	},
 	{
 		"a forged attempt reserves no key",
@@ -161,7 +161,7 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/panel.go", "r.sumCommonWeight(&part.Members, rejecters) > part.RejectionBudget ||", "part == nil ||"}},
-		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16",
+		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds a budget of lineage-3",
 	},
 }
 

@@ -182,10 +182,13 @@ func TestExecutionDuringSnapshotInstallation(t *testing.T) {
 		stopLoad()
 		target := s.nodes[0] // It saves each snapshot without a delay.
 		target.diskLatency = 20 * time.Millisecond
-		for target.blockDelay = 0; target.blockDelay < 60*time.Millisecond; target.blockDelay += 2 * time.Millisecond {
-			target.eraseDisk()
-			target.start()
-			s.runFor(300 * time.Millisecond)
+		// The race needs a delay within about a millisecond, which the first step alone misses on some seeds.
+		for _, step := range []time.Duration{2 * time.Millisecond, 500 * time.Microsecond} {
+			for target.blockDelay = 0; target.blockDelay < 60*time.Millisecond; target.blockDelay += step {
+				target.eraseDisk()
+				target.start()
+				s.runFor(300 * time.Millisecond)
+			}
 		}
 	})
 }
