@@ -151,6 +151,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	executed := c.speculated
 	if c.speculated = nil; executed == nil {
 		executed = c.executeBlock(id, block)
+		c.voter.answerRequests(executed.result)
 	}
 	header, batch, result := block.GetHeader(), executed.batch, executed.result
 	maps.DeleteFunc(c.decoded, func(_ signing.Digest, other decodedBlock) bool { return other.height <= header.GetHeight() })

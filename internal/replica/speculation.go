@@ -15,7 +15,7 @@ import (
 )
 
 // The ledger executes a block once it is certified, so that the certificate which finalizes the block also signs
-// its checkpoint. Nothing else changes until chain.Finalize, in which the ledger is at the finalized block.
+// its checkpoint. Its lasting effects wait for chain.Finalize, in which the ledger is at the finalized block.
 // Elsewhere, whatever is irreversible or promised to a client must not rely on the ledger alone, but on
 // getFinalizedCheckpoint, GetGovernance, findConfiguration, IsPending and IsAvailable.
 
@@ -31,6 +31,7 @@ type execution struct {
 
 func (c *chain) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.speculated = c.executeBlock(id, block)
+	c.voter.answerRequests(c.speculated.result)
 	return c.speculated.result.Checkpoint
 }
 

@@ -195,11 +195,17 @@ func (v *voter) handleExecuted(result *ledger.Result) {
 			v.shardRepair.addRange(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
 	}
+}
+
+// answerRequests starts the judgments and confirmations that a block asks for. They do no harm if it is orphaned.
+func (v *voter) answerRequests(result *ledger.Result) {
 	for _, id := range result.Widened {
-		v.handleWidened(id)
+		if v.ledger.FindAttempt(id) != nil {
+			v.handleWidened(id)
+		}
 	}
 	for _, id := range result.NeedConfirmation {
-		if t := v.tasks[id]; t != nil {
+		if t := v.tasks[id]; t != nil && v.ledger.FindAttempt(id) != nil {
 			v.startConfirming(t)
 		}
 	}
