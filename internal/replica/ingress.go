@@ -105,7 +105,7 @@ func (in *ingress) admit(entered *admission) {
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil
-	in.outbox.requestBallot()
+	in.outbox.expediteAttempts()
 }
 
 func (in *ingress) handleLedgerError(entered *admission, err error) {
