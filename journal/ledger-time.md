@@ -27,10 +27,19 @@ These were compared by counterexample. Only the last was built.
 | The jump releases the archive's idempotency window, so a retry is decided again | That window follows the steady clock |
 | The jump ends the window of resolutions, and the correction makes the escalation young again | That window ends by the time below which no correction goes |
 | All clocks are a year behind | A correction undoes at most the sum of the jumps |
-| After a partition, `t` faulty validators lower their timestamps, and the others' are old | Only a quorum of responsive validators corrects |
+| After a partition, `t` faulty validators lower their timestamps, and the others' are old | Only a quorum of responsive validators corrects, and only if their ballots say `clock_behind`; see below |
 | Search by time bisects the log | Each search stops at the next correction |
 
 ## What failed
 
 The cooldown first followed the steady clock, so that a jump would end none. `TestStateDoesNotGrowWithHistory` then failed with 26 KB of growth: it requires that a real
 outage of three hours ends the cooldowns, and the ledger sees the same thing in both cases. So a wrong jump gives each change in cooldown its attempts again, once.
+
+A review then found two ways in which a faulty leader and `f` validators could use an ordinary outage. Both are tests in `internal/ledger` that failed first.
+
+| Attack after an outage of 30 s | Effect | Rule |
+|---|---|---|
+| Order 17 new ballots and 5 faulty ones, then 42 ballots from before the outage, then lower the 5 timestamps | An old ballot makes its author responsive, so a quorum seemed to be behind. The correction revoked the expiries, and new proposals were refused | A ballot states whether its author's wall clock is behind ledger time. Old timestamps alone prove nothing |
+| Order 17 new ballots, and raise the 5 faulty timestamps by 500 ms per block | The steady clock ran through the whole outage in 60 blocks, and an omitted lineage was no longer awaited | The steady clock also needs progress of the timestamp `f` ranks lower. `f` validators can select one of the two, but not both |
+
+Counting the validators whose timestamp has gone back would need no new field, but `f` faulty validators could then block a correction in a small committee.

@@ -23,7 +23,7 @@ func fillMessage(message protoreflect.Message) {
 		default:
 			message.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
 				protoreflect.Uint32Kind: uint32(signing.FormatVersion), protoreflect.Uint64Kind: uint64(300 + index), protoreflect.Int64Kind: int64(-index),
-				protoreflect.StringKind: string(field.Name()), protoreflect.BytesKind: []byte(field.Name()),
+				protoreflect.StringKind: string(field.Name()), protoreflect.BytesKind: []byte(field.Name()), protoreflect.BoolKind: true,
 			}[field.Kind()]))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // An attempt is authentic if it passes genesis.Log.InspectAttempt and has its client's signature. More than f checks
 // imply that, and every decision needs them, so the ledger admits an attempt without examining it. It examines
-// the attempt itself before that can affect another attempt, a cooldown or an attempt limit.
+// the attempt itself before that can affect another attempt, a cooldown, an attempt limit or a throttle.
 //
 // A proposal with an attempt that is not known to be authentic has no other attempt.
 

@@ -77,3 +77,16 @@ func TestForgedAttemptsCountTowardNoLimit(t *testing.T) {
 	requireEqual(t, "proposal count", len(h.ledger.proposals), 1)
 	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 1)
 }
+
+func TestForgedAttemptsAreRemovedBeforeCountsAreHalved(t *testing.T) {
+	h := newHarness(t)
+	h.ledger.throttle.halvedAtMs = h.ledger.steadyMs + 1 - activityHalfLifeMs
+	h.restored.throttle.halvedAtMs = h.ledger.throttle.halvedAtMs
+	for index := range 8 {
+		h.queueAttempt(0, h.newAttempt(newProposal(fmt.Sprint("genuine-", index), fmt.Sprint("a", index)), 60_000))
+		h.queueAttempt(3, forgeAttempt(h.newAttempt(newProposal(fmt.Sprint("forged-", index), fmt.Sprint("b", index)), 60_000)))
+	}
+	h.executeBlock(0)
+	h.executeBlock(authenticationDelayMs)
+	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 4)
+}

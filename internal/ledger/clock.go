@@ -16,8 +16,10 @@ type clocks struct {
 	validators []validatorClock
 	timeMs     int64
 	history    timeHistory
-	// steadyMs advances with timeMs, by at most maxClockStepMs per block.
+	// steadyMs advances with timeMs, as far as takeSteadyStep allows.
 	steadyMs int64
+	// countedTimestampMs is the value up to which steadyMs has counted or skipped the progress of the trailing timestamp.
+	countedTimestampMs int64
 	// evidenceMs advances with steadyMs while an ordering quorum is responsive.
 	evidenceMs int64
 	// responsive is judged by timeMs and awaited by steadyMs. They differ after an outage: awaited then keeps the
@@ -31,6 +33,7 @@ type clocks struct {
 type validatorClock struct {
 	sequence    uint64
 	timestampMs int64
+	isBehind    bool
 	orderedAtMs int64
 	// orderedAtSteadyMs is the start of the window in which the validator is awaited. It can lie ahead of steadyMs.
 	orderedAtSteadyMs int64
@@ -81,6 +84,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {
 			l.validators[validator].sequence = record.Ballot.GetSequence()
 			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
+			l.validators[validator].isBehind = record.Ballot.GetClockBehind()
 			heard.Add(validator)
 			reports.addBallot(record.Ballot, len(l.validators))
 		}
@@ -101,7 +105,10 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.cooldown.prune(l.timeMs)
 	l.cooldown.limitBytes(maxCooldownBytes)
 	l.resolutions.prune(l.getMinTimeMs())
-	l.throttle.decayCounts(l.steadyMs)
+	if l.throttle.isDecayDue(l.steadyMs) {
+		l.authenticateOlderThan(0)
+		l.throttle.decayCounts(l.steadyMs)
+	}
 
 	if l.hasResponsiveQuorum() {
 		l.evidenceMs += stepMs
@@ -128,14 +135,28 @@ func (l *Ledger) isVoteClockRunning(d *domain) bool {
 	return rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
 }
 
-// selectTimestamp returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop.
-func (l *Ledger) selectTimestamp() int64 {
+// selectTimestamps returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop,
+// and the one that trails it by f ranks.
+func (l *Ledger) selectTimestamps() (selectedMs, trailingMs int64) {
 	timestamps := make([]int64, 0, validatorset.MaxValidators)
 	for index := range l.validators {
 		timestamps = append(timestamps, l.validators[index].timestampMs)
 	}
 	slices.Sort(timestamps)
-	return timestamps[len(timestamps)-1-l.log.Committee.GetFaultTolerance()]
+	index := len(timestamps) - 1 - l.log.Committee.GetFaultTolerance()
+	return timestamps[index], timestamps[index-l.log.ByzantineCount]
+}
+
+// takeSteadyStep returns the part of distanceMs by which the trailing timestamp has also advanced, at most maxClockStepMs.
+// After an outage, f validators and a leader can move one timestamp through it in many small steps, but not both.
+func (c *clocks) takeSteadyStep(distanceMs, trailingMs int64) int64 {
+	if trailingMs <= c.countedTimestampMs {
+		return 0
+	}
+	c.countedTimestampMs = max(c.countedTimestampMs, trailingMs-maxClockStepMs)
+	stepMs := min(distanceMs, trailingMs-c.countedTimestampMs)
+	c.countedTimestampMs += stepMs
+	return stepMs
 }
 
 func (l *Ledger) updateResponsive() {

@@ -39,15 +39,15 @@ func (l *Ledger) getMinTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
 
 // moveTime sets ledger time from the validators' latest timestamps, and returns the step of the steady clock.
 func (l *Ledger) moveTime() (stepMs int64) {
-	selectedMs := l.selectTimestamp()
+	selectedMs, trailingMs := l.selectTimestamps()
 	if selectedMs <= l.timeMs {
-		if l.history.jumpedMs > 0 && selectedMs < l.timeMs-minJumpMs && l.hasQuorumBehind() {
+		if l.history.jumpedMs > 0 && l.IsClockBehind(selectedMs) && l.hasQuorumBehind() {
 			l.correctTime(max(selectedMs, l.getMinTimeMs()))
 		}
 		return 0
 	}
 	distanceMs := selectedMs - l.timeMs
-	stepMs = min(distanceMs, maxClockStepMs)
+	stepMs = l.takeSteadyStep(distanceMs, trailingMs)
 	if distanceMs >= minJumpMs && l.timeMs != 0 {
 		l.closeExpiryRange()
 		l.history.jumpedMs += distanceMs - stepMs
@@ -57,11 +57,15 @@ func (l *Ledger) moveTime() (stepMs int64) {
 	return stepMs
 }
 
-// hasQuorumBehind counts only responsive validators, so that the timestamps from before an outage undo nothing.
+// IsClockBehind reports whether a clock that shows clockMs is far enough behind ledger time to ask for a correction.
+func (l *Ledger) IsClockBehind(clockMs int64) bool { return clockMs < l.timeMs-minJumpMs }
+
+// hasQuorumBehind counts only the validators that say so. An old timestamp alone proves nothing,
+// because a leader can order a ballot from before an outage after it.
 func (l *Ledger) hasQuorumBehind() bool {
 	behindCount := 0
 	for validator := range l.responsive.All() {
-		if l.validators[validator].timestampMs < l.timeMs-minJumpMs {
+		if clock := &l.validators[validator]; clock.isBehind && l.IsClockBehind(clock.timestampMs) {
 			behindCount++
 		}
 	}
@@ -76,6 +80,7 @@ func (l *Ledger) correctTime(targetMs int64) {
 	}
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
+	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)
 	for index := range l.validators {
 		l.validators[index].orderedAtMs -= distanceMs
 	}

@@ -80,3 +80,20 @@ func TestCorrectionNeedsAQuorumAndUndoesOnlyJumps(t *testing.T) {
 	h.executeWithClockError(43, -yearMs)
 	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs+maxClockStepMs)
 }
+
+// After an outage, a faulty leader orders 17 new ballots, and only then those that it received before the outage.
+func TestWithheldBallotsCauseNoCorrection(t *testing.T) {
+	h := newHarness(t)
+	h.commitAttempt(h.newAttempt(newProposal("before", "a"), 60_000))
+	var withheld []*pb.SignedBallot
+	for validator := range newSpan(22, validatorCount).All() {
+		withheld = append(withheld, h.signBallot(validator, h.height+1, h.nowMs))
+	}
+	h.online = newSpan(0, 22)
+	h.executeBlock(30_000)
+	h.extraBallots = withheld
+	h.executeBlock(0)
+	h.executeWithClockError(5, -30_000)
+	h.online = everyone
+	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
+}

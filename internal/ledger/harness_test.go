@@ -48,6 +48,8 @@ type chain struct {
 	current      *genesis.Log
 	term, height uint64
 	nowMs        int64
+	// ledgerTimeMs is what the validators have seen when they sign.
+	ledgerTimeMs int64
 	online       validatorset.Set
 	attempts     [][]*pb.Attempt
 	statements   [][]ballot.Statement
@@ -111,7 +113,7 @@ func (c *chain) queueVote(validators validatorset.Set, id signing.Digest, vote *
 // signBallot consumes what is queued for the validator.
 func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *pb.SignedBallot {
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
-	body.DisconnectedValidators = c.disconnected[validator]
+	body.DisconnectedValidators, body.ClockBehind = c.disconnected[validator], timestampMs < c.ledgerTimeMs-minJumpMs
 	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
 	c.attempts[validator], c.statements[validator] = nil, nil
 	return signed
@@ -183,7 +185,7 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 	if actual, expected := formatResult(h.restored, h.restored.Execute(header, batch)), formatResult(h.ledger, result); actual != expected {
 		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
 	}
-	h.current = h.ledger.log
+	h.current, h.ledgerTimeMs = h.ledger.log, h.ledger.GetTimeMs()
 	for index := range result.Entries {
 		entry, decoded := &result.Entries[index], &pb.Entry{}
 		if err := signing.Unmarshal(entry.Encoded, decoded); err != nil || decoded.GetIndex() != uint64(len(h.entries)) {

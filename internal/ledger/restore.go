@@ -121,12 +121,12 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		return fmt.Errorf("state has %d validators, expected %d", len(state.GetValidators()), len(l.validators))
 	}
 	l.timeMs, l.steadyMs, l.evidenceMs = state.GetLedgerTimeMs(), state.GetSteadyClockMs(), state.GetEvidenceClockMs()
-	l.history = restoreTimeHistory(state.GetTimeHistory())
+	l.history, l.countedTimestampMs = restoreTimeHistory(state.GetTimeHistory()), state.GetCountedTimestampMs()
 	for index, validator := range state.GetValidators() {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
-			renewedAtSteadyMs: validator.GetRenewedAtSteadyClockMs(),
+			renewedAtSteadyMs: validator.GetRenewedAtSteadyClockMs(), isBehind: validator.GetClockBehind(),
 		}
 	}
 	l.updateResponsive()

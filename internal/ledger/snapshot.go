@@ -101,7 +101,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
 		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions,
 		Drain: l.drain, Successor: l.successor, DriftMonitors: l.buildMonitorStates(), Throttle: l.throttle.buildState(),
-		TimeHistory: l.history.buildState(),
+		TimeHistory: l.history.buildState(), CountedTimestampMs: l.countedTimestampMs,
 	}
 	for _, c := range l.configurations {
 		message := &pb.SnapshotConfiguration{Version: c.Version}
@@ -115,7 +115,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
-			RenewedAtSteadyClockMs: validator.renewedAtSteadyMs,
+			RenewedAtSteadyClockMs: validator.renewedAtSteadyMs, ClockBehind: validator.isBehind,
 		})
 	}
 	return state

@@ -49,18 +49,19 @@ func (t *throttle) addCounts(p *proposal, admittedCount, refusedCount uint64) {
 	}
 }
 
-// undoAdmission is called for a forged proposal. The counts may have been halved since its admission.
+// undoAdmission is called for a forged proposal, before the counts are next halved.
 func (t *throttle) undoAdmission(p *proposal) {
 	name := p.signed.GetProposal().GetClient()
-	if activity := t.clients[name]; p.isCounted() && activity.admittedCount > 0 {
+	if activity := t.clients[name]; p.isCounted() {
 		t.clients[name] = clientActivity{activity.admittedCount - 1, activity.refusedCount}
 	}
 }
 
+func (t *throttle) isDecayDue(steadyMs int64) bool {
+	return steadyMs-t.halvedAtMs >= activityHalfLifeMs
+}
+
 func (t *throttle) decayCounts(steadyMs int64) {
-	if steadyMs-t.halvedAtMs < activityHalfLifeMs {
-		return
-	}
 	t.halvedAtMs = steadyMs
 	for name, activity := range t.clients {
 		t.clients[name] = clientActivity{activity.admittedCount / 2, activity.refusedCount / 2}

@@ -151,6 +151,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		Validator:    uint32(o.config.Self),
 		Sequence:     sequence,
 		TimestampMs:  o.watcher.getTimestampMs(),
+		ClockBehind:  o.ledger.IsClockBehind(o.config.Scheduler.GetWallClockMs()),
 		Attempts:     attempts,
 		SignedAction: action,
 		Segment:      segment,

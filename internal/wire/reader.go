@@ -51,6 +51,9 @@ func (r *Reader) ReadUint32(field protowire.Number) uint32 {
 	return uint32(r.readVarint(field, math.MaxUint32))
 }
 
+// ReadBool reads a bool field.
+func (r *Reader) ReadBool(field protowire.Number) bool { return r.readVarint(field, 1) == 1 }
+
 // ReadMessage returns the encoding of a submessage or of one element of a repeated field. It is nil only if that is absent.
 func (r *Reader) ReadMessage(field protowire.Number) []byte {
 	length, size := r.peekVarint(field, protowire.BytesType)

@@ -181,8 +181,10 @@ type Ballot struct {
 	Segment []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Bitmap of the awaited validators to which the connection was lost, and from which nothing has arrived since.
 	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The validator's wall clock is more than 10 s behind its ledger time.
+	ClockBehind   bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
@@ -283,6 +285,13 @@ func (x *Ballot) GetDisconnectedValidators() []byte {
 		return x.DisconnectedValidators
 	}
 	return nil
+}
+
+func (x *Ballot) GetClockBehind() bool {
+	if x != nil {
+		return x.ClockBehind
+	}
+	return false
 }
 
 // SignedAction is a governance action as it is submitted.
@@ -1547,7 +1556,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xf5\x02\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x98\x03\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1561,7 +1570,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\rsigned_action\x18\b \x01(\fR\fsignedAction\x12\x18\n" +
 	"\asegment\x18\t \x01(\fR\asegment\x127\n" +
 	"\x17disconnected_validators\x18\n" +
-	" \x01(\fR\x16disconnectedValidators\"\xa9\x01\n" +
+	" \x01(\fR\x16disconnectedValidators\x12!\n" +
+	"\fclock_behind\x18\v \x01(\bR\vclockBehind\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +

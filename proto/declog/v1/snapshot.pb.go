@@ -117,6 +117,8 @@ type SnapshotState struct {
 	DriftMonitors []*DriftMonitorState  `protobuf:"bytes,40,rep,name=drift_monitors,json=driftMonitors,proto3" json:"drift_monitors,omitempty"`
 	Throttle      *ThrottleState        `protobuf:"bytes,41,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	TimeHistory   *SnapshotTimeHistory  `protobuf:"bytes,42,opt,name=time_history,json=timeHistory,proto3" json:"time_history,omitempty"`
+	// The timestamp up to which the steady clock has counted or skipped the progress of the trailing timestamp.
+	CountedTimestampMs int64 `protobuf:"varint,43,opt,name=counted_timestamp_ms,json=countedTimestampMs,proto3" json:"counted_timestamp_ms,omitempty"`
 	// In ascending order of first position. It must remain the last field, because the ledger appends it to the others.
 	Proposals     []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -284,6 +286,13 @@ func (x *SnapshotState) GetTimeHistory() *SnapshotTimeHistory {
 		return x.TimeHistory
 	}
 	return nil
+}
+
+func (x *SnapshotState) GetCountedTimestampMs() int64 {
+	if x != nil {
+		return x.CountedTimestampMs
+	}
+	return 0
 }
 
 func (x *SnapshotState) GetProposals() []*SnapshotProposal {
@@ -548,6 +557,7 @@ type SnapshotValidator struct {
 	OrderedAtLedgerTimeMs  int64                  `protobuf:"varint,3,opt,name=ordered_at_ledger_time_ms,json=orderedAtLedgerTimeMs,proto3" json:"ordered_at_ledger_time_ms,omitempty"`
 	OrderedAtSteadyClockMs int64                  `protobuf:"varint,4,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
 	RenewedAtSteadyClockMs int64                  `protobuf:"varint,5,opt,name=renewed_at_steady_clock_ms,json=renewedAtSteadyClockMs,proto3" json:"renewed_at_steady_clock_ms,omitempty"`
+	ClockBehind            bool                   `protobuf:"varint,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -615,6 +625,13 @@ func (x *SnapshotValidator) GetRenewedAtSteadyClockMs() int64 {
 		return x.RenewedAtSteadyClockMs
 	}
 	return 0
+}
+
+func (x *SnapshotValidator) GetClockBehind() bool {
+	if x != nil {
+		return x.ClockBehind
+	}
+	return false
 }
 
 // SnapshotBucket holds the times of a part that contains keys, changes or attempt IDs.
@@ -965,7 +982,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe4\b\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x96\t\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -989,7 +1006,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
 	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
 	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\x12A\n" +
-	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x129\n" +
+	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x120\n" +
+	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\xd4\x01\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
@@ -1006,13 +1024,14 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\x84\x02\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xa7\x02\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x03 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
 	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\x12:\n" +
-	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\"P\n" +
+	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
+	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\"P\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
