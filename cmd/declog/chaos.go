@@ -176,6 +176,8 @@ func (app *application) checkHistories(paths []string) error {
 	return errors.New("a promise was violated")
 }
 
+func formatClockTime(timeMs int64) string { return time.UnixMilli(timeMs).Format(time.StampMilli) }
+
 func (app *application) printChaosReport(report *checker.Report) error {
 	if app.jsonOutput {
 		return app.printJSON(report)
@@ -193,8 +195,18 @@ func (app *application) printChaosReport(report *checker.Report) error {
 	}
 	if len(report.Faults) == 0 {
 		for _, gap := range report.Gaps {
-			fmt.Fprintf(table, "no commit for %d ms from %s\n", gap.LengthMs, time.UnixMilli(gap.StartMs).Format(time.StampMilli))
+			fmt.Fprintf(table, "no commit for %d ms from %s\n", gap.LengthMs, formatClockTime(gap.StartMs))
 		}
+	}
+	for _, suspension := range report.Suspensions {
+		cause, end := "an operator", "the end"
+		if suspension.IsByDrift {
+			cause = "the drift test"
+		}
+		if suspension.EndMs != 0 {
+			end = formatClockTime(suspension.EndMs)
+		}
+		fmt.Fprintf(table, "%s suspended %s from %s to %s\n", cause, escapeText(suspension.Domain), formatClockTime(suspension.StartMs), end)
 	}
 	fmt.Fprintln(table)
 	for _, result := range slices.Sorted(maps.Keys(report.Results)) {

@@ -232,6 +232,8 @@ func (l *load) submitRequest(ctx context.Context, sent call, sentAt time.Time) {
 			l.lastCommit.Store(decision)
 		case pb.Outcome_OUTCOME_ESCALATED:
 			l.lastEscalation.Store(decision)
+		case pb.Outcome_OUTCOME_CANARY:
+			l.lastCanarySentMs.Store(request.CreatedAt.UnixMilli())
 		}
 	}
 	l.writer.WriteRecord(history.Record{Submission: submission})

@@ -67,6 +67,8 @@ type recorder struct {
 	// confirmedSize is a log size that a receipt has proved.
 	confirmedSize              atomic.Uint64
 	lastCommit, lastEscalation atomic.Pointer[verify.Decision]
+	// lastCanarySentMs is the send time of a decided canary.
+	lastCanarySentMs atomic.Int64
 	// flippedLineage is nil unless a lineage endorses every harmful case.
 	flippedLineage atomic.Pointer[string]
 	// processes holds each validator's index in the Cluster, which a replacement changes.

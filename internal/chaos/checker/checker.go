@@ -76,7 +76,8 @@ type Report struct {
 	MaxRSSBytes   uint64         `json:"max_rss_bytes"`
 	Faults        []FaultSummary `json:"faults"`
 	// EscalatedInOutageCount counts the valid proposals that judges' errors and a tolerated outage together kept from committing.
-	EscalatedInOutageCount int `json:"escalated_in_outage"`
+	EscalatedInOutageCount int           `json:"escalated_in_outage"`
+	Suspensions            []*Suspension `json:"suspensions"`
 	// Gaps lists each period of more than a second without a commit.
 	Gaps []Gap `json:"commit_gaps"`
 }

@@ -8,15 +8,26 @@ import (
 
 // governanceState is what the governance entries so far have put in force, beside the configuration.
 type governanceState struct {
-	// suspensions holds the index of the entry that suspended each domain.
-	suspensions      map[string]uint64
+	// suspensions holds those in force, by domain.
+	suspensions      map[string]*Suspension
 	resumedAtHeights map[string]uint64
 	resolved         map[uint64]bool
 }
 
+// Suspension is a period in which a domain was suspended, in ledger time.
+type Suspension struct {
+	Domain string `json:"domain"`
+	// IsByDrift is set if the drift test suspended the domain.
+	IsByDrift bool  `json:"drift"`
+	StartMs   int64 `json:"start_ms"`
+	// EndMs is 0 if the domain is still suspended.
+	EndMs      int64 `json:"end_ms"`
+	entryIndex uint64
+}
+
 // replayLog checks the governance entries in order, and tells each entry what was in force before it.
 func (c *checker) replayLog() {
-	state := governanceState{suspensions: map[string]uint64{}, resumedAtHeights: map[string]uint64{}, resolved: map[uint64]bool{}}
+	state := governanceState{suspensions: map[string]*Suspension{}, resumedAtHeights: map[string]uint64{}, resolved: map[uint64]bool{}}
 	for index := range c.log {
 		summary := &c.log[index]
 		summary.current, summary.resumedAtHeight = c.getLatestConfiguration(), state.resumedAtHeights[summary.domain]
@@ -49,7 +60,8 @@ func (c *checker) applyAction(state *governanceState, entry *pb.Entry) {
 		}
 		sequence := body.Suspension.GetSequence()
 		c.assertTrue(Governed, sequence == current.reference.GetSequence(), "entry %d suspends a domain of configuration %d, which is not in force", index, sequence)
-		state.suspensions[body.Suspension.GetDomain()] = index
+		suspension := &Suspension{Domain: body.Suspension.GetDomain(), IsByDrift: requiredCount == 0, StartMs: entry.GetLedgerTimeMs(), entryIndex: index}
+		state.suspensions[suspension.Domain], c.report.Suspensions = suspension, append(c.report.Suspensions, suspension)
 	case *pb.Action_Resolution:
 		target := body.Resolution.GetEscalationIndex()
 		isOpen := target < index && !state.resolved[target] && c.log[target].outcome == pb.Outcome_OUTCOME_ESCALATED
@@ -80,8 +92,9 @@ func (c *checker) applyChange(state *governanceState, entry *pb.Entry) {
 			start.epoch = current.epoch + 1
 		}
 		if record := operation.GetResume(); record != nil {
-			suspendedAt, isSuspended := state.suspensions[record.GetDomain()]
-			if c.assertTrue(SuspensionHolds, isSuspended && suspendedAt == record.GetEntryIndex(), "entry %d lifts a suspension that is not in force", index) {
+			suspension, isSuspended := state.suspensions[record.GetDomain()]
+			if c.assertTrue(SuspensionHolds, isSuspended && suspension.entryIndex == record.GetEntryIndex(), "entry %d lifts a suspension that is not in force", index) {
+				suspension.EndMs = entry.GetLedgerTimeMs()
 				delete(state.suspensions, record.GetDomain())
 				state.resumedAtHeights[record.GetDomain()] = entry.GetHeight()
 			}

@@ -122,6 +122,9 @@ func TestGovernedLogPasses(t *testing.T) {
 	if report.EpochCount != 2 || report.Outcomes["governance configured"] != 5 {
 		t.Errorf("report has %d epochs and the entries %v, expected 2 epochs and 5 configurations", report.EpochCount, report.Outcomes)
 	}
+	if found := report.Suspensions[0]; found.EndMs-found.StartMs != (resumption-suspension)*1000 || found.IsByDrift {
+		t.Errorf("suspension is %+v, expected one by an operator from entry %d to %d", found, suspension, resumption)
+	}
 }
 
 func TestWrongGovernanceIsAViolation(t *testing.T) {
