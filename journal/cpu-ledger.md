@@ -62,8 +62,10 @@ About 1% of the commits need a confirmation, which adds 70 ms. The 0.5% that are
 
 ## Memory
 
-The cooldown held one record per dissent for an hour: by calculation, 220 MiB at the 1,000 refusals per second that throttling allows at the peak. It is now limited to 524,288 records
-and forgets the oldest early. Refusing proposals at the limit instead would let one client stop all others.
+The cooldown held one record per dissent for an hour: by calculation, 220 MiB at the 1,000 refusals per second that throttling allows at the peak. The first remedy kept 524,288 records
+and forgot the oldest early. A review rejected that: nine minutes of such a flood gave a refused change new draws. Refusing proposals at the limit would let one client,
+or one flipped lineage, stop all others. So older records shrink to 32 bits, in sorted arrays, and a count can only be too high. By calculation, an hour in which each of
+2,000 proposals/s has a dissent takes 27 MB, and gives 0.16% of new changes one false count of the three that end their attempts.
 
 ## Not built
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"testing"
@@ -242,20 +241,4 @@ func TestFaultyRejectionsDoNotStartCooldown(t *testing.T) {
 	h.queueVote(newSpan(0, 5), h.startVoting("first", "network"), newRejection("/invented"))
 	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), true)
-}
-
-func TestCooldownForgetsItsOldestRecordsAboveItsLimit(t *testing.T) {
-	h := newHarness(t)
-	getChangeID := func(number int) (id signing.Digest) {
-		binary.LittleEndian.PutUint64(id[:], uint64(number))
-		return id
-	}
-	for number := range maxCooldownBytes/len(shortDigest{}) + 1 {
-		h.ledger.cooldown.addDigest(getChangeID(number), h.nowMs)
-	}
-	header, payload := h.buildBlock(20)
-	h.ledger.Execute(header, DecodeBatch(payload))
-	const bucketRecordCount = bucketTargetBytes / len(shortDigest{})
-	requireEqual(t, "count of the last forgotten change", h.ledger.cooldown.getCount(getChangeID(bucketRecordCount-1)), 0)
-	requireEqual(t, "count of the next change", h.ledger.cooldown.getCount(getChangeID(bucketRecordCount)), 1)
 }

@@ -44,9 +44,6 @@ type shortDigest [16]byte
 // bucketsPerWindow bounds by how much a digest outlives its window: one bucket's share of the duration.
 const bucketsPerWindow = 64
 
-// maxCooldownBytes bounds the cooldown at 524,288 records, which is an hour of 145 dissents per second.
-const maxCooldownBytes = 8 << 20
-
 // digestWindow counts the digests that were added within a duration. It holds no pointer per digest.
 type digestWindow struct {
 	durationMs int64
@@ -110,24 +107,19 @@ func (w *digestWindow) prune(nowMs int64) {
 	}
 }
 
-// limitBytes forgets the oldest digests early while the buckets hold more than maxBytes.
-func (w *digestWindow) limitBytes(maxBytes int) {
-	for w.byteCount > maxBytes {
-		w.removeOldestBucket()
-	}
-}
-
-func (w *digestWindow) removeOldestBucket() {
-	for record := range slices.Chunk(w.buckets[0].data, len(shortDigest{})) {
+func (w *digestWindow) removeOldestBucket() *bucket {
+	oldest := w.buckets[0]
+	for record := range slices.Chunk(oldest.data, len(shortDigest{})) {
 		w.shards[record[0]].removeKey(shortDigest(record))
 	}
-	w.byteCount -= len(w.buckets[0].data)
+	w.byteCount -= len(oldest.data)
 	w.buckets = slices.Delete(w.buckets, 0, 1)
+	return oldest
 }
 
-// limitTimes restarts the window of the digests that were added after nowMs.
-func (w *digestWindow) limitTimes(nowMs int64) {
-	for _, b := range w.buckets {
+// limitBucketTimes restarts the window of the records that were added after nowMs.
+func limitBucketTimes(buckets []*bucket, nowMs int64) {
+	for _, b := range buckets {
 		b.openedAtMs, b.usedAtMs = min(b.openedAtMs, nowMs), min(b.usedAtMs, nowMs)
 	}
 }

@@ -103,7 +103,6 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.updateResponsive()
 	l.decidedKeys.prune(l.timeMs)
 	l.cooldown.prune(l.timeMs)
-	l.cooldown.limitBytes(maxCooldownBytes)
 	l.resolutions.prune(l.getMinTimeMs())
 	if l.throttle.isDecayDue(l.steadyMs) {
 		l.authenticateOlderThan(0)

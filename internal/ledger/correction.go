@@ -84,8 +84,7 @@ func (l *Ledger) correctTime(targetMs int64) {
 	for index := range l.validators {
 		l.validators[index].orderedAtMs -= distanceMs
 	}
-	l.decidedKeys.limitTimes(targetMs)
-	l.cooldown.limitTimes(targetMs)
+	limitBucketTimes(slices.Concat(l.decidedKeys.buckets, l.cooldown.exact.buckets, l.cooldown.summaries), targetMs)
 }
 
 func (l *Ledger) closeExpiryRange() {

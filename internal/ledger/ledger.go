@@ -49,7 +49,7 @@ type Ledger struct {
 	domains []*domain
 
 	decidedKeys digestWindow
-	cooldown    digestWindow
+	cooldown    cooldown
 	archive     archiveState
 	positions   positionTable
 
@@ -116,7 +116,7 @@ func New(log *genesis.Log) *Ledger {
 		frontier:          rangeFactory.NewEmptyRange(0),
 		clocks:            clocks{validators: make([]validatorClock, len(log.Validators))},
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
-		cooldown:          newDigestWindow(log.Parameters.GetCooldownMs()),
+		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
 		positions:         newPositionTable(),
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},

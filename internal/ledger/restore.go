@@ -134,7 +134,8 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 }
 
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
-	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) + len(state.GetResolutionBuckets())
+	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
+		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -143,9 +144,10 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		restoreBucket func(bucket) error
 	}{
 		{state.GetKeyBuckets(), l.decidedKeys.restoreBucket},
-		{state.GetCooldownBuckets(), l.cooldown.restoreBucket},
+		{state.GetCooldownBuckets(), l.cooldown.exact.restoreBucket},
 		{state.GetPositionBuckets(), l.positions.restoreBucket},
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
+		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs = message.GetOpenedAtMs(), message.GetUsedAtMs()

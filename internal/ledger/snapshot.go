@@ -65,7 +65,7 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	for _, b := range l.decidedKeys.buckets {
 		addBucket(&state.KeyBuckets, b)
 	}
-	for _, b := range l.cooldown.buckets {
+	for _, b := range l.cooldown.exact.buckets {
 		addBucket(&state.CooldownBuckets, b)
 	}
 	for _, b := range l.positions.buckets {
@@ -73,6 +73,9 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	}
 	for _, b := range l.resolutions.buckets {
 		addBucket(&state.ResolutionBuckets, b)
+	}
+	for _, b := range l.cooldown.summaries {
+		addBucket(&state.CooldownSummaries, b)
 	}
 
 	index := &pb.SnapshotIndex{Version: signing.FormatVersion, LogId: l.log.ID[:]}

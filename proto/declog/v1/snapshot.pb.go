@@ -109,7 +109,9 @@ type SnapshotState struct {
 	PositionBuckets   []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
 	Suspensions       []*SuspensionRecord      `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	ResolutionBuckets []*SnapshotBucket        `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
-	Archive           *ArchiveState            `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Each has the sorted first 4 bytes of change digests that have left cooldown_buckets early.
+	CooldownSummaries []*SnapshotBucket `protobuf:"bytes,15,rep,name=cooldown_summaries,json=cooldownSummaries,proto3" json:"cooldown_summaries,omitempty"`
+	Archive           *ArchiveState     `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Set while a membership change waits for the pending proposals.
 	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// Set if the block is the last of its epoch: the first configuration of the next.
@@ -242,6 +244,13 @@ func (x *SnapshotState) GetSuspensions() []*SuspensionRecord {
 func (x *SnapshotState) GetResolutionBuckets() []*SnapshotBucket {
 	if x != nil {
 		return x.ResolutionBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetCooldownSummaries() []*SnapshotBucket {
+	if x != nil {
+		return x.CooldownSummaries
 	}
 	return nil
 }
@@ -982,7 +991,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x96\t\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe0\t\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1000,7 +1009,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fcooldownBuckets\x12D\n" +
 	"\x10position_buckets\x18\v \x03(\v2\x19.declog.v1.SnapshotBucketR\x0fpositionBuckets\x12=\n" +
 	"\vsuspensions\x18\r \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12H\n" +
-	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x121\n" +
+	"\x12resolution_buckets\x18\x0e \x03(\v2\x19.declog.v1.SnapshotBucketR\x11resolutionBuckets\x12H\n" +
+	"\x12cooldown_summaries\x18\x0f \x03(\v2\x19.declog.v1.SnapshotBucketR\x11cooldownSummaries\x121\n" +
 	"\aarchive\x18\x14 \x01(\v2\x17.declog.v1.ArchiveStateR\aarchive\x12.\n" +
 	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
 	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
@@ -1115,27 +1125,28 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 5: declog.v1.SnapshotState.position_buckets:type_name -> declog.v1.SnapshotBucket
 	11, // 6: declog.v1.SnapshotState.suspensions:type_name -> declog.v1.SuspensionRecord
 	7,  // 7: declog.v1.SnapshotState.resolution_buckets:type_name -> declog.v1.SnapshotBucket
-	12, // 8: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
-	4,  // 9: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
-	13, // 10: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	14, // 11: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	15, // 12: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
-	2,  // 13: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	8,  // 14: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	3,  // 15: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	16, // 16: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 17: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	17, // 18: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	18, // 19: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	19, // 20: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 21: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	18, // 22: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	20, // 23: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 8: declog.v1.SnapshotState.cooldown_summaries:type_name -> declog.v1.SnapshotBucket
+	12, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
+	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
+	13, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
+	14, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	15, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	2,  // 14: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	8,  // 15: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	3,  // 16: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	16, // 17: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 18: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	17, // 19: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	18, // 20: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	19, // 21: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 22: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	18, // 23: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	20, // 24: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
