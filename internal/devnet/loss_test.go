@@ -1,0 +1,91 @@
+package devnet
+
+import (
+	"context"
+	"math"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+)
+
+// TestHistorySurvivesTheLossOfDisksAndObjectStores destroys t validators and lets them rebuild. It then keeps only
+// those and one other, so that each bundle needs every rebuilt shard.
+func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
+	t.Parallel()
+	const validatorCount, lostCount, entryCount = 7, 2, 60
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	errorFree, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
+	require.NoError(t, err)
+	errorFree.Archive.SegmentBytes = 64 << 10
+	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: validatorCount, Scenario: errorFree})
+	require.NoError(t, err)
+	generator, err := d.NewGenerator()
+	require.NoError(t, err)
+	cluster, err := Start(ctx, d, executable)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+
+	var load errgroup.Group
+	load.SetLimit(4)
+	for number := range uint64(entryCount) {
+		load.Go(func() error {
+			generated, err := generator.Generate(number, workload.Options{})
+			if err == nil {
+				_, err = cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle})
+			}
+			return err
+		})
+	}
+	require.NoError(t, load.Wait())
+	waitUntilComplete := func(validator int) {
+		for {
+			status, err := cluster.Client.GetStatus(ctx, validator)
+			if status.GetHistoryComplete() && status.GetLogSize() == entryCount && status.GetArchive().GetSealedLogSize() > entryCount/2 {
+				return
+			}
+			if !clock.Sleep(ctx, statusPollInterval) {
+				t.Fatalf("validator %d has the status {%v} and the error %v, expected a complete history of which half is sealed", validator, status, err)
+			}
+		}
+	}
+	// The object store is in the data directory.
+	destroyValidator := func(validator int) {
+		require.NoError(t, cluster.Kill(validator))
+		require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(validator)))
+	}
+
+	for validator := range validatorCount {
+		waitUntilComplete(validator)
+	}
+	for validator := range lostCount {
+		destroyValidator(validator)
+	}
+	for validator := range lostCount {
+		require.NoError(t, cluster.Restart(validator))
+	}
+	for validator := range lostCount {
+		waitUntilComplete(validator)
+	}
+	for validator := lostCount + 1; validator < validatorCount; validator++ {
+		destroyValidator(validator)
+	}
+
+	progress := &audit.Progress{}
+	sweep := audit.Sweep{Source: cluster.Client, EndIndex: math.MaxUint64, Parallelism: 8, Timeout: time.Minute, Observe: func(*audit.Progress) error { return nil }}
+	require.NoError(t, sweep.Run(ctx, progress))
+	if progress.Outcomes["committed"] != entryCount {
+		t.Errorf("the audit gave %+v, expected %d verified commits", progress, entryCount)
+	}
+}
