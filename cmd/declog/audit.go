@@ -47,7 +47,7 @@ justification verify from genesis. Exit 0 only if all do. With --state, a second
 	}
 	a.cluster.addFlags(command, defaultDecisionTimeout)
 	flags := command.Flags()
-	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX`")
+	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
 	flags.Uint64Var(&a.lastIndex, "to", 0, "last `INDEX` (default: the end of the log)")
 	flags.IntVar(&a.parallelism, "parallel", 8, "`NUMBER` of certificates in flight")
 	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
@@ -70,6 +70,9 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return err
 	}
 	defer cluster.Close()
+	if !command.Flags().Changed("from") {
+		a.firstIndex = a.skipPrunedEntries(command.Context(), cluster, 0)
+	}
 	progress, err := a.loadProgress(cluster.GetLog().ID.String(), command.Flags().Changed("from"))
 	if err != nil {
 		return err

@@ -42,6 +42,7 @@ func newListEscalationsCommand(app *application) *cobra.Command {
 				return err
 			}
 			defer cluster.Close()
+			reader.selectFirstIndex(command, app, cluster)
 			collector := audit.EscalationCollector{Filter: filter}
 			err = reader.readEntries(command.Context(), cluster, func(decision *verify.Decision) error {
 				collector.AddEntry(decision)
@@ -60,7 +61,7 @@ func newListEscalationsCommand(app *application) *cobra.Command {
 	}
 	reader.cluster.addFlags(command, defaultReadTimeout)
 	flags := command.Flags()
-	flags.Uint64Var(&reader.firstIndex, "from", 0, "start at index `N`")
+	flags.Uint64Var(&reader.firstIndex, "from", 0, "start at index `N` (default: the first retained entry)")
 	flags.Uint16Var(&limit, "limit", 0, "list only the latest `N`; 0 means no limit")
 	flags.StringVar(&filter.State, "state", audit.StateOpen, "`STATE`: open, approved, denied or all")
 	flags.StringVar(&filter.Reason, "reason", "", "only this `REASON`, such as lineage_dissent or uncalibrated")

@@ -117,6 +117,11 @@ func (app *application) submitDraft(ctx context.Context, cluster *client.Client,
 	if err := checkMembershipChange(ctx, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
 		return err
 	}
+	for _, operation := range draft.Signed.GetAction().GetChange().GetOperations() {
+		if hold := operation.GetPlaceHold(); hold != nil && app.skipPrunedEntries(ctx, cluster, hold.GetFirstIndex()) > hold.GetFirstIndex() {
+			fmt.Fprintf(app.stderr, "Legal hold %q keeps only the remaining entries.\n", hold.GetName())
+		}
+	}
 	decision, err := cluster.SubmitAction(ctx, draft.Signed)
 	if err != nil && ctx.Err() != nil {
 		return &exitError{code: exitNoDecision, err: fmt.Errorf("no entry in time; the action %s may still take effect: %w", signing.HashAction(draft.Signed.GetAction()), err)}

@@ -36,6 +36,7 @@ The timeout applies to each entry, and not at all with --follow.`,
 				return err
 			}
 			defer cluster.Close()
+			reader.selectFirstIndex(command, app, cluster)
 			output := bufio.NewWriter(app.stdout)
 			return errors.Join(reader.printEntries(command.Context(), cluster, output, app.jsonOutput), output.Flush())
 		},
@@ -47,8 +48,15 @@ The timeout applies to each entry, and not at all with --follow.`,
 
 func (l *logCommand) addFlags(command *cobra.Command) {
 	l.cluster.addFlags(command, defaultReadTimeout)
-	command.Flags().Uint64Var(&l.firstIndex, "from", 0, "start at index `N`")
+	command.Flags().Uint64Var(&l.firstIndex, "from", 0, "start at index `N` (default: the first retained entry)")
 	command.Flags().Uint64Var(&l.count, "count", 0, "stop after `N` entries; 0 means no limit")
+}
+
+// selectFirstIndex starts at the first retained entry unless --from is given.
+func (l *logCommand) selectFirstIndex(command *cobra.Command, app *application, cluster *client.Client) {
+	if !command.Flags().Changed("from") {
+		l.firstIndex = app.skipPrunedEntries(command.Context(), cluster, 0)
+	}
 }
 
 func (l *logCommand) printEntries(ctx context.Context, cluster *client.Client, output *bufio.Writer, asJSON bool) error {

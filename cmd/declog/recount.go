@@ -30,6 +30,7 @@ had signed nothing. List the entries that do not pass, then the totals. The time
 				return err
 			}
 			defer cluster.Close()
+			reader.selectFirstIndex(command, app, cluster)
 			log, err := reader.cluster.fetchConfiguration(command.Context(), cluster)
 			if err != nil {
 				return err
