@@ -120,6 +120,7 @@ func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	if c == nil {
 		return
 	}
+	message = c.omitEarlyPayload(message)
 	if f := (frame{message: message, size: proto.Size(message)}); t.checkFrameSize(lane, f) {
 		c.send(f, t.config.Loop.GetElapsed())
 	}
@@ -134,7 +135,13 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	}
 	now := t.config.Loop.GetElapsed()
 	for peer := range t.connections {
-		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
+		c := t.connections[peer][lane].Load()
+		if c == nil || t.config.Peers[peer].HasDeparted {
+			continue
+		}
+		if shortened := c.omitEarlyPayload(message); shortened != message {
+			c.send(frame{message: shortened, size: proto.Size(shortened)}, now)
+		} else {
 			c.send(f, now)
 		}
 	}
