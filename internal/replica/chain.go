@@ -15,9 +15,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// minSlowBlockBytes is the payload size from which a block takes about 5 ms to execute.
-const minSlowBlockBytes = 48 << 10
-
 // maxDecodedBlocks bounds the unfinalized blocks that are kept in decoded form.
 const maxDecodedBlocks = 16
 
@@ -31,8 +28,6 @@ type chain struct {
 	undecoded []storedBlock
 	// speculated is set while the ledger has executed a block that is certified but not finalized.
 	speculated *execution
-	// earlyPayload, if not nil, was broadcast and belongs in this leader's next block.
-	earlyPayload []byte
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
 	// certificate is the latest certified checkpoint that the ledger has reached.
@@ -129,30 +124,15 @@ func (c *chain) hasUnfinalizedContent() bool { return c.contentHeight > c.getFin
 
 // HasWork includes content in the last finalized block, because followers learn of its finality from the next proposal.
 func (c *chain) HasWork() bool {
-	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.earlyPayload != nil || c.contentHeight >= c.getFinalizedHeight()
+	return c.ledger.IsEpochEnding() || c.pool.hasContent() || c.contentHeight >= c.getFinalizedHeight()
 }
 
 func (c *chain) BuildPayload() []byte {
-	earlyPayload := c.earlyPayload
-	c.earlyPayload = nil
-	switch {
-	case c.hasEpochEnded():
+	if c.hasEpochEnded() {
 		return ballot.EncodePayload(nil)
-	case earlyPayload != nil:
-		return earlyPayload
 	}
 	c.pool.dropUseless(&c.quotas, c.ledger)
 	return ballot.EncodePayload(c.pool.takeBallots(&c.quotas))
-}
-
-// sendPayloadEarly lets the leader's next payload travel while it executes the parent, whose checkpoint the header needs.
-// The ballots that arrive meanwhile then miss the block, which pays only if the execution is long.
-func (c *chain) sendPayloadEarly(parent *pb.Block) {
-	isOwnBlock := c.leader == c.config.Self && parent.GetHeader().GetTerm() == c.core.GetStatus().Term
-	if isOwnBlock && len(parent.GetPayload()) >= minSlowBlockBytes && c.earlyPayload == nil && c.pool.hasContent() {
-		c.earlyPayload = c.BuildPayload()
-		c.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_EarlyPayload{EarlyPayload: c.earlyPayload}})
-	}
 }
 
 // executeBlock changes only the ledger. Finalize applies the effects.
@@ -222,7 +202,7 @@ func (c *chain) Certify(certificate *pb.QuorumCertificate) {
 }
 
 func (c *chain) EnterTerm(term uint64, leader int) {
-	c.leader, c.undecoded, c.earlyPayload = leader, nil, nil
+	c.leader, c.undecoded = leader, nil
 	c.pool.resetOverdue()
 	c.quotas.enterTerm(term)
 	c.watcher.enterTerm()

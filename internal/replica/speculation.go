@@ -30,7 +30,6 @@ type execution struct {
 }
 
 func (c *chain) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
-	c.sendPayloadEarly(block)
 	c.speculated = c.executeBlock(id, block)
 	c.voter.answerRequests(c.speculated.result)
 	return c.speculated.result.Checkpoint

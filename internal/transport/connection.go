@@ -50,9 +50,6 @@ type connection struct {
 	queued    chan struct{}
 	idleTicks atomic.Int32
 
-	// sentPayload belongs to the loop, and receivedPayload to the reading goroutine.
-	sentPayload, receivedPayload []byte
-
 	unhandledBytes atomic.Int64
 	handled        chan struct{}
 }
@@ -90,9 +87,6 @@ func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
 		message, size, err := reader.readMessage()
 		if err != nil {
 			return err
-		}
-		if message = c.restoreEarlyPayload(message); message == nil {
-			continue
 		}
 		cost := int64(size + frameOverheadBytes)
 		c.unhandledBytes.Add(cost)

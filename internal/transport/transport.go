@@ -120,7 +120,6 @@ func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	if c == nil {
 		return
 	}
-	message = c.omitEarlyPayload(message)
 	if f := (frame{message: message, size: proto.Size(message)}); t.checkFrameSize(lane, f) {
 		c.send(f, t.config.Loop.GetElapsed())
 	}
@@ -135,13 +134,7 @@ func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	}
 	now := t.config.Loop.GetElapsed()
 	for peer := range t.connections {
-		c := t.connections[peer][lane].Load()
-		if c == nil || t.config.Peers[peer].HasDeparted {
-			continue
-		}
-		if shortened := c.omitEarlyPayload(message); shortened != message {
-			c.send(frame{message: shortened, size: proto.Size(shortened)}, now)
-		} else {
+		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
 			c.send(f, now)
 		}
 	}

@@ -33,8 +33,6 @@ type PeerMessage struct {
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
-	//	*PeerMessage_EarlyPayload
-	//	*PeerMessage_ProposalWithoutPayload
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -140,24 +138,6 @@ func (x *PeerMessage) GetArchive() *ArchiveMessage {
 	return nil
 }
 
-func (x *PeerMessage) GetEarlyPayload() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_EarlyPayload); ok {
-			return x.EarlyPayload
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetProposalWithoutPayload() *BlockProposal {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_ProposalWithoutPayload); ok {
-			return x.ProposalWithoutPayload
-		}
-	}
-	return nil
-}
-
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -192,16 +172,6 @@ type PeerMessage_Archive struct {
 	Archive *ArchiveMessage `protobuf:"bytes,10,opt,name=archive,proto3,oneof"`
 }
 
-type PeerMessage_EarlyPayload struct {
-	// The payload of the sender's next proposal. The transport keeps it, and does not deliver it.
-	EarlyPayload []byte `protobuf:"bytes,11,opt,name=early_payload,json=earlyPayload,proto3,oneof"`
-}
-
-type PeerMessage_ProposalWithoutPayload struct {
-	// A proposal whose payload is the connection's latest early_payload. The transport delivers it complete.
-	ProposalWithoutPayload *BlockProposal `protobuf:"bytes,12,opt,name=proposal_without_payload,json=proposalWithoutPayload,proto3,oneof"`
-}
-
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -215,10 +185,6 @@ func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_Archive) isPeerMessage_Body() {}
-
-func (*PeerMessage_EarlyPayload) isPeerMessage_Body() {}
-
-func (*PeerMessage_ProposalWithoutPayload) isPeerMessage_Body() {}
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
@@ -637,7 +603,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xb2\x04\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xb5\x03\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -646,9 +612,7 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
-	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12%\n" +
-	"\rearly_payload\x18\v \x01(\fH\x00R\fearlyPayload\x12T\n" +
-	"\x18proposal_without_payload\x18\f \x01(\v2\x18.declog.v1.BlockProposalH\x00R\x16proposalWithoutPayloadB\x06\n" +
+	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchiveB\x06\n" +
 	"\x04body\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
@@ -712,8 +676,7 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
 	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
 	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
-	(*BlockProposal)(nil),        // 11: declog.v1.BlockProposal
-	(*Block)(nil),                // 12: declog.v1.Block
+	(*Block)(nil),                // 11: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -723,17 +686,16 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	1,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
 	5,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
 	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	11, // 7: declog.v1.PeerMessage.proposal_without_payload:type_name -> declog.v1.BlockProposal
-	2,  // 8: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 9: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 10: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 11: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	12, // 12: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 7: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 8: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 9: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 10: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	11, // 11: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -753,8 +715,6 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
-		(*PeerMessage_EarlyPayload)(nil),
-		(*PeerMessage_ProposalWithoutPayload)(nil),
 	}
 	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
