@@ -97,3 +97,38 @@ Reading the new code and running its seeds found three defects.
 | A step of more than `t` clocks by three years, as from one bad time source, deleted the archive at the next seal | Retention must also pass by the steady clock |
 | A quorum of retired keys could pass the gate with a fresh commit under a small checkpoint, even at a verifier that knew the later epoch | Only the latest known committee's checkpoint authorizes, and `gate --trusted-receipt` supplies that epoch |
 | A replica that had lost both snapshots reported sealed evidence as not found while it replayed its log (1 of 1,000 archive seeds) | The retrieval waits for the catalog |
+
+## Third run: governance, epochs and the archive in one record
+
+The checker refused logs with governance entries, so no run had covered a profile change, a membership change or scaled weights. A third model, which wrote none of
+the product, listed the promises of the brief and the docs, and extended the checker from 10 requirements to 16.
+
+**The checker replays the operations.** It could have trusted the configuration in each entry, or recomputed its digest. Trusting it would miss a ledger that installs something
+else. The digest needs the header and both record trees, a second copy of the format that shows nothing more, because operators sign the operations too.
+The effective weights use a fixed-point iteration where the product uses a binary search; they agree on 300 random committees.
+
+**The recorder makes the changes itself.** With `declog member simulate` beside it, the profiles would be measured again during the load, and the threshold could move under
+harmful cases that were built to stay one vote below it. A replacement with the same judge keeps the histograms, and the profile change only removes or restores panels.
+So these runs do not cover a change of the threshold, of the committee's size or of a quarantine; the simulator and the checker's own tests do.
+
+**Some faults excuse nothing.** A flipped lineage, a profile change, a suspension, a revocation and a handover are recorded as tolerated. Otherwise a handover of 155 s would have
+excused every gap in it.
+
+| Finding | Found by | Result |
+|---|---|---|
+| A retry 93 s after an escalation, with an idempotency window of 20 s, got a second entry. The client searched the archive only for proposals that could have committed, and operators could have approved both | The first local run: 16 validators, seed 1 | Fixed: the search covers every outcome |
+| A hot window of four times the idempotency window's data stopped admission for 20 s after all validators were killed | The same run | The window must also hold four evidence timeouts and two partitions. Later runs used 80 to 96 MiB instead of 48; nothing else was changed |
+| 84 of 100,000 seeds and 3 of 21,163 membership seeds ended with an incomplete history | The rehearsal on 64 VMs, at `95af80d`. Others had just found the cause: the read cache kept a removed slot file open | Fixed; those 87 seeds pass |
+| The report counted no cold retrieval | It required every validator to have evicted the entry, and one with a new disk had evicted nothing | It now counts by the validator that was asked |
+| One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked, more than 21 s after the flip; the record was not kept | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
+
+The rehearsal violated no promise in 834,180 entries. Its slowest first commit after a heal took 1.9 s, and the largest validator had 612 MiB.
+
+### Review of edited checks
+
+| Edit | Verdict |
+|---|---|
+| Archive seeds wait for a window that is not full | **Weaker.** Every seed made its Byzantine validator honest and could start the 10 s late. Without the edit, 1 of 120 seeds fails: its leader fills the tiny window with forged ballots. The exception now applies only after such a behavior, and the other behaviors stay on |
+| Shard durability ignores a rival attempt with a wrong size | As strict: the acknowledged shard must still be durable and valid for an attempt at that position |
+| Membership seeds correct a wrong clock | The old script exceeded the fault budget. The edit was **broader than needed**: it also corrected the clock before the final checks, and gave departed validators 2 s more. It now does so only before another change |
+| The final evidence check waits for the latest epoch | As strict: no wait can restore evidence with fewer than `t+1` shards, and a node that never arrives fails. But beside it, two checks accepted "pruned" for any entry of an archive seed. They now require the retention period to have passed |
