@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/consensus"
@@ -90,6 +91,16 @@ func (r *recorder) HandleDisconnect(int) {}
 
 const validatorCount = 4
 
+func newAuthenticAttempt(t *testing.T, fixture *genesistest.Fixture) *pb.Attempt {
+	proposal := &pb.Proposal{
+		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", ManifestDigest: make([]byte, 32),
+		Change: &pb.Change{Action: "firewall.add_rule", Resource: "network", Content: "{}"},
+	}
+	change, err := genesis.ValidateProposal(proposal)
+	require.NoError(t, err)
+	return &pb.Attempt{SignedProposal: fixture.SignProposal(proposal, 1), PolicyDigest: fixture.Log.MatchDomain(change).GetPolicyDigest()}
+}
+
 // recordEffects plays a short exchange with one message of each kind, in which the validator leads.
 func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Behavior) []string {
 	log, self := fixture.Log, fixture.Log.Leaders[0]
@@ -110,6 +121,7 @@ func recordEffects(t *testing.T, fixture *genesistest.Fixture, behaviors ...Beha
 	a.Send(peer, runloop.LaneOrdering, buildProgressReport(0))
 	a.Send(peer, runloop.LaneBulk, wrapPushes(&pb.Push{Attempt: signing.Marshal(attempt)}))
 	a.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: &pb.SyncResponse{SnapshotParts: [][]byte{{1}}}}})
+	a.HandleMessage(peer, wrapPushes(&pb.Push{Attempt: signing.Marshal(newAuthenticAttempt(t, fixture)), Packed: []byte{1}}))
 	a.HandleMessage(peer, wrapBallot(signed))
 	a.HandleMessage(peer, wrapEvidence(&pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{PullRequest: &pb.PullRequest{}}}))
 	r.RunAfter(5*floodInterval, func() { a.SetBehaviors(nil) })

@@ -46,6 +46,8 @@ const (
 	InconsistentShards Behavior = "inconsistent-shards"
 	// DroppedEvidence orders its clients' proposals and sends nobody their evidence.
 	DroppedEvidence Behavior = "dropped-evidence"
+	// ForgedAttempts orders altered copies of the proposals that it sees, with their evidence.
+	ForgedAttempts Behavior = "forged-attempts"
 	// FalseHeights claims a chain that is far ahead.
 	FalseHeights Behavior = "false-heights"
 	// CorruptTransfer corrupts the blocks, snapshots, entries, shards and bundles that peers request.
@@ -84,6 +86,7 @@ var catalog = []struct {
 	{FalseConfirmations, newFalseConfirmations},
 	{BadSignatures, newBadSignatures},
 	{WithheldShards, newWithheldShards},
+	{ForgedAttempts, newForgedAttempts},
 	{InconsistentShards, newInconsistentShards},
 	{DroppedEvidence, newDroppedEvidence},
 	{FalseHeights, newFalseHeights},

@@ -111,6 +111,11 @@ var mutants = []mutant{
 		"./internal/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "bundle check shard",
 	},
 	{
+		"an attempt needs more than f checks",
+		[]patch{{"internal/ledger/statements.go", "attempt.CheckedBy.Count() > l.log.ByzantineCount", "attempt.CheckedBy.Count() >= l.log.ByzantineCount"}},
+		simPackage, "TestForgedAttemptsGetNoEntry", "invalid entry",
+	},
+	{
 		"a forged attempt reserves no key",
 		[]patch{{"internal/ledger/authentication.go", "CheckedBy.Count() > l.log.ByzantineCount", "CheckedBy.Count() >= 0"}},
 		"./internal/ledger", "TestForgedAttemptReservesNoKey", "undecided proposal with other content",

@@ -33,7 +33,7 @@ func TestHarmfulLeaderIsReplaced(t *testing.T) {
 }
 
 func TestByzantineFollowerCannotReplaceAnHonestLeader(t *testing.T) {
-	for _, behavior := range slices.Concat(floods, []adversary.Behavior{adversary.BadSignatures, adversary.FalseHeights, adversary.InconsistentShards}) {
+	for _, behavior := range slices.Concat(floods, []adversary.Behavior{adversary.BadSignatures, adversary.FalseHeights, adversary.InconsistentShards, adversary.ForgedAttempts}) {
 		t.Run(string(behavior), func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
@@ -144,5 +144,19 @@ func TestCatchUpDespiteLyingSources(t *testing.T) {
 		s.nodes[10].eraseDisk()
 		s.nodes[10].start()
 		s.nodes[10].runUntilRepaired()
+	})
+}
+
+// TestForgedAttemptsGetNoEntry lets f validators, one of them the leader, forge attempts and check all of them.
+// The checker fails on an entry that does not verify or that no client asked for, and on a key conflict.
+func TestForgedAttemptsGetNoEntry(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		for offset := range uint64(s.log.ByzantineCount) {
+			s.getLeader(s.getTerm()+offset).setBehaviors(adversary.ForgedAttempts, adversary.FalseConfirmations)
+		}
+		s.startLoad(20, 2*time.Second)
+		s.runFor(2 * time.Second)
+		s.runUntilAnswered()
 	})
 }
