@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -167,22 +168,30 @@ func (c *fileCache) openFile(id fileID) (vfs.File, error) {
 		return nil, err
 	}
 	if len(c.order) == maxOpenFiles {
-		c.evictOldest()
+		c.evictFile(0)
 	}
 	c.files[id], c.order = file, append(c.order, id)
 	return file, nil
 }
 
-func (c *fileCache) evictOldest() {
-	_ = c.files[c.order[0]].Close() // The file is read-only.
-	delete(c.files, c.order[0])
-	c.order = c.order[1:]
+func (c *fileCache) evictFile(position int) {
+	_ = c.files[c.order[position]].Close() // The file is read-only.
+	delete(c.files, c.order[position])
+	c.order = slices.Delete(c.order, position, position+1)
+}
+
+func (c *fileCache) closeFile(id fileID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if position := slices.Index(c.order, id); position >= 0 {
+		c.evictFile(position)
+	}
 }
 
 func (c *fileCache) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.order) > 0 {
-		c.evictOldest()
+		c.evictFile(0)
 	}
 }

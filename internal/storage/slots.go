@@ -106,7 +106,8 @@ func (s *Store) readSlot(id tableID, number uint64) ([]byte, error) {
 	slots, err := s.readSlots(id, number, number+1)
 	if err != nil || slots.getValue(number) == nil {
 		// The cached descriptor may be that of a lost file, which a later write has created anew.
-		s.tables[id].files.close()
+		table := &s.tables[id]
+		table.files.closeFile(fileID{table.directory.path, number / slotsPerFile})
 		slots, err = s.readSlots(id, number, number+1)
 	}
 	if err != nil {
