@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
+	"sort"
 	"sync/atomic"
 	"syscall"
 
@@ -16,9 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// ingestedFileName is the table that is being written. The next write replaces one that a crash has left.
-const ingestedFileName = "ingested" + temporarySuffix
 
 type pebbleIndex struct {
 	directory     directory
@@ -71,6 +71,10 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 	// With large tables, the default hot window needs fewer than MaxOpenFiles.
 	options.TargetFileSizes[0], options.TargetFileSizes[1] = 32<<20, 32<<20
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	// No table spans two partitions. With DisableTableStats, Pebble never frees the metadata of a table that Excise has cut.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, findPartitionEnd(startKey), nil
+	}
 	options.EnsureDefaults()
 	p.writerOptions = options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat())
 	if p.db, err = pebble.Open(p.directory.path, options); err != nil {
@@ -104,9 +108,27 @@ func (p *pebbleIndex) findValue(key indexKey) (indexValue, bool, error) {
 	return value, true, closer.Close()
 }
 
-// writeValues ingests one table, which is cheaper than inserting the keys into a memtable and flushing that.
+// writeValues ingests one table per partition, which is cheaper than inserting the keys into a memtable and flushing that.
 func (p *pebbleIndex) writeValues(pairs []indexPair) error {
-	path := p.directory.getPath(ingestedFileName)
+	var paths []string
+	for len(pairs) > 0 {
+		end := findPartitionEnd(pairs[0].key[:])
+		count := sort.Search(len(pairs), func(i int) bool { return bytes.Compare(pairs[i].key[:], end) >= 0 })
+		// The next write replaces a file that a crash has left.
+		path := p.directory.getPath(fmt.Sprint("ingested-", len(paths), temporarySuffix))
+		if err := p.writeTable(path, pairs[:count]); err != nil {
+			return err
+		}
+		paths, pairs = append(paths, path), pairs[count:]
+	}
+	err := p.db.Ingest(context.Background(), paths) // It syncs the directory and the MANIFEST.
+	if pebble.IsCorruptionError(err) {
+		return p.recordCorruption(err)
+	}
+	return errors.Join(p.getFailure(), err)
+}
+
+func (p *pebbleIndex) writeTable(path string, pairs []indexPair) error {
 	file, err := p.guard.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -115,14 +137,13 @@ func (p *pebbleIndex) writeValues(pairs []indexPair) error {
 	for i := 0; i < len(pairs) && err == nil; i++ {
 		err = writer.Merge(pairs[i].key[:], pairs[i].value[:])
 	}
-	// Close syncs the file, and Ingest the directory and the MANIFEST.
-	if err = errors.Join(err, writer.Close()); err == nil {
-		err = p.db.Ingest(context.Background(), []string{path})
-	}
-	if pebble.IsCorruptionError(err) {
-		return p.recordCorruption(err)
-	}
-	return errors.Join(p.getFailure(), err)
+	return errors.Join(err, writer.Close()) // Close syncs the file.
+}
+
+// findPartitionEnd returns the first key of the partition after that of key.
+func findPartitionEnd(key []byte) []byte {
+	end := makePartitionKey(binary.BigEndian.Uint32(key)+1, indexKey{})
+	return end[:]
 }
 
 // removeBelow drops whole tables, and so frees their space without a compaction.

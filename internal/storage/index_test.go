@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"testing"
@@ -51,4 +52,22 @@ func TestSortPairsKeepsTheSmallestValueOfEachKey(t *testing.T) {
 			t.Errorf("sortPairs(%v) = %v", pairs, sorted)
 		}
 	}
+}
+
+func TestNoPebbleTableSpansTwoPartitions(t *testing.T) {
+	index := require.Value(OpenPebbleIndex(vfs.NewMem(), testDirectory, slog.New(slog.DiscardHandler))).(*pebbleIndex)
+	defer index.close()
+	checkTables := func() {
+		for _, table := range slices.Concat(require.Value(index.db.SSTables())...) {
+			if bytes.Compare(table.Largest.UserKey, findPartitionEnd(table.Smallest.UserKey)) >= 0 {
+				t.Errorf("a table has the keys from %x to %x", table.Smallest.UserKey, table.Largest.UserKey)
+			}
+		}
+	}
+	for range 3 {
+		require.NoError(t, index.writeValues([]indexPair{{key: makePartitionKey(0, indexKey{})}, {key: makePartitionKey(1, indexKey{})}}))
+	}
+	checkTables()
+	require.NoError(t, index.db.Compact(t.Context(), []byte{0}, []byte{1}, false))
+	checkTables()
 }
