@@ -153,7 +153,7 @@ func (g *blockGenerator) buildDraft() *draftBlock {
 	var ids []signing.Digest
 	bodies := make([]*pb.Ballot, g.validatorCount)
 	for validator := range bodies {
-		body := &pb.Ballot{Validator: uint32(validator), Sequence: g.height, TimestampMs: draft.timeMs}
+		body := &pb.Ballot{Validator: uint32(validator), Sequence: g.height, TimestampMs: draft.timeMs, ClockBehind: g.height == g.correctionHeight}
 		for len(ids) < g.attemptsPerBlock*(validator+1)/g.validatorCount {
 			attempt, shards := g.makeAttempt(firstIndex+uint64(len(ids)), draft.timeMs)
 			body.Attempts, draft.shards, ids = append(body.Attempts, attempt), append(draft.shards, shards), append(ids, signing.HashAttempt(attempt))
