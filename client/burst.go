@@ -13,6 +13,10 @@ const (
 	maxBurstTime = 10 * time.Millisecond
 	// maxBurstBytes bounds the expected packed size of a burst. The ingress sends about 30 times as much, which delays its ballots.
 	maxBurstBytes = 224 << 10
+	// The three limits grow in proportion to a mean latency above baseBurstLatency, up to maxBurstScale:
+	// a cluster that is short of CPU time gains more from larger batches than their delay costs.
+	baseBurstLatency = 150 * time.Millisecond
+	maxBurstScale    = 2
 	// minBurstConcurrency is the number of submissions in progress below which batching gains nothing.
 	minBurstConcurrency = 32
 )
@@ -32,7 +36,9 @@ func (p *pool) joinBurst(bundleBytes uint64, isEligible func(*endpoint) bool) *e
 	defer p.mutex.Unlock()
 	current := &p.burst
 	packedBytes := float64(current.bundleBytes+bundleBytes) * (1 - p.packingSaving)
-	hasRoom := current.size < maxBurstSize && packedBytes <= maxBurstBytes && now.Sub(current.startedAt) < maxBurstTime
+	scale := min(max(p.meanLatency/float64(baseBurstLatency), 1), maxBurstScale)
+	hasRoom := float64(current.size) < scale*maxBurstSize && packedBytes <= scale*maxBurstBytes &&
+		float64(now.Sub(current.startedAt)) < scale*float64(maxBurstTime)
 	if !isBusy || !hasRoom || !current.ingress.avoidUntil.IsZero() || !isEligible(current.ingress) {
 		return nil
 	}

@@ -18,13 +18,15 @@ func TestBurstEndsAtItsLimits(t *testing.T) {
 		age          time.Duration
 		isEligible   bool
 		expectedSize int
+		latency      time.Duration
 	}{
-		"count":      {1, -time.Hour, true, maxBurstSize},
-		"bytes":      {maxBurstBytes / 3, -time.Hour, true, 3},
-		"time":       {1, maxBurstTime, true, 1},
-		"ineligible": {1, -time.Hour, false, 1},
+		"count":        {1, -time.Hour, true, maxBurstSize, baseBurstLatency},
+		"slow cluster": {1, -time.Hour, true, maxBurstScale * maxBurstSize, time.Minute},
+		"bytes":        {maxBurstBytes / 3, -time.Hour, true, 3, 0},
+		"time":         {1, maxBurstTime, true, 1, 0},
+		"ineligible":   {1, -time.Hour, false, 1, 0},
 	} {
-		c.pool.burst = burst{}
+		c.pool.burst, c.pool.meanLatency = burst{}, float64(testCase.latency)
 		ingress, size := c.pool.selectIngress(testCase.bundleBytes), 1
 		c.pool.burst.startedAt = time.Now().Add(-testCase.age)
 		for c.pool.joinBurst(testCase.bundleBytes, func(*endpoint) bool { return testCase.isEligible }) == ingress {

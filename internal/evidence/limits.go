@@ -29,11 +29,11 @@ const (
 // Batches of pushes.
 const (
 	// A batch leaves pushIdleDelay after its last push, or maxPushDelay after its first.
-	pushIdleDelay  = 3 * time.Millisecond
-	maxPushDelay   = 16 * time.Millisecond
+	pushIdleDelay  = 4 * time.Millisecond
+	maxPushDelay   = 32 * time.Millisecond
 	maxBatchPushes = 64
 	// maxBatchPackedBytes is the size from which a larger batch would only delay the transfer.
-	maxBatchPackedBytes = 256 << 10
+	maxBatchPackedBytes = 384 << 10
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
 	maxMessageDataBytes = 120 << 10
 )

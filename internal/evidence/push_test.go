@@ -295,7 +295,7 @@ func TestPushesAreBatchedWithinTimeAndSizeLimits(t *testing.T) {
 	}{
 		"isolated":      {2, pushIdleDelay, nil, []int{1, 1}},
 		"burst":         {5, pushIdleDelay / 2, nil, []int{5}},
-		"maximum delay": {10, maxPushDelay / 8, nil, []int{8, 2}},
+		"maximum delay": {18, maxPushDelay / 16, nil, []int{16, 2}},
 		"message size":  {3, 0, []bundle.Item{dump}, []int{2, 1}},
 	} {
 		sizes := newCluster(t, 16).pushBurst(testCase.pushCount, testCase.interval, testCase.extraItems...)
