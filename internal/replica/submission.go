@@ -77,11 +77,12 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 
 	submission.decidedIndex, err = r.checkIdempotencyKey(signed)
-	if errors.Is(err, errRestoringEntries) {
+	switch {
+	case errors.Is(err, errRestoringEntries):
 		submission.isKeyUnchecked = true
-	} else if err != nil {
+	case err != nil:
 		return nil, err
-	} else if submission.decidedIndex != nil {
+	case submission.decidedIndex != nil:
 		return submission, nil
 	}
 

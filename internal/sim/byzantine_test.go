@@ -33,12 +33,15 @@ func (n *node) addTwin() *node {
 	return twin
 }
 
-// drawBehaviors returns one to four behaviors other than floods.
+// drawBehaviors returns up to four behaviors other than floods.
 func (s *simulation) drawBehaviors() []adversary.Behavior {
 	candidates := slices.DeleteFunc(adversary.ListBehaviors(), func(behavior adversary.Behavior) bool {
 		return behavior == adversary.LyingServer || slices.Contains(floods, behavior) // The simulation has no API server.
 	})
-	return drawSubset(s, candidates, 1+s.random.IntN(4))
+	// The log is promised to hold only authentic attempts while at most f validators lie.
+	return slices.DeleteFunc(drawSubset(s, candidates, 1+s.random.IntN(4)), func(behavior adversary.Behavior) bool {
+		return behavior == adversary.ForgedAttempts && s.exceedsByzantineCount
+	})
 }
 
 // TestByzantineLeader gives each behavior to the leader, which is also the ingress of each kind of case.
