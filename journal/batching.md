@@ -31,3 +31,32 @@ up to 4 ms on every pull, so it went.
 
 Every function costs about twice its microbenchmark when 64 processes share the cores and caches, and the profile is flat. The way forward
 was to do less work per validator, not to schedule it better.
+
+## Batches as messages
+
+The first version only shared a write. The receiver still decoded, queued and verified each push on its own, and a whole-cluster profile had
+the transport at 14% and the scheduler at 6%. Now the ingress gathers a burst into one `PushBatch` per peer, the attempt is encoded once for all
+peers, the receiver verifies the batch in one job, and the transport no longer waits.
+
+`declog bench --validators 64 --rate 1700 --duration 9s` on a 32-core VM, one binary with one change switched off. The leader turns spare CPU time
+into rounds, so a gain shows as more blocks rather than as less CPU time per decision. Few runs, on a shared host: read differences below 10% as noise.
+
+| Variant | Blocks | p50 / p99, ms | CPU-ms per decision |
+|---|---|---|---|
+| Bursts of 16 in 10 ms | 140, 135, and 84 in a disturbed run | 382 / 640, 391 / 681, 1,027 / 3,128 | 15.7, 15.6, 16.7 |
+| The same, with one push per message | 117 | 474 / 740 | 16.4 |
+| The same, with checkers that differ for each attempt | 115 | 464 / 787 | 15.9 |
+| The same, with one job for each judgment, check and key lookup | 152 | 349 / 605 | 15.6 |
+| Bursts of 32 in 20 ms | 156, 162 | 356 / 630, 349 / 586 | 15.5, 15.5 |
+| Bursts of 64 in 40 ms | 140, 163 | 431 / 713, 370 / 679 | 15.4, 15.5 |
+
+Separate machines have CPU time to spare and a slower network, so a long burst only delays them. The limits therefore start at 16 and double as
+the client's mean latency rises from 150 to 300 ms. That rule is an interpolation and was not measured itself. Running a batch's judgments as one job shows no gain.
+
+The first comparison was made in overload and gained only 7%. There, each retry went to an ingress on its own and cost 63 messages. Retries now join the current burst.
+
+Bursts form within one client process. Many small clients get no batches, and pay about what the row with one push per message shows or more, because its pushes
+still left in bursts. Letting all clients choose the ingress by time slot would cover them, but nothing would bound a slot's load, and 16 incompressible
+bundles already occupy a 400 MB/s link for 66 ms. It was not built.
+
+Keepalives went from every 0.5 s to every second. Idle ordering connections had sent 8,000 a second in the cluster, more than all consensus messages. The gain was not measured separately.

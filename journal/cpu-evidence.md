@@ -51,7 +51,7 @@ The machine was saturated, so this shows only that both commit every valid propo
 - **Keeping parsed JSON members** instead of their text, so that CEL parses a value once: best of 15 was 14.5 us against 14.9 to judge, and 5.3 against 5.0 to match. Removed.
 - **Estimating cost at several input sizes** made the estimates a fifth of loading genesis. They now run at the first evaluation.
 
-## Not built
+## Not built in the first pass
 
 The shares come from a profile with panels and the changes above, in an overloaded run at 800/s.
 
@@ -63,3 +63,67 @@ The shares come from a profile with panels and the changes above, in an overload
 
 What remains in evidence verification is mostly the work itself: decompression 4.9%, item digests 2.7%, attestations 2.4%, re-encoding 2.2%.
 The archive's builder has 7%, the judge 5% and the API 5%. The load generator takes about 1.2 CPU-ms per decision, a quarter of it to generate the case.
+
+## Second pass
+
+A profile of all 64 processes with kernel stacks (`perf record -e cpu-clock -g -- declog bench ...`) gave this path 17.5 of 31.8 CPU-ms per decision.
+A later one, with the changes below, had it at about 9 of 13.6. Both were overloaded runs on a contended VM, where the unchanged SHA-256 of the items
+took 0.74 and 0.57 ms, so the gain at equal speed is about a third, not the half that was the goal. [batching.md](batching.md) has the batches.
+
+| CPU-ms per decision | Before | After |
+|---|---|---|
+| Transport, both lanes, with the kernel | 4.3 | 1.6 |
+| Decompression | 1.8 | 0.5 |
+| Item digests | 0.74 | 0.57 |
+| Manifest, and a push's way through the loop | 1.7 | 0.7 |
+| Checkers: re-encoding | 0.64 | 0.46 |
+| Checkers: signatures; afterwards also the client's signature and the domain match | 0.95 | 0.80 |
+| Judge | 1.6 | 0.92 |
+| API handler | 1.6 | 0.75 |
+| Load generator | 1.9 | 1.0 |
+
+Own gains, from `BenchmarkReceive/typical` before and after each commit: best and median of five alternating runs. Unchanged code differed by up to 20% between them.
+
+| Change | Before, us | After, us | Also |
+|---|---|---|---|
+| Recycle the buffer of decompressed items after the vote | 91, 97 | 74, 92 | 40 KB to 5 KB allocated. One run at 1,700/s shows no CPU gain; it is for memory with slow judges |
+| Hexadecimal runs and S2 | 110, 117 | 78, 111 | `BenchmarkEncode`: 419, 459 to 332, 404 |
+| Decode attempts and manifests in place | 99, 101 | 80, 95 | 85 to 35 allocations |
+| Recognize plain canonical content (`BenchmarkParseChangeAndMatch`, one run) | 7.7 | 5.3 | |
+
+The earlier objection to pooling, that a judge may keep its case, became a contract: it must not after it has answered.
+
+### Compression
+
+The 32 KB of fresh text in a typical bundle, best of nine passes over 500 bundles. The last two rows are from a quieter minute.
+
+| Codec | Bytes | Encode, us | Decode, us |
+|---|---|---|---|
+| zstd, fastest | 9,041 | 171 | 37 |
+| zstd, better | 8,964 | 456 | 32 |
+| zstd, fastest, both items in one frame | 8,998 | 154 | 35 |
+| zstd without entropy coding | 15,059 | 116 | 18 |
+| S2 | 16,367 | 41 | 13 |
+| zstd, fastest | 9,041 | 124, 136 | 30, 31 |
+| Hexadecimal runs as bytes, then S2 (chosen) | 9,987 | 54, 64 | 15, 17 |
+
+Half of zstd's time is entropy coding, and what that saves is almost entirely the second half of each hexadecimal digit. S2 alone would break the traffic target.
+The chosen format costs a tenth more bytes for fresh text, on the network and in storage. It gains nothing on evidence without digests or such
+identifiers, which stays with zstd. A first threshold, runs of half the result, sent a tenth of the bytes through both encoders and lost half of the gain.
+
+### Failures
+
+The first two ran in half of one cluster's validators, chosen by process ID, and give the median CPU-s per validator. The cluster was overloaded, which
+biases this method: a validator that lags skips work. Neither was kept.
+
+- **Huge pages, again.** First touches of 64 growing heaps are 1.4 CPU-ms per decision in a run of 15 s, so short runs overstate the cost. `MADV_HUGEPAGE` cut
+  the faults 9 to 14 times and cost more: 5.48 against 4.83, and 2.71 against 2.36.
+- **Profile-guided optimization**: 4.33 against 4.00, and 2.71 against 2.64. Its build takes 6 CPU-minutes.
+- **GFNI for Reed-Solomon.** The library uses it for more than 10 shards only when it may start goroutines. Not tried further: coding is 0.2 ms.
+
+### Not built
+
+- One RPC for a burst of submissions. The HTTP/2 work that it could save is an estimated 0.6 ms, for a second path through admission and failover.
+- Omitting cached items from second-stage pulls. About 1% of the proposals are widened, so those bytes are under 1% of the traffic.
+- Keeping the rate under slow evidence. The ingress throttles on its storage delay, and cannot tell a constant delay from a queue. Raising the limit would
+  lengthen the queue under real overload by as much.
