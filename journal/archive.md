@@ -11,7 +11,7 @@ decisions. A validator with an empty disk fetched all entries before it admitted
 
 The ledger could have cut segments and computed their roots. That would put compression and coding on the loop. Instead each validator derives
 the boundaries and the bytes from its store, and the ledger only counts equal records. It knows nothing of the object format. The price
-is that sealing is sequential, and that zstd's output is part of the protocol; a golden file pins it.
+is that sealing is sequential, and that the compressor's output is part of the protocol; a golden file pins it.
 
 A seal as a log entry was rejected, because every reader would have had to know the new kind of entry.
 
@@ -71,7 +71,7 @@ file helpers, which also gives the simulator its in-memory bucket. S3 uses minio
 - The builder was meant to find shards in the key buffer, which held 4 s of them. Once it fell behind, each Pebble lookup cost 50 us, two thirds
   of its time, and it stayed behind: 305 us of CPU per entry in `BenchmarkHistory`. A map of the last 65,536 to 131,072 shard locations gave 133 us.
 - The heap in `BenchmarkHistory` rose from 44 MiB at 1 million entries to 105 MiB at 30 and at 40 million. I blamed the header cache, but with that cache emptied it still rose from 48 to 77 MiB
-  by 3 million. A profile there showed the ledger's digest windows, and maps with a bounded number of keys that had grown under churn. The later rise was not profiled.
+  by 3 million. A profile there showed the ledger's digest windows, and maps with a bounded number of keys that had grown under churn. See [below](#what-grew-with-history).
 - The first fuzz seed, an offset of 2^63, panicked the in-memory file system. The server now bounds the offset.
 - Archive seed 88 had no commit within 10 s of the heal. A Byzantine validator's quota of block space, 4 MiB, exceeded the test's window of 2 MiB, and the
   data was inside the idempotency window, so admission was refused as specified. The script now waits until no window is full before it starts that clock.
@@ -81,3 +81,52 @@ file helpers, which also gives the simulator its in-memory bucket. S3 uses minio
   acknowledged, so keys name the header's root.
 - Readers first assumed that validator `i` has shard `i`. After a membership change that moves indexes, nobody would have had the shard that was asked for.
   Responses now name their shard.
+
+## The cost of sealing
+
+A profile of 64 validators on one machine gave the builder 2.2 ms per decision, and the store 2.0 ms more. The builder read back and decoded what the replica had
+held in memory two seconds earlier. Handing it the ledger's objects was rejected: it waits seconds for each seal and must also work after a restart, so it would need both paths.
+
+The table has each step's CPU time per decision over all validators, in us, from one profile before and one after. Both runs were overloaded and noisy, and
+other changes landed between them; the unchanged check of the shard shows how comparable they are.
+
+| Step | Change | Before | After |
+|---|---|---|---|
+| Decode entries, derive search keys | Read the few fields from the bytes; hash the proposal in place | 582 | 77 |
+| Compress entries | Snappy instead of zstd | 435 | 69 |
+| Blocks | Snappy skips the compressed payloads; rationale digests come from the executed block, so none is decompressed | 389 | 115 |
+| Read shards | One system call for neighbours; no copy in decoding | 296 | 107 |
+| Read entries | One system call for the slots, one per block | 127 | 55 |
+| Merkle nodes | Read about 20 per stripe from the store instead of hashing every entry | 114 | 16 |
+| Verify the shard against its root | None | 110 | 114 |
+| Builder | | 2,211 | 680 |
+
+`BenchmarkBuild`, alternating, went from 51, 46 and 47 us to 16, 14 and 17 us. With [the store's changes](storage.md#keys-without-a-memtable) the sum is 1.7 ms, where 1.4 was the goal.
+
+Snappy costs 198 bytes per decision in `BenchmarkFullCommittee`, and 0.1 of 44.8 kB in `declog capacity`: most of an entry is either random or an exact repeat, so
+entropy coding has little to add. S2 was not tried, because its assembly and Go encoders need not give the same bytes. Computing only the own shard is not possible:
+the root covers all 64, and without it a reader could not identify `t` lying validators.
+
+All validators complete a segment at the same entry and resume at the same block. Joining the 16 MiB object now happens after the staggered delay, and the backlog is
+worked off at two to four times the log's speed instead of at once. The effect on commit latency was not measured by itself.
+
+## What grew with history
+
+The heap at 1, 3, 6 and 10 million entries was 55, 67, 78 and 79 MiB, with the header cache already cut from 256 to 32 entries. Heap profiles found two causes that were not caches.
+
+- The ledger's map of decided keys has a constant 240,000 keys, but the digest windows' maps grew from 10 to 21 MB by 6 million entries: Go splits a table that tombstones have filled.
+  The map now has 256 shards, and each is copied after as many deletions as it has keys. Copying one large map would stop all validators at the same block.
+- The first run to 100 million then gave 69, 76, 78 and 81 MiB at 1, 10, 40 and 100 million. That met the 20%, but the slope was not zero. A store that made 40,000 snapshots
+  showed a leak in Pebble; see [storage.md](storage.md#what-pebble-does).
+
+Two errors were in the benchmark. The cold reads of one stop filled caches that counted only at the next, and the ledger's snapshots by entry count made the replay vary from run to run.
+Append CPU varied between 47 and 70 us with the machine's other load, so the benchmark ends by alternating between the long log and a new short one.
+
+## A false alarm
+
+Three partitioned validators logged that their object store had lost data. The probe reads the last object that the sealer has passed, and the sealer also passes a segment that it
+cannot build and leaves to the keeper. Without `t+1` peers the keeper cannot restore it, so the probe found it missing and marked every object as unverified. A test reproduces this;
+the logs of that run were not kept. The probe now skips what is known to be missing.
+
+minio-go's source showed a second way to the same alarm: a response that breaks off gives `io.ErrUnexpectedEOF`, which the bucket's interface reserves for a truncated object.
+A server that ignores `Range` looked the same, and a deleted bucket did not count as a loss.

@@ -71,3 +71,44 @@ the minimum makes replay, repair and re-indexing commute, without a read before 
   share the log buffer, so the log uses `WriteAt`.
 - Pebble's table statistics read tables in the background, and reported corruption at any point during Open.
   They are off, and Open retries once after deleting a corrupt index.
+
+## Keys without a memtable
+
+The figures are CPU time per decision over 64 validators, in us, from the [same two profiles](archive.md#the-cost-of-sealing) as the builder's.
+
+| Step | Change | Before | After |
+|---|---|---|---|
+| Flush | Keys wait for the snapshot and are ingested as a table; slots are byte runs instead of map entries | 432 | 59 |
+| Key lookup | A hash table instead of the memtable's skip list | 281 | 66 |
+| Scrub | Entries and nodes are read in bulk | 244 | 60 |
+| `Finalize` | The ledger passes the leaf hash | 286 | 205 |
+| `AppendShard` | None | 251 | 266 |
+| Log write and sync | None | 332 | 300 |
+
+Ingestion is not in the table: the second run had too few snapshots. `BenchmarkDecision` includes it, and went from 20, 18 and 19 us of user time to 11, 10 and 12 us; system time stayed at 8 to 10 us.
+What remains is mostly cache misses in the key maps, and the kernel's allocation of page cache. The bytes written are unchanged: dropping the second copy of the shard root would save 1.5%.
+
+The cache of written slots went with the slot map. It had hidden a stale descriptor of a slot file that was deleted while the store ran, which 87 of 121,163 seeds then found.
+
+## Lookups in a full window
+
+"Only the ingress reads a key" had become false: each checker does too. No benchmark had filled the default window, and there a lookup missed the cache for the whole Bloom filter of a table at every
+level of every partition. Each partition below has 10.8 million keys; the figure is the CPU time of a lookup of an absent key while the last one fills. Each variant ran once.
+
+| Variant | 1 partition | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Filters at every level, default table sizes | 24 to 33 us | 85 to 118 | 231 to 579 | Not run |
+| Filters only at level 0 | 38 to 45 | 82 to 119 | 223 to 261 | 397 to 526 |
+| The same with 32 MiB tables and a base level of 512 MiB | 30 to 35 | 67 to 79 | 140 to 148 | 196 to 209 |
+| The same with 32 MiB tables and `L0CompactionThreshold` 24 (chosen) | 33 to 38 | 69 to 72 | 125 to 127 | 152 to 167 |
+
+Writes cost 2 to 10 us per decision in all of them. At about ten lookups per decision, a full window should still add 3 ms over the cluster, which no run of minutes shows. Checkers could skip the partitions that are
+older than the idempotency window and save about half of that. It was not done, because it would shorten the protection against a faulty ingress to the promised minimum.
+
+## What Pebble does
+
+These were checked in the source of 2.1.7.
+
+- `Ingest` needs a synced file, which closing the table writer provides. It syncs the directory and the MANIFEST, and is atomic over several tables.
+- With `DisableTableStats`, the list of tables that await statistics is never emptied, and each table that `Excise` cuts joins it. A store with small partitions grew from 1.6 to 2.8 MB of heap
+  over 36,000 snapshots. No table spans two partitions now, and the same run stays at 1.2 to 1.4 MB.
