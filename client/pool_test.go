@@ -82,7 +82,7 @@ func TestLookupAsksTheReadSourceFirstAndFailsOver(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for index, expected := range []int64{1, 1, 2} {
-		if count := int64(validators[index].requestCount.Load()); count != expected {
+		if count := validators[index].requestCount.Load(); count != expected {
 			t.Errorf("validator %d received %d requests, expected %d", index, count, expected)
 		}
 	}
