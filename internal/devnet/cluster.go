@@ -48,6 +48,8 @@ type Cluster struct {
 	mutex     sync.Mutex
 	nodes     []NodeInfo
 	processes []*process
+	// nodeCount includes the nodes that are about to start.
+	nodeCount int
 }
 
 // Start runs `executable node` for each validator, and returns when all are ready.
@@ -79,6 +81,7 @@ func (c *Cluster) startNodes() error {
 	coreCount := max(runtime.GOMAXPROCS(0)/len(names), minCoresPerNode)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.nodeCount = len(names)
 	var added []NodeInfo
 	for _, name := range names {
 		if slices.ContainsFunc(c.nodes, func(info NodeInfo) bool { return info.Name == name }) {
@@ -128,7 +131,7 @@ func (c *Cluster) StartJoiningNodes(ctx context.Context) error {
 
 func (c *Cluster) startNode(validator int) (*process, error) {
 	info := &c.nodes[validator]
-	started, err := startProcess(info.Argv, c.deployment.getNodePath(info.Name, nodeLogFile))
+	started, err := startProcess(info.Argv, c.deployment.getNodePath(info.Name, nodeLogFile), validator, c.nodeCount)
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", info.Name, err)
 	}

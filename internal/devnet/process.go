@@ -22,7 +22,7 @@ type process struct {
 	exited  chan struct{}
 }
 
-func startProcess(argv []string, logPath string) (*process, error) {
+func startProcess(argv []string, logPath string, validator, validatorCount int) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -30,7 +30,7 @@ func startProcess(argv []string, logPath string) (*process, error) {
 	defer logFile.Close()
 	p := &process{command: exec.Command(argv[0], argv[1:]...), logPath: logPath, exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	if err := p.command.Start(); err != nil {
+	if err := startOnCPUGroup(p.command, validator, validatorCount); err != nil {
 		return nil, err
 	}
 	go func() {
