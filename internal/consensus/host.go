@@ -51,7 +51,7 @@ type Host interface {
 	RequestSnapshot(checkpoint *pb.Checkpoint)
 }
 
-// Config holds the parameters of a Core. All but Self, Signer, Nonce and Logger are equal on all replicas.
+// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, Nonce and Logger are equal on all replicas.
 type Config struct {
 	Self      int
 	Committee *signing.Committee
@@ -64,6 +64,9 @@ type Config struct {
 	LeaderTimeout time.Duration
 	// SnapshotInterval is the number of blocks between two snapshots.
 	SnapshotInterval uint64
+	// HasSingleCore makes a leader omit the broadcast of a certificate ahead of the next proposal,
+	// because it cannot execute the block while it sends. See journal/rounds.md.
+	HasSingleCore bool
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
 	Nonce  [32]byte
 	Logger *slog.Logger

@@ -130,7 +130,7 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		certificate.Signers, certificate.Signatures = p.votes.encode()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
 		// With the certificate ahead of the next proposal, the followers execute its block while the leader does.
-		if len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes {
+		if !c.config.HasSingleCore && len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes {
 			c.host.Broadcast(wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil))
 		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})

@@ -25,6 +25,19 @@ func TestCertificatePrecedesTheProposalAfterALargeBlock(t *testing.T) {
 	}
 }
 
+func TestLeaderWithASingleCoreSendsTheCertificateOnlyWithTheProposal(t *testing.T) {
+	c := startStableCluster(t, 16)
+	c.payloadBytes = minEarlyCertificatePayloadBytes
+	c.getFutureLeader(0).core.config.HasSingleCore = true
+	c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
+		if message.GetUpdate() != nil {
+			t.Fatalf("validator %d sent a separate certificate to validator %d", from.validator, to.validator)
+		}
+		return false
+	}
+	c.requireProgress(time.Second)
+}
+
 func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 	const quorumDelay = 2 * testBlockInterval
 	for name, test := range map[string]struct {

@@ -71,14 +71,22 @@ func Start(ctx context.Context, d *Deployment, executable string) (*Cluster, err
 	return c, nil
 }
 
+// getCoresPerNode returns a validator's share of the cores. More threads only add scheduler and garbage collector
+// overhead. If validators outnumber cores, a second thread mostly waits for a CPU while it holds goroutines.
+func getCoresPerNode(coreCount, nodeCount int) int {
+	if nodeCount > coreCount {
+		return 1
+	}
+	return max(coreCount/nodeCount, minCoresPerNode)
+}
+
 // startNodes starts each node that has a directory and no process yet.
 func (c *Cluster) startNodes() error {
 	names, err := c.deployment.listNodeNames()
 	if err != nil {
 		return err
 	}
-	// More threads than a validator's share of the cores only add scheduler and garbage collector overhead.
-	coreCount := max(runtime.GOMAXPROCS(0)/len(names), minCoresPerNode)
+	coreCount := getCoresPerNode(runtime.GOMAXPROCS(0), len(names))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.nodeCount = len(names)

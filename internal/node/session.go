@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -83,7 +84,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
-		Scheduler: loop, Network: peerTransport,
+		Scheduler: loop, Network: peerTransport, HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)

@@ -45,6 +45,8 @@ type Config struct {
 	Judge          JudgeFunc
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
+	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
+	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
 	Nonce  [32]byte
 	Logger *slog.Logger
@@ -118,7 +120,7 @@ func Start(config Config) (*Replica, error) {
 	r.voter.adoptLedger()
 	r.core = consensus.New(consensus.Config{
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders,
-		BlockInterval: r.getBlockInterval(), LeaderTimeout: r.getLeaderTimeout(),
+		BlockInterval: r.getBlockInterval(), LeaderTimeout: r.getLeaderTimeout(), HasSingleCore: config.HasSingleCore,
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
 	}, r.chain, r.getBase())
 	r.prefetcher.addBlocks(config.Recovered.Blocks)
