@@ -86,7 +86,8 @@ func (c *chain) PrefetchBlocks(blocks []*pb.Block) { c.prefetcher.addBlocks(bloc
 func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.config.Store.AppendSafety(state)
 	c.snapshots.runWhenDurable(func() {
-		c.outbox.sendBallotWithVote()
+		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
+		c.outbox.sendBallot()
 		c.core.HandlePersisted(c.getElapsed(), token)
 		c.tickCore()
 	})

@@ -105,7 +105,7 @@ func (in *ingress) admit(entered *admission) {
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil
-	in.outbox.expediteAttempts()
+	in.outbox.requestBallot()
 }
 
 func (in *ingress) handleLedgerError(entered *admission, err error) {

@@ -11,12 +11,8 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-const (
-	// ballotContentBytes leaves room in a ballot for its fixed fields.
-	ballotContentBytes = ballot.MaxBytes - 256
-	// expediteDelay lets the rest of a client's burst arrive, so that it shares one ballot and one batch of pushes.
-	expediteDelay = 12 * time.Millisecond
-)
+// ballotContentBytes leaves room in a ballot for its fixed fields.
+const ballotContentBytes = ballot.MaxBytes - 256
 
 // outbox signs this validator's ballots, sends them to the leader and tracks them until they are finalized.
 //
@@ -27,8 +23,6 @@ type outbox struct {
 	sequence   uint64
 	sentAt     time.Duration
 	isTimerSet bool
-	// hasExpedited is set from expediteAttempts until the next block vote.
-	hasExpedited bool
 	// inFlight holds the ballots that are not yet finalized, oldest first.
 	inFlight []sentBallot
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
@@ -78,30 +72,8 @@ func (o *outbox) requestBallot() {
 	})
 }
 
-// expediteAttempts is requestBallot for a new attempt. If the round is long, one further ballot leaves between two
-// block votes, so that the attempt reaches the next block and not the one after it. See journal/rounds.md.
-func (o *outbox) expediteAttempts() {
-	if o.requestBallot(); o.hasExpedited || !o.expectsBlock() {
-		return
-	}
-	o.hasExpedited = true
-	sequence := o.sequence
-	o.config.Scheduler.RunAfter(expediteDelay, func() {
-		if o.sequence == sequence && !o.syncer.isRunning() { // A running sync ends with a ballot.
-			o.sendBallot()
-			o.tickCore()
-		}
-	})
-}
-
-// sendBallotWithVote precedes each block vote, so that the leader has the ballot before it can build the next block.
-func (o *outbox) sendBallotWithVote() {
-	o.hasExpedited = false
-	o.sendBallot()
-}
-
-// expectsBlock reports whether a block vote will soon carry a ballot. Statements between votes would add a signature
-// and an fsync per validator to a slow round.
+// expectsBlock reports whether a block vote will soon carry a ballot. Ballots between votes would add signatures
+// and fsyncs to a slow round, and reach no earlier block.
 func (o *outbox) expectsBlock() bool {
 	return o.chain.hasUnfinalizedContent() && o.sentAt != 0 && o.getElapsed()-o.sentAt < o.getLeaderTimeout()/2
 }

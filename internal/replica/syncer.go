@@ -24,10 +24,8 @@ func (s *syncer) runAfterSync(callback func()) {
 	s.startSync()
 }
 
-func (s *syncer) isRunning() bool { return s.startedCount != s.completedCount }
-
 func (s *syncer) startSync() {
-	if s.isRunning() || len(s.callbacks) == 0 {
+	if s.startedCount != s.completedCount || len(s.callbacks) == 0 {
 		return
 	}
 	s.startedCount++
