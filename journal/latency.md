@@ -94,4 +94,5 @@ The first guess was half right. One lagging validator implicates every ingress, 
 ## Not tried
 
 - Executing a block when it is certified would let the next header carry its checkpoint, and save one of five rounds. The ledger would need a rollback.
+  [rounds.md](rounds.md) later tried this and the next item.
 - A separate ballot for each new attempt would save about 5 ms, for up to 64 more signatures in each block. The shards need that time to arrive.

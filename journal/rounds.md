@@ -60,6 +60,52 @@ Until then they expected a block and held back new attempts. The leader now prop
 
 The microbenchmark is `go test -run '^$' -bench Verify -cpu 1 ./signing`, on a busy machine.
 
+## Rounds on a full machine
+
+`declog bench --validators 64 --duration 10s --timeout 3s` on an otherwise idle 32-vCPU VM, variants in rotation. A fresh VM needs two or three runs
+to warm up: its first ones decided 650 to 1,000 a second, probably because the host had yet to map its memory. The runs below came after those.
+
+At 1,800/s, certificates took only 2.4% of the machine, because a round lasted 65 ms. Timestamps on all validators showed why; ms after the leader queued the proposal:
+
+| Step | Median | 90th percentile |
+|---|---|---|
+| A follower has the proposal | 15 | 30 |
+| It has synced and voted | 26 | 50 |
+| The leader has the certificate; has executed the block; queues the next | 38; 50; 65 | |
+
+Every step waited for a CPU, yet a profile showed 10% of the machine idle. So the guess that rounds take the CPU time from decisions, and need adaptive pacing, was wrong: under
+load they slow down by themselves.
+
+| 1,800/s, three runs | p50, ms | p99, ms | CPU-ms per decision | Round, ms |
+|---|---|---|---|---|
+| Before | 406, 357, 381 | 717, 577, 692 | 14.8 | 68, 63, 65 |
+| A. An extra ballot for new attempts | 449, 393, 359 | 778, 907, 643 | 14.8 to 15.2 | 77, 70, 60 |
+| A and B. Groups of 4 CPUs | 311, 306, 288 | 651, 532, 514 | 15.4 to 15.6 | 59, 52, 51 |
+| A and C. One core, no early certificate | 339, 295, 295 | 565, 641, 465 | 14.5 to 14.7 | 53, 49, 48 |
+| A and profile-guided optimization | 593, 448, 428 | 1,172, 826, 762 | 15.3 to 16.4 | 90, 78, 73 |
+| A and `SCHED_BATCH`; the host disturbed the first two runs | 1,147, 1,024, 337 | 2,578, 2,874, 667 | 14.7 to 16.3 | 103, 119, 61 |
+
+| 2,000/s, three runs | p50, ms | p99, ms |
+|---|---|---|
+| A and B | 688, 617, 511 | 1,334, 950, 818 |
+| A, B and one core | 712, 534, 646 | 1,228, 868, 1,158 |
+| A, B and no early certificate | 1,061, 706, 478 | 2,865, 1,154, 881 |
+| A, B and C | 425, 679, 451 | 726, 1,115, 1,001 |
+| The same with groups of 8 | 636, 708, 374 | 1,018, 1,110, 630 |
+| **B and C** (chosen) | 401, 454, 445 | 715, 744, 884 |
+
+- **A** lets an attempt reach the next block without waiting for its ingress's vote. On 8 validators at 500/s it cut the p50 from 95 to 89 ms, and left the p99 at 110 ms. It is the
+  commit "Send new attempts between two block votes", which a later one removes.
+- **B** uses the idle time: the same load takes more CPU time and has shorter rounds. The likely cause is that Linux shortens its search for an idle CPU on a busy machine.
+- **C** gains only as a whole. With two threads and the early certificate, the leader needed 10 ms to execute a block beside its 63 sends; with neither, 3 ms.
+- **Profile-guided optimization** cost 3% or more, so there is no `default.pgo`. Its profile merged 12 s of all 64 validators, overloaded on a busy machine. The cause was not examined.
+
+The machine now holds 2,000/s, at 14.3 CPU-ms per decision, but a p99 of 250 ms needs rounds of about 25 ms. Even at 1,200/s, before B and C, a round took 31 ms and the p99 was 323 ms.
+
+One or two runs each, at 1,500 or 1,800/s, showed no gain beyond the noise from: a block interval of 45 ms, a timer slack of 1 ms, waiting for 62 ballots instead of 58, `--cores 4`,
+`GODEBUG=madvdontneed=0`, or `GOGC` of 100 and 200 (both disturbed by the host). Not waiting beyond the quorum was worse. Direct I/O and overwritten log files were not tried, because the sync
+takes under 1% of the CPU time under load.
+
 ## Silent leaders
 
 A new leader had 1.05 s for three rounds, even if it never sent the first proposal. That proposal now has a quarter of the time. In the simulator, five silent leaders after a
