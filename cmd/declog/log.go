@@ -54,7 +54,13 @@ func (l *logCommand) addFlags(command *cobra.Command) {
 
 // selectFirstIndex starts at the first retained entry unless --from is given.
 func (l *logCommand) selectFirstIndex(command *cobra.Command, app *application, cluster *client.Client) {
-	if !command.Flags().Changed("from") {
+	if command.Flags().Changed("from") {
+		return
+	}
+	// One request is cheaper than a survey of all validators. Reading the log reports any other error.
+	ctx, cancel := context.WithTimeout(command.Context(), defaultStatusTimeout)
+	defer cancel()
+	if _, err := cluster.GetByIndex(ctx, 0); errors.Is(err, client.ErrNotFound) {
 		l.firstIndex = app.skipPrunedEntries(command.Context(), cluster, 0)
 	}
 }

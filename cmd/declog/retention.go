@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,12 +11,6 @@ import (
 // skipPrunedEntries returns index, or the first retained index if retention has deleted that entry. That value cannot
 // be verified, so more validators than may lie must report it, and the user is told.
 func (app *application) skipPrunedEntries(ctx context.Context, cluster *client.Client, index uint64) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, defaultStatusTimeout)
-	defer cancel()
-	// The caller's own request reports any other error.
-	if _, err := cluster.GetByIndex(ctx, index); !errors.Is(err, client.ErrNotFound) {
-		return index
-	}
 	survey := cluster.SurveyValidators(ctx)
 	var claims []uint64
 	for _, status := range survey.Statuses {

@@ -64,6 +64,7 @@ type validatorStatus struct {
 type archiveStatus struct {
 	SealedLogSize      uint64 `json:"sealed_log_size"`
 	FirstRetainedIndex uint64 `json:"first_retained_index"`
+	FirstHotIndex      uint64 `json:"first_hot_index"`
 	MissingSegments    uint64 `json:"missing_segments"`
 	HotBytes           uint64 `json:"hot_bytes"`
 	HotWindowBytes     uint64 `json:"hot_window_bytes"`
@@ -77,8 +78,9 @@ func convertArchiveStatus(status *pb.ArchiveStatus) archiveStatus {
 		return archiveStatus{}
 	}
 	return archiveStatus{
-		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, MissingSegments: status.MissingSegments,
-		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
+		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
+		MissingSegments: status.MissingSegments,
+		HotBytes:        status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
 	}
 }

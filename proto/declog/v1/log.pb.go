@@ -105,7 +105,7 @@ const (
 	EscalationReason_ESCALATION_REASON_SUSPENDED       EscalationReason = 6
 	// The client, or an attestor that the policy relies on, was revoked while the proposal was pending.
 	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
-	// The proposal was still undecided one decision deadline after a membership change was ordered.
+	// A membership change ended the epoch, when the votes had decided nothing or after one decision deadline.
 	EscalationReason_ESCALATION_REASON_EPOCH_ENDED EscalationReason = 8
 )
 
