@@ -71,7 +71,7 @@ func (r *Replica) PrepareAction(signed *pb.SignedAction) (*Action, error) {
 		return nil, lookupErr
 	case errors.Is(err, ErrSuperseded):
 		return nil, err
-	case errors.Is(err, governance.ErrFutureSequence):
+	case errors.Is(err, governance.ErrFutureSequence), errors.Is(err, governance.ErrFutureEntry):
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	case errors.Is(err, governance.ErrUnauthorized):
 		return nil, fmt.Errorf("%w: %w", ErrPermission, err)
