@@ -45,6 +45,9 @@ certificate that at most `t` correct replicas have seen when the term ends.
 
 That is one block interval of 20 ms. Widening and confirmations also start at certification now; their gain was not measured alone.
 
+All 3,000 seeds of `TestSeeds` from 30,000 passed, with 209 rollbacks, and so did 10,000 of the consensus package. The duration of a rollback under peak load was not measured; it
+executes at most as many blocks as a restart.
+
 The change exposed an old delay. After the last block with content was final, the leader went idle, and followers learned of that finality only 200 ms later.
 Until then they expected a block and held back new attempts. The leader now proposes once more.
 
