@@ -110,6 +110,7 @@ The 32 KB of fresh text in a typical bundle, best of nine passes over 500 bundle
 Half of zstd's time is entropy coding, and what that saves is almost entirely the second half of each hexadecimal digit. S2 alone would break the traffic target.
 The chosen format costs a tenth more bytes for fresh text, on the network and in storage. It gains nothing on evidence without digests or such
 identifiers, which stays with zstd. A first threshold, runs of half the result, sent a tenth of the bytes through both encoders and lost half of the gain.
+The one cluster run with zstd only, at 1,700/s, overloaded at 19.6 CPU-ms against 15.6. That is more than the codec explains, so the host probably disturbed it.
 
 ### Failures
 
