@@ -14,7 +14,9 @@ import (
 const (
 	gcPercent           = 400
 	minMemoryLimitBytes = 400 << 20
-	memoryLimitInterval = 250 * time.Millisecond
+	// softMemoryLimitBytes leaves 32 MiB for the program text and other memory outside the runtime.
+	softMemoryLimitBytes = 480 << 20
+	memoryLimitInterval  = 250 * time.Millisecond
 	// runtimeOverheadBytes covers what the limit counts beside objects: stacks, metadata and partly used spans.
 	runtimeOverheadBytes = 64 << 20
 )
@@ -44,9 +46,11 @@ func TuneGarbageCollector(ctx context.Context) {
 	}
 }
 
-// getMemoryLimit leaves a quarter of the live heap for garbage. A large heap is mostly evidence, which has no pointers to mark.
+// getMemoryLimit leaves a quarter of the live heap for garbage, or as little as a tenth where that keeps the process
+// below 512 MiB. A large heap is mostly evidence, which has no pointers to mark.
 func getMemoryLimit(liveHeapBytes int64) int64 {
-	return max(liveHeapBytes+liveHeapBytes/4+runtimeOverheadBytes, minMemoryLimitBytes)
+	usedBytes := liveHeapBytes + runtimeOverheadBytes
+	return max(min(usedBytes+liveHeapBytes/4, softMemoryLimitBytes), usedBytes+liveHeapBytes/10, minMemoryLimitBytes)
 }
 
 // getUsage returns the counters of the process. The API adds those of the replica.
