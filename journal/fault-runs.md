@@ -77,7 +77,7 @@ Another model repeated the runs at commit `3e0f91e`, after panels, the archive, 
 | Commit gap when a lineage is killed | 0.80 s | **5.0 s** |
 | Peak memory of an honest validator | 525 MiB | **1,225 MiB** |
 
-The two regressions in bold are open, and neither was profiled. The killed lineage included the leader this time. A panel has 3 or 4 members of each lineage, so
+The two regressions in bold are the subject of [tail-latency.md](tail-latency.md). The killed lineage included the leader this time. A panel has 3 or 4 members of each lineage, so
 it waits for them for the responsive window, which a new term extends to 4.5 s. The proposals of those seconds stay in memory, and the collector's limit is twice the live heap.
 During the 43/21 partition, three validators of the minority logged that their object store had lost data. They presumably lacked the latest segment and
 could not fetch it; see [archive.md](archive.md#a-false-alarm).
