@@ -105,12 +105,15 @@ The 32 KB of fresh text in a typical bundle, best of nine passes over 500 bundle
 | zstd without entropy coding | 15,059 | 116 | 18 |
 | S2 | 16,367 | 41 | 13 |
 | zstd, fastest | 9,041 | 124, 136 | 30, 31 |
-| Hexadecimal runs as bytes, then S2 (chosen) | 9,987 | 54, 64 | 15, 17 |
+| Hexadecimal runs as bytes, then S2 (commit 3c9c63e, since removed) | 9,987 | 54, 64 | 15, 17 |
 
 Half of zstd's time is entropy coding, and what that saves is almost entirely the second half of each hexadecimal digit. S2 alone would break the traffic target.
-The chosen format costs a tenth more bytes for fresh text, on the network and in storage. It gains nothing on evidence without digests or such
+That format costs a tenth more bytes for fresh text, on the network and in storage. It gains nothing on evidence without digests or such
 identifiers, which stays with zstd. A first threshold, runs of half the result, sent a tenth of the bytes through both encoders and lost half of the gain.
 The one cluster run with zstd only, at 1,700/s, overloaded at 19.6 CPU-ms against 15.6. That is more than the codec explains, so the host probably disturbed it.
+
+We removed the format again and kept zstd. It saves about 0.5 CPU-ms of 14 per decision (computed from the table), and only on text with as many digests as
+our own generator writes. For that, three years of evidence would be a tenth larger, and every later release would have to read a hand-written codec.
 
 ### Failures
 

@@ -11,7 +11,7 @@ const (
 	maxPooledSize = 2 << 20
 )
 
-// bufferPools holds buffers for item contents by size class. A recycled buffer is neither cleared nor faulted in,
+// bufferPools holds buffers for decompressed items by size class. A recycled buffer is neither cleared nor faulted in,
 // and usually still in the processor's cache.
 var bufferPools [64]sync.Pool
 

@@ -26,7 +26,7 @@ const (
 // cachedItem is a verified item. Its slices are never modified.
 type cachedItem struct {
 	content []byte
-	// packed is this validator's own compressItem(content), never a peer's bytes. Otherwise a faulty ingress could
+	// packed is this validator's own packItem(content), never a peer's bytes. Otherwise a faulty ingress could
 	// insert another valid compression, and the re-encoding of each honest bundle that omits the item would fail.
 	packed   []byte
 	hitCount int
@@ -79,7 +79,7 @@ func (c *itemCache) observeItem(digest signing.Digest, content []byte) {
 		return
 	}
 	entry := &cachedItem{content: bytes.Clone(content)} // The copy does not keep the bundle's buffer alive.
-	entry.packed = compressItem(entry.content)
+	entry.packed = packItem(entry.content)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

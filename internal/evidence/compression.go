@@ -35,38 +35,22 @@ func mustCreate[T any](value T, err error) T {
 	return value
 }
 
-// packItem returns the form of an item that is read once: hexRunFormat where that suits it, and otherwise compressItem.
+// packItem returns a zstd frame of content if that saves at least an eighth, and otherwise content itself.
 func packItem(content []byte) []byte {
-	if len(content) >= minCompressedSize {
-		if packed := packHexRuns(content); packed != nil && isWorthPacking(packed, content) {
-			return packed
-		}
-	}
-	return compressItem(content)
-}
-
-func isWorthPacking(packed, content []byte) bool { return len(packed) <= len(content)-len(content)/8 }
-
-// compressItem returns a zstd frame of content if that saves at least an eighth, and otherwise content itself.
-// Unlike that of packItem, its result is the same on all processor architectures.
-func compressItem(content []byte) []byte {
 	if len(content) < minCompressedSize {
 		return content
 	}
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
 	frame := compressor.EncodeAll(content, make([]byte, 0, len(content)/3))
-	if !isWorthPacking(frame, content) {
+	if len(frame) > len(content)-len(content)/8 {
 		return content
 	}
 	return frame
 }
 
-// decompressItem decodes a non-empty frame into the first size bytes of buffer, and may overwrite decompressionSlack more.
+// decompressItem decodes frame into the first size bytes of buffer, and may overwrite decompressionSlack more.
 func decompressItem(frame, buffer []byte, size int) ([]byte, error) {
-	if frame[0] == hexRunFormat {
-		return buffer[:size:size], unpackHexRuns(frame, buffer[:size])
-	}
 	decompressor := decompressors.Get().(*zstd.Decoder)
 	defer decompressors.Put(decompressor)
 	content, err := decompressor.DecodeAll(frame, buffer[:0:size+decompressionSlack])

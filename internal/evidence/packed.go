@@ -21,7 +21,7 @@ const (
 //	version (1 byte) | contentSize (8) | length (4), manifest | length (4), item | length (4), item | ...
 //
 // Integers are big-endian, so parsing and marshaling are inverse. An item is its content if it has the size
-// that the manifest states, omitted if it is empty, and otherwise a zstd frame or in hexRunFormat.
+// that the manifest states, omitted if it is empty, and otherwise a zstd frame.
 type packedBundle struct {
 	// contentSize is the sum of the manifest's sizes. It lets a receiver reserve memory before it parses anything.
 	contentSize uint64

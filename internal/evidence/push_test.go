@@ -105,7 +105,7 @@ func TestSharedItemIsOmittedAndPulledByARestartedValidator(t *testing.T) {
 		c.nodes[(index+1)%7].expectComplete(s)
 		pushSizes = append(pushSizes, len(s.encoded.pushed))
 	}
-	if pushSizes[7] > pushSizes[0]-len(compressItem(sharedItem.Content))+100 || c.requestCount != 0 {
+	if pushSizes[7] > pushSizes[0]-len(packItem(sharedItem.Content))+100 || c.requestCount != 0 {
 		t.Fatalf("pushes have sizes %v and caused %d requests, expected an omission and no request", pushSizes, c.requestCount)
 	}
 	c.restartNode(3)
