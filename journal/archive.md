@@ -102,13 +102,16 @@ other changes landed between them; the unchanged check of the shard shows how co
 | Builder | | 2,211 | 680 |
 
 `BenchmarkBuild`, alternating, went from 51, 46 and 47 us to 16, 14 and 17 us. With [the store's changes](storage.md#keys-without-a-memtable) the sum is 1.7 ms, where 1.4 was the goal.
+On an otherwise idle machine at 1,000/s, alternating, that commit alone took the cluster from 31.5, 26.4 and 26.4 to 25.9, 25.8 and 25.9 CPU-ms per decision, and commit p50 from 981, 264 and 236 to
+215, 211 and 202 ms. Below saturation the leader spends freed time on more rounds, so the first figure understates the gain.
 
 Snappy costs 198 bytes per decision in `BenchmarkFullCommittee`, and 0.1 of 44.8 kB in `declog capacity`: most of an entry is either random or an exact repeat, so
 entropy coding has little to add. S2 was not tried, because its assembly and Go encoders need not give the same bytes. Computing only the own shard is not possible:
 the root covers all 64, and without it a reader could not identify `t` lying validators.
 
 All validators complete a segment at the same entry and resume at the same block. Joining the 16 MiB object now happens after the staggered delay, and the backlog is
-worked off at two to four times the log's speed instead of at once. The effect on commit latency was not measured by itself.
+worked off at two to four times the log's speed instead of at once. The one trial of this, 64 validators at 1,500/s for 40 s on one machine, says little, because all six runs were overloaded:
+p99 was 4.5, 4.4 and 4.3 s without it, and 4.2, 3.9 and 3.9 s with it.
 
 ## What grew with history
 
@@ -118,6 +121,10 @@ The heap at 1, 3, 6 and 10 million entries was 55, 67, 78 and 79 MiB, with the h
   The map now has 256 shards, and each is copied after as many deletions as it has keys. Copying one large map would stop all validators at the same block.
 - The first run to 100 million then gave 69, 76, 78 and 81 MiB at 1, 10, 40 and 100 million. That met the 20%, but the slope was not zero. A store that made 40,000 snapshots
   showed a leak in Pebble; see [storage.md](storage.md#what-pebble-does).
+
+I expected that fix to remove the slope, and it did not: the second run gave 70, 71, 77, 76 and 81 MiB at 1, 10, 40, 80 and 100 million. The cooldown, and cached headers that have children, are
+bounded and may explain the rest, but that heap was not profiled. A run with 8 entries per block and no cold reads stayed between 43.5 and 43.8 MiB from 1,248 to 2,498 segments,
+where 100 million entries make about 1,500.
 
 Two errors were in the benchmark. The cold reads of one stop filled caches that counted only at the next, and the ledger's snapshots by entry count made the replay vary from run to run.
 Append CPU varied between 47 and 70 us with the machine's other load, so the benchmark ends by alternating between the long log and a new short one.
