@@ -15,6 +15,8 @@ type network struct {
 	encodesMessages bool
 	// links is indexed by the sending and the receiving node.
 	links [][]link
+	// dropsMessage, if not nil, is called for each message that a link would deliver.
+	dropsMessage func(*pb.PeerMessage) bool
 
 	lossRate, duplicationRate float64
 	// With probability delayRate, a message is held for up to maxDelay and overtaken by later ones.
@@ -60,7 +62,7 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	if receiver.validator == p.validator || !p.isConnectedTo(target) || route.blockCount > 0 || p.drawChance(conditions.lossRate) {
 		return
 	}
-	if receiver.dropsPullRequests && message.GetEvidence().GetPullRequest() != nil {
+	if receiver.dropsPullRequests && message.GetEvidence().GetPullRequest() != nil || conditions.dropsMessage != nil && conditions.dropsMessage(message) {
 		return
 	}
 	if conditions.encodesMessages {
