@@ -254,6 +254,9 @@ func (l *mockLog) Search(_ context.Context, request *pb.SearchRequest) (*pb.Sear
 	l.mutex.Lock()
 	size := uint64(len(l.entries))
 	l.mutex.Unlock()
+	if size < request.GetEndIndex() {
+		return nil, newMockError(connect.CodeUnavailable)
+	}
 	index := request.GetFirstIndex()
 	if query := request.GetQuery(); index >= size || query.GetProposalId() != nil && !search.Matches(query, l.buildReceipt(index).GetEntry()) {
 		return &pb.SearchResponse{NextIndex: index + 1, EndIndex: size}, nil

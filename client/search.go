@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/search"
@@ -25,8 +26,9 @@ type searchPage struct {
 	nextIndex, endIndex uint64
 }
 
-// Search yields, in log order, the entries from firstIndex on that match query, at least up to the end of the log at
-// its start. It stops after the first error. Without the reader role, it finds only the client's own proposals.
+// Search yields, in log order, the entries from firstIndex on that match query. The end of the searched log may be
+// stale, but it includes every entry that the client has verified. It stops after the first error.
+// Without the reader role, it finds only the client's own proposals.
 //
 // Each result is verified and checked against query. No proof shows that a validator has omitted none,
 // so each part of the log is searched by more validators than may lie.
@@ -45,9 +47,10 @@ func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minL
 // searchLog asks only validators whose ledger time has reached minLedgerTimeMs.
 func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex uint64, minLedgerTimeMs int64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
+		knownLogSize := c.knownLogSize.Load()
 		// The end is not sent, because a liar may have inflated it and no other validator could then answer.
 		for nextIndex, endIndex := firstIndex, uint64(math.MaxUint64); nextIndex < endIndex; {
-			pages, err := c.fetchSearchPages(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs})
+			pages, err := c.fetchSearchPages(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs}, knownLogSize)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -79,9 +82,9 @@ func mergeSearchPages(pages []searchPage) searchPage {
 }
 
 // fetchSearchPages returns the answers of more distinct validators than may lie, which it asks in parallel.
-func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest) ([]searchPage, error) {
+func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest, knownLogSize uint64) ([]searchPage, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (searchPage, error) {
-		return c.requestSearchPage(ctx, target, request)
+		return c.requestSearchPage(ctx, target, request, knownLogSize)
 	}
 	pages := map[*endpoint]searchPage{}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
@@ -108,8 +111,14 @@ func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest
 	}
 }
 
-func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, request *pb.SearchRequest) (searchPage, error) {
+func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, request *pb.SearchRequest, knownLogSize uint64) (searchPage, error) {
 	response, err := target.getService().Search(ctx, request)
+	if err == nil && response.GetEndIndex() < knownLogSize {
+		// With end_index set, a lagging validator waits for that entry or answers unavailable.
+		bounded := proto.CloneOf(request)
+		bounded.EndIndex = knownLogSize
+		response, err = target.getService().Search(ctx, bounded)
+	}
 	if err != nil {
 		return searchPage{}, err
 	}

@@ -89,3 +89,21 @@ func TestValidatorsCannotHideAnArchivedDecision(t *testing.T) {
 		t.Errorf("GetByID gave %v and error %v, expected entry 2", decision, err)
 	}
 }
+
+func TestSearchReachesTheVerifiedEntriesDespiteStaleValidators(t *testing.T) {
+	t.Parallel()
+	ctx, current, stale := newContext(t, testTimeout), newMockLog("a", "b", "c"), newMockLog("a")
+	var validators []*mockValidator
+	for _, log := range []*mockLog{stale, stale, stale, current, current, current} {
+		validators = append(validators, &mockValidator{log: log, behavior: answerHonestly})
+	}
+	c := startValidators(t, validators...)
+	require.Value(c.verifyCertificate(current.buildReceipt(2)))
+	var indexes []uint64
+	for decision, err := range c.Search(ctx, nil, 0) {
+		indexes = append(indexes, require.Value(decision, err).Index)
+	}
+	if !slices.Equal(indexes, []uint64{0, 1, 2}) {
+		t.Errorf("Search gave %v, expected all three entries", indexes)
+	}
+}
