@@ -58,4 +58,6 @@ The earlier runs had 100 proposals/s and too few undecidable ones to show the fi
 - A hot window of 64 MiB at 0.9 MB/s stayed full after an outage had ended. I suspected the outage, but a partition needs about 60 s to settle, so that window was too small in any case.
 - Pruning twice deleted nothing where I expected it to. Once the only configuration was installed by entry 1, which retained decisions still need. The other time the first segments were probably sealed late.
 - One joining validator of 64 logged a corrupt slot while it restored entries, probably because a read of the gap raced with its repair. Its handover completed.
+  A loop of reads beside `RepairEntries` gave that error in 841 of 1,500 trials: the read finds the slot empty, the repair closes the gap, and the read then registers a new gap of one entry.
+  The entry was readable at once in all 841, and the next repair or scrub closed the gap. The cost is one false error line and one fetch, so the code is unchanged.
 - Copying a predecessor's object would cost 1/22 of a rebuild, but shards of evidence have no proofs, so a faulty predecessor could pass on wrong ones unnoticed. Not built.

@@ -20,6 +20,17 @@ func (h *harness) orderReplacement() {
 	require.ErrorIs(h.t, h.rejectAction(h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)), ErrEpochEnding)
 }
 
+// restoreNextEpoch returns the ledger of epoch 2, given the result of the last block of epoch 1.
+func (h *harness) restoreNextEpoch(result *Result) *Ledger {
+	h.t.Helper()
+	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: result.Checkpoint}
+	second, err := h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)})
+	require.ErrorIs(h.t, err, nil)
+	next, _, err := Restore(second, result.Snapshot.Parts)
+	require.ErrorIs(h.t, err, nil)
+	return next
+}
+
 func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	h := newHarness(t, editParameters(func(parameters *pb.Parameters) { parameters.SnapshotIntervalBlocks = 2 }))
 	pending := h.startVoting("pending", "a")
@@ -32,11 +43,7 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	requireEqual(t, "entry count", len(result.Entries), 2)
 	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
 
-	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: result.Checkpoint}
-	second, err := h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)})
-	require.ErrorIs(t, err, nil)
-	next, _, err := Restore(second, result.Snapshot.Parts)
-	require.ErrorIs(t, err, nil)
+	next := h.restoreNextEpoch(result)
 	state := next.GetGovernance()
 	if state.Log.GetEpoch() != 2 || state.FindSuspension("access") == nil || next.IsEpochEnding() || next.GetCheckpoint().GetEpochEnd() != nil || next.GetSequence(0) != 0 {
 		t.Errorf("the next epoch starts with %+v and checkpoint %v, expected the suspension and no trace of the old committee", state, next.GetCheckpoint())
@@ -58,6 +65,20 @@ func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
 	result := h.executeBlock(0)
 	requireEqual(t, "entry count", len(result.Entries), 2)
 	requireEqual(t, "reason", result.Entries[0].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
+}
+
+func TestNextEpochResolvesAnEscalationOfTheDrain(t *testing.T) {
+	h := newHarness(t)
+	undecidable := h.startVoting("undecidable", "a")
+	h.orderReplacement()
+	h.queueVote(everyone, undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	result := h.executeBlock(0)
+	escalation := result.Entries[0].Entry
+	requireEqual(t, "reason", escalation.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
+
+	next := h.restoreNextEpoch(result)
+	_, _, err := next.GetGovernance().Apply(h.draftResolution(escalation.GetIndex(), true), result.Checkpoint.GetLogSize(), next.GetTimeMs())
+	require.ErrorIs(t, err, nil)
 }
 
 func TestSnapshotOfAnEarlierEpochIsNotRestored(t *testing.T) {
