@@ -35,7 +35,8 @@ If the ID covered the expiry, a client that signs again after an outage would cr
 proposal lifetime. That left a gap, found in review: after that window, a faulty ingress could have a client's late retry decided a second time.
 Checkers now look the key up in their own log before they vouch for an attempt.
 
-## Replicas verify every client signature
+## Who verifies the client's signature
 
-Leaving client signatures to the checkers, as with attestor signatures, would save about 5% of the CPU time. It was not done: a forged header
+Leaving client signatures to the checkers, as with attestor signatures, would save about 5% of the CPU time. It was not done at first: a forged header
 could then hold another client's idempotency key, or use up a change's attempts, until its evidence timeout.
+[cpu-ledger.md](cpu-ledger.md#who-verifies-the-clients-signature) has the later design, which leaves them to the checkers and prevents both.

@@ -75,7 +75,7 @@ file helpers, which also gives the simulator its in-memory bucket. S3 uses minio
 - The first fuzz seed, an offset of 2^63, panicked the in-memory file system. The server now bounds the offset.
 - Archive seed 88 had no commit within 10 s of the heal. A Byzantine validator's quota of block space, 4 MiB, exceeded the test's window of 2 MiB, and the
   data was inside the idempotency window, so admission was refused as specified. The script now waits until no window is full before it starts that clock.
-  That is a weaker check than the other seeds have, and the same author made it. With it, seeds 0 to 799 passed. A review then limited it to the seeds
+  That is a weaker check than the other seeds have. With it, seeds 0 to 799 passed. A review then limited it to the seeds
   in which a validator wastes block space; see [fault-runs.md](fault-runs.md).
 - Object keys first named only the segment number. A validator that restarted with another compressor would have overwritten an object that it had
   acknowledged, so keys name the header's root.
