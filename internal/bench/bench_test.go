@@ -158,3 +158,18 @@ func TestReadTrace(t *testing.T) {
 		}
 	}
 }
+
+// The example holds policy digests, so its valid change is refused once a shipped policy changes.
+func TestExampleTraceNamesTheShippedPolicies(t *testing.T) {
+	log, keys := newLogAndKeys(2)
+	arrivals, err := ReadTrace("../../examples/trace.jsonl", log, keys)
+	require.NoError(t, err)
+	proposal, err := arrivals[0].Build()
+	require.NoError(t, err)
+	evidence := string(slices.Concat(proposal.Bundle.Contents...))
+	for _, policy := range domains.ListPolicies() {
+		if digest := signing.HashPolicy(policy).String(); !strings.Contains(evidence, digest) {
+			t.Errorf("the first proposal's evidence lacks digest %s of policy %q", digest, policy.GetDomain())
+		}
+	}
+}
