@@ -22,5 +22,6 @@ type Judgment struct {
 // justification.CheckVote before signing, and abstains if the check or the call fails.
 type Judge interface {
 	// Judge is called concurrently and must return when ctx is canceled.
+	// It must not read c after it has returned, because the validator reuses the memory of the evidence.
 	Judge(ctx context.Context, c *justification.Case) (Judgment, error)
 }
