@@ -101,7 +101,7 @@ Reading the new code and running its seeds found three defects.
 ## Third run: governance, epochs and the archive in one record
 
 The checker refused logs with governance entries, so no run had covered a profile change, a membership change or scaled weights. A third model, which wrote none of
-the product, listed the promises of the brief and the docs, and extended the checker from 10 requirements to 16.
+the product, listed the required and the documented promises, and extended the checker from 10 requirements to 16.
 
 **The checker replays the operations.** It could have trusted the configuration in each entry, or recomputed its digest. Trusting it would miss a ledger that installs something
 else. The digest needs the header and both record trees, a second copy of the format that shows nothing more, because operators sign the operations too.
@@ -118,7 +118,7 @@ excused every gap in it.
 |---|---|---|
 | A retry 93 s after an escalation, with an idempotency window of 20 s, got a second entry. The client searched the archive only for proposals that could have committed, and operators could have approved both | The first local run: 16 validators, seed 1 | Fixed: the search covers every outcome |
 | A hot window of four times the idempotency window's data stopped admission for 20 s after all validators were killed | The same run | No check failed. Presumably the window must also hold four evidence timeouts and two partitions. Later runs used 80 to 96 MiB instead of 48; nothing else was changed |
-| 84 of 100,000 seeds and 3 of 21,163 membership seeds ended with an incomplete history | The rehearsal on 64 VMs, at `95af80d`. Others had just found the cause: the read cache kept a removed slot file open | Fixed; those 87 seeds pass |
+| 84 of 100,000 seeds and 3 of 21,163 membership seeds ended with an incomplete history | The rehearsal on 64 VMs, at `95af80d`. The cause was already known: the read cache kept a removed slot file open | Fixed; those 87 seeds pass |
 | The report counted no cold retrieval | It required every validator to have evicted the entry, and one with a new disk had evicted nothing | It now counts by the validator that was asked |
 | One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked, more than 21 s after the flip; the record was not kept | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
 
