@@ -120,7 +120,7 @@ excused every gap in it.
 | A hot window of four times the idempotency window's data stopped admission for 20 s after all validators were killed | The same run | No check failed. Presumably the window must also hold four evidence timeouts and two partitions. Later runs used 80 to 96 MiB instead of 48; nothing else was changed |
 | 84 of 100,000 seeds and 3 of 21,163 membership seeds ended with an incomplete history | The rehearsal on 64 VMs, at `95af80d`. The cause was already known: the read cache kept a removed slot file open | Fixed; those 87 seeds pass |
 | The report counted no cold retrieval | It required every validator to have evicted the entry, and one with a new disk had evicted nothing | It now counts by the validator that was asked |
-| One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked, more than 21 s after the flip; the record was not kept | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
+| One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked; the record was not kept. I blamed the queue of canaries alone, which the final run showed to be only a part | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
 
 The rehearsal violated no promise in 834,180 entries. Its slowest first commit after a heal took 1.9 s, and the largest validator had 612 MiB.
 
@@ -132,3 +132,34 @@ The rehearsal violated no promise in 834,180 entries. Its slowest first commit a
 | Shard durability ignores a rival attempt with a wrong size | As strict: the acknowledged shard must still be durable and valid for an attempt at that position |
 | Membership seeds correct a wrong clock | The old script exceeded the fault budget. The edit was **broader than needed**: it also corrected the clock before the final checks, and gave departed validators 2 s more. It now does so only before another change |
 | The final evidence check waits for the latest epoch | As strict: no wait can restore evidence with fewer than `t+1` shards, and a node that never arrives fails. But beside it, two checks accepted "pruned" for any entry of an archive seed. They now require the retention period to have passed |
+
+Every edit of an existing fault test between `3bb881a` and `477349e` was reviewed too. All are as strict as before, with two remarks.
+
+- Random runs with more than `f` lying validators do not forge attempts, after 2 of 3,000 seeds put an unsigned proposal into the log. That behavior is new, so no old
+  check was lost, and the promises state the limit. But the product is weaker: the ledger used to verify each client signature itself, and now trusts `f+1` checkers.
+  No random run shows that such an entry has no valid receipt.
+- Three mutants accept a second failure message. Each must still fail its test.
+
+### Final run
+
+`477349e`, once, with the plan of the rehearsal and 8 s of slow evidence. No requirement was violated and no seed failed; `docs/chaos.md` has the figures.
+
+| | Second run, `3e0f91e` | Rehearsal, `95af80d` | Final, `477349e` |
+|---|---|---|---|
+| First commit after a power loss on all machines | 3.8 s | 1.3 s and 1.9 s | 2.9 s and 1.0 s |
+| First commit after the 43/21 partition | 1.6 s | 1.3 s | 0.8 s |
+| Commit gap when a lineage is killed | 5.0 s | 2.6 s | 1.2 s |
+| That lineage ready, median | 14 s, after 40 s down | 1.7 s, after 25 s | 2.9 s, after 25 s |
+| Commit gap in a membership change | | 1.8 s | 7.0 s |
+| Peak memory: median and largest validator | Largest 1,225 MiB | 463 and 612 MiB | 585 and 632 MiB |
+
+The final run was slower than the rehearsal between faults: p50 latency of up to 1.1 s in its first two minutes, against mostly 0.1 to 0.3 s. It had other VMs, later code and
+another draw of behaviors, which now include forged attempts. I did not separate those causes. The membership change began in such a period, and its drain took 8 s.
+
+**One member hides a lineage's flip from the drift test.** The second flip caused no suspension. The canaries' vote tables show why: in about 400 cases in a row,
+7 of the lineage's 8 members endorsed, and the eighth, Byzantine validator 0, did not. In the first flip more than 150 such cases had no effect either, and the suspension came
+within 2 s of the first cases in which all 8 endorsed. Presumably the only tail of that lineage is "all 8", because a tail subtracts `f` = 5 members and the next one must be 4 times as likely.
+No check failed, since detection is measured and not promised. It is open, and listed in `docs/drift.md`. Keeping every tail of a lineage is the obvious fix; it was not tried.
+
+The second run's figures that this run did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
+about 3,500 a second were decided without a leader change, and p99 was 330 ms from 10 s after the end.
