@@ -154,11 +154,14 @@ Every edit of an existing fault test between `3bb881a` and `477349e` was reviewe
 | Peak memory: median and largest validator | Largest 1,225 MiB | 463 and 612 MiB | 585 and 632 MiB |
 
 The final run was slower than the rehearsal between faults: p50 latency of up to 1.1 s in its first two minutes, against mostly 0.1 to 0.3 s. It had other VMs, later code and
-another draw of behaviors, which now include forged attempts. I did not separate those causes. The membership change began in such a period, and its drain took 8 s.
+another draw of behaviors, which now include forged attempts. I did not separate those causes. The membership change began in such a period.
+Its gap of 7.0 s was mostly the drain: the epoch ended 7.2 s after the action was sent, and a validator had recovered in the next one 0.5 s later. Presumably the drain waited for canaries,
+which wait 5 s for the last `f` votes.
 
 **One member hides a lineage's flip from the drift test.** The second flip caused no suspension. The canaries' vote tables show why: in about 400 cases in a row,
 7 of the lineage's 8 members endorsed, and the eighth, Byzantine validator 0, did not. In the first flip more than 150 such cases had no effect either, and the suspension came
-within 2 s of the first cases in which all 8 endorsed. Presumably the only tail of that lineage is "all 8", because a tail subtracts `f` = 5 members and the next one must be 4 times as likely.
+within 2 s of the first cases in which all 8 endorsed. The profile's histogram explains it. A tail subtracts `f` = 5 members, so the first is "all 8", with a bound of 1,192 in 30,000 cases.
+The tail "7 of 8" has 3,044, and is dropped because it is less than 4 times as likely.
 No check failed, since detection is measured and not promised. It is open, and listed in `docs/drift.md`. Keeping every tail of a lineage is the obvious fix; it was not tried.
 
 The second run's figures that this run did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
