@@ -47,6 +47,18 @@ rarest tail is tested at 4e-4 instead of `delta` = 1e-4.
 Slight drifts are missed because subtracting `F` hides them when the Byzantine validators vote honestly on canaries. I kept that: it is what makes
 a suspension by `f` validators impossible, and the missed drifts committed nothing.
 
+### A lineage that flips in part
+
+At first each tail of a group needed 4 times the bound of the previous one, to keep the mean over few statistics. In the default profile that left most
+lineages only "all 8", and a fault run showed 7 of 8 endorsing about 400 canaries without a suspension. A lineage now has every tail with a bound up to 1/2;
+a limit of 1/4 would still have dropped "6 of 8", whose bound is 0.31. The false-alarm bound is unchanged, because the test takes the mean.
+That mean is now over 27 or 28 tails instead of 11 or 12, which costs a full flip up to one canary. Canaries until a new test fails, over the 24 lineages of the three default profiles:
+
+| Endorsers | 8 | 7 | 6 | 5 |
+|---|---|---|---|---|
+| Spaced tails | 10 | Over 400 | Over 400 | Never |
+| Every tail | 10 or 11 | 15 or 16 | 33 to 35 | Never |
+
 ## Throttling
 
 A token bucket that refusals drain throttles a busy honest client, and one that commits refill fails on a burst, whose refusals are decided

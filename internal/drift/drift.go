@@ -23,8 +23,10 @@ const (
 	// A tail in which calibration had c of n cases gets the bound (boundFactor*c + boundOffset)/n.
 	// Its true probability is higher in fewer than 1 of 10,000 calibrations.
 	boundFactor, boundOffset = 2, 12
-	// tailSpacing is the least ratio between the bounds of two tails of one budget, and between 1 and any bound.
+	// tailSpacing is the least ratio between the bounds of two spaced tails of one group, and between 1 and their bounds.
 	tailSpacing = 4
+	// maxUnspacedTails bounds the work per case. Calibration keeps as many histogram bins for all lineages together.
+	maxUnspacedTails = 96
 )
 
 // stakeBits lists the stakes 2^-k. The large ones find a gross drift quickly, and the small ones a slight drift at all.
@@ -69,11 +71,15 @@ func NewTest(rule *policy.Rule) *Test {
 
 // addTails starts at the highest budget that the group can exceed beyond its Byzantine weight, and descends to floor.
 // The highest budget alone would not do: a lineage that sometimes errs as a whole can never exceed its e_l.
+// A lineage gets every tail with a bound up to 1/2, so that one member cannot hide a drift of the others by not endorsing.
+// More tails do not raise the false-alarm probability, because ObserveCase compares their mean with the limit.
 func (t *Test) addTails(group policy.Lineage, histogram *pb.Histogram, floor uint64) {
 	var exceedingCount, previousBound uint64
 	for bin, weight := range slices.Backward(histogram.GetWeights()) {
 		limit, boundCount := max(weight, floor)+group.ByzantineWeight, boundFactor*exceedingCount+boundOffset
-		if limit < group.Weight && boundCount >= tailSpacing*previousBound && tailSpacing*boundCount <= t.calibrationCount {
+		isSpaced := boundCount >= tailSpacing*previousBound && tailSpacing*boundCount <= t.calibrationCount
+		isLineageTail := group.Name != "" && 2*boundCount <= t.calibrationCount && len(t.tails) < maxUnspacedTails
+		if limit < group.Weight && (isSpaced || isLineageTail) {
 			t.tails = append(t.tails, &tail{lineage: group.Name, members: group.Members, limit: limit, boundCount: boundCount})
 			previousBound = boundCount
 		}
