@@ -59,6 +59,12 @@ That mean is now over 27 or 28 tails instead of 11 or 12, which costs a full fli
 | Spaced tails | 10 | Over 400 | Over 400 | Never |
 | Every tail | 10 or 11 | 15 or 16 | 33 to 35 | Never |
 
+### Canaries in a membership change
+
+The drain waited for pending canaries, and those wait half the judge timeout for the last `f` votes. In a ledger test with `f` validators that send heartbeats
+but no vote, one canary closed admission for 5.0 s. The drain now ignores canaries, and the same epoch ends in the block that orders the change.
+The canaries that were pending are not counted.
+
 ## Throttling
 
 A token bucket that refusals drain throttles a busy honest client, and one that commits refill fails on a burst, whose refusals are decided

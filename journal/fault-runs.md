@@ -162,7 +162,7 @@ which wait 5 s for the last `f` votes.
 7 of the lineage's 8 members endorsed, and the eighth, Byzantine validator 0, did not. In the first flip more than 150 such cases had no effect either, and the suspension came
 within 2 s of the first cases in which all 8 endorsed. The profile's histogram explains it. A tail subtracts `f` = 5 members, so the first is "all 8", with a bound of 1,192 in 30,000 cases.
 The tail "7 of 8" has 3,044, and is dropped because it is less than 4 times as likely.
-No check failed, since detection is measured and not promised. It is open, and listed in `docs/drift.md`. Keeping every tail of a lineage is the obvious fix; it was not tried.
+No check failed, since detection is measured and not promised. A lineage now keeps every tail, and the drain ignores canaries; see [drift.md](drift.md).
 
 The second run's figures that this run did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
 about 3,500 a second were decided without a leader change, and p99 was 330 ms from 10 s after the end.

@@ -52,6 +52,8 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 	}
 	for _, p := range l.pending {
 		switch {
+		case p.isCanary:
+			// A canary authorizes nothing, and would wait half the judge timeout for the last f votes.
 		case p.available == nil:
 			// Dropping the attempt leaves no entry, so its client can retry with the next committee.
 			if drainMs < l.log.Parameters.GetLeaderTimeoutMs() {

@@ -11,13 +11,19 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// orderReplacement orders a change that replaces validator 0, while a proposal is pending.
-func (h *harness) orderReplacement() {
+// draftReplacement returns a change that replaces validator 0.
+func (h *harness) draftReplacement() *pb.SignedAction {
 	h.t.Helper()
 	member := h.NewMember(len(h.Validators), genesistest.DeriveKey("joining"))
 	change, err := governance.EditMembership(h.Log, []*pb.Member{member}, []string{"validator-0"})
 	require.ErrorIs(h.t, err, nil)
-	require.ErrorIs(h.t, h.rejectAction(h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)), ErrEpochEnding)
+	return h.draftChange(genesistest.ListMembershipOperations(h.Log, change)...)
+}
+
+// orderReplacement orders that change while a proposal is pending.
+func (h *harness) orderReplacement() {
+	h.t.Helper()
+	require.ErrorIs(h.t, h.rejectAction(h.draftReplacement()), ErrEpochEnding)
 }
 
 // restoreNextEpoch returns the ledger of epoch 2, given the result of the last block of epoch 1.
@@ -88,4 +94,20 @@ func TestSnapshotOfAnEarlierEpochIsNotRestored(t *testing.T) {
 	if other, isOtherEpoch := errors.AsType[*EpochError](err); !isOtherEpoch || other.Epoch != 1 {
 		t.Errorf("error is %v, expected an EpochError for epoch 1", err)
 	}
+}
+
+func TestDrainDoesNotWaitForCanaries(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	canary := h.startVoting("canary", "edge")
+	h.queueVote(newSpan(h.Log.ByzantineCount, len(h.Validators)), canary, newEndorsement("/0"))
+	h.executeBlock(0)
+	h.requirePending(canary)
+	h.queueAction(1, h.draftReplacement())
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 2)
+	decision := result.Entries[0].Entry.GetDecision()
+	requireEqual(t, "outcome", decision.GetOutcome(), pb.Outcome_OUTCOME_CANARY)
+	requireEqual(t, "reason", decision.GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
+	requireEqual(t, "case count", h.getFirewallDrift().GetEvidence().GetCaseCount(), 0)
+	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 2)
 }
