@@ -100,3 +100,13 @@ The highest rate with a p99 below 1 s was 9,000/s (14 s), and 5,000/s for incomp
 one at 550 MiB, with 437 MiB live: 160 MB of received bundles and shards, 66 MB of decompression buffers and 36 MB of codewords. That run let the collector's headroom
 shrink to a tenth near 512 MiB. A longer fault run without that, and with a membership change, reached 612 MiB. The limit on judged bundles was not lowered,
 because proposals that wait 45 s for their deadline count against it, and would then stop admission.
+
+## A leader that is slow but not late
+
+The final run of `byzantine-lineage-down`, 60 s on 64 VMs, committed only 85% of the valid proposals in time, at a p99 of 13.3 s. In it, the validator that sends blocks to a bare
+quorum led for 18 s, and its term had 91 blocks. That is about one block per retransmission interval of 233 ms, presumably because its quorum included the validator with invalid signatures.
+No ballot was overdue, so nobody complained. An attempt then needs more than the leader timeout to become available, which admission control takes for overload: about 500 of 1,600 valid
+proposals per second committed. Slow evidence lowers the rate in the same way.
+
+Nothing was changed. Both known remedies need runs under real overload, which we have not made: complaining about a leader whose rounds are much slower than its predecessors' risks a storm
+of leader changes, and admitting by queue growth instead of by delay weakens the protection against overload.
