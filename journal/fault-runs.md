@@ -120,7 +120,7 @@ excused every gap in it.
 | A hot window of four times the idempotency window's data stopped admission for 20 s after all validators were killed | The same run | No check failed. Presumably the window must also hold four evidence timeouts and two partitions. Later runs used 80 to 96 MiB instead of 48; nothing else was changed |
 | 84 of 100,000 seeds and 3 of 21,163 membership seeds ended with an incomplete history | The rehearsal on 64 VMs, at `95af80d`. The cause was already known: the read cache kept a removed slot file open | Fixed; those 87 seeds pass |
 | The report counted no cold retrieval | It required every validator to have evicted the entry, and one with a new disk had evicted nothing | It now counts by the validator that was asked |
-| One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked; the record was not kept. I blamed the queue of canaries alone, which the final run showed to be only a part | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
+| One suspension by the drift test was never lifted, so 12% of the valid proposals escalated | The rehearsal. The suspension presumably came after the recorder had looked; the record was not kept. I blamed the queue of canaries alone, which the next run showed to be only a part | The recorder waits until the flipped canaries are decided, and the report lists suspensions |
 
 The rehearsal violated no promise in 834,180 entries. Its slowest first commit after a heal took 1.9 s, and the largest validator had 612 MiB.
 
@@ -140,29 +140,36 @@ Every edit of an existing fault test between `3bb881a` and `477349e` was reviewe
   No random run shows that such an entry has no valid receipt.
 - Three mutants accept a second failure message. Each must still fail its test.
 
-### Final run
+A fourth model reviewed the three tightened checks: the archive script, the membership script's clocks and "pruned". Each is at least as strict as before.
+A pruned block is accepted once entry 0 has expired, which is looser than the check of entries.
 
-`477349e`, once, with the plan of the rehearsal and 8 s of slow evidence. No requirement was violated and no seed failed; `docs/chaos.md` has the figures.
+### Final runs
 
-| | Second run, `3e0f91e` | Rehearsal, `95af80d` | Final, `477349e` |
-|---|---|---|---|
-| First commit after a power loss on all machines | 3.8 s | 1.3 s and 1.9 s | 2.9 s and 1.0 s |
-| First commit after the 43/21 partition | 1.6 s | 1.3 s | 0.8 s |
-| Commit gap when a lineage is killed | 5.0 s | 2.6 s | 1.2 s |
-| That lineage ready, median | 14 s, after 40 s down | 1.7 s, after 25 s | 2.9 s, after 25 s |
-| Commit gap in a membership change | | 1.8 s | 7.0 s |
-| Peak memory: median and largest validator | Largest 1,225 MiB | 463 and 612 MiB | 585 and 632 MiB |
+The run at `477349e` had the plan of the rehearsal and 8 s of slow evidence. It violated no requirement in 806,478 entries and failed no seed, but showed the two defects below.
+After their fixes, the fourth model repeated it once at `d19baba`, with the same plan and seed on other VMs. All requirements held again; `docs/chaos.md` has that run's figures.
 
-The final run was slower than the rehearsal between faults: p50 latency of up to 1.1 s in its first two minutes, against mostly 0.1 to 0.3 s. It had other VMs, later code and
-another draw of behaviors, which now include forged attempts. I did not separate those causes. The membership change began in such a period.
-Its gap of 7.0 s was mostly the drain: the epoch ended 7.2 s after the action was sent, and a validator had recovered in the next one 0.5 s later. Presumably the drain waited for canaries,
-which wait 5 s for the last `f` votes.
+| | Second run, `3e0f91e` | Rehearsal, `95af80d` | `477349e` | `d19baba` |
+|---|---|---|---|---|
+| First commit after a power loss on all machines | 3.8 s | 1.3 s and 1.9 s | 2.9 s and 1.0 s | 2.7 s and 1.0 s |
+| First commit after the 43/21 partition | 1.6 s | 1.3 s | 0.8 s | 0.6 s |
+| Commit gap when a lineage is killed | 5.0 s | 2.6 s | 1.2 s | 1.1 s |
+| That lineage ready, median | 14 s, after 40 s down | 1.7 s, after 25 s | 2.9 s, after 25 s | 2.4 s, after 25 s |
+| Commit gap in a membership change | | 1.8 s | 7.0 s | 2.9 s |
+| Drift suspension after each flip | | | 11 s; none | 6.4 s; 6.0 s |
+| Peak memory: median and largest validator | Largest 1,225 MiB | 463 and 612 MiB | 585 and 632 MiB | 557 and 727 MiB |
 
-**One member hides a lineage's flip from the drift test.** The second flip caused no suspension. The canaries' vote tables show why: in about 400 cases in a row,
+The run at `477349e` was slower than the rehearsal between faults: p50 latency of up to 1.1 s in its first two minutes, against mostly 0.1 to 0.3 s. It had other VMs, later code and
+another draw of behaviors, which now include forged attempts. Those causes were not separated. The median p99 of 2 s between faults was 0.70 s there, and 0.73 s at `d19baba`.
+
+**The drain waited for canaries.** At `477349e`, the epoch ended 7.2 s after the action was sent, and a validator had recovered in the next one 0.5 s later. Canaries wait 5 s for the last
+`f` votes, which presumably caused that; the drain now closes them. One run of each does not show how much of the shorter gap is due to that fix.
+
+**One member hid a lineage's flip from the drift test.** At `477349e`, the second flip caused no suspension. The canaries' vote tables show why: in about 400 cases in a row,
 7 of the lineage's 8 members endorsed, and the eighth, Byzantine validator 0, did not. In the first flip more than 150 such cases had no effect either, and the suspension came
 within 2 s of the first cases in which all 8 endorsed. The profile's histogram explains it. A tail subtracts `f` = 5 members, so the first is "all 8", with a bound of 1,192 in 30,000 cases.
-The tail "7 of 8" has 3,044, and is dropped because it is less than 4 times as likely.
-No check failed, since detection is measured and not promised. A lineage now keeps every tail, and the drain ignores canaries; see [drift.md](drift.md).
+The tail "7 of 8" has 3,044, and was dropped because it is less than 4 times as likely.
+No check failed, since detection is measured and not promised. A lineage now keeps every tail; see [drift.md](drift.md#a-lineage-that-flips-in-part).
+The vote tables of the repeated run were not examined, so it does not show whether 7 or 8 members endorsed.
 
-The second run's figures that this run did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
+The second run's figures that these runs did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
 about 3,500 a second were decided without a leader change, and p99 was 330 ms from 10 s after the end.
