@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -298,7 +299,7 @@ func startValidators(t *testing.T, validators ...*mockValidator) *Client {
 		if validator.key == nil {
 			validator.key = getFixture().ValidatorKeys[index]
 		}
-		validator.startServer(t, "127.0.0.1:0")
+		validator.startServer(t, fmt.Sprint("127.0.0.1:", require.Value(ports.Reserve(1))))
 		endpoints = append(endpoints, validator.address)
 	}
 	created := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))

@@ -9,8 +9,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -39,7 +39,7 @@ func TestHostByHostDeployment(t *testing.T) {
 		if err := tomlfile.Read("../../deploy/node.toml", &config); err != nil {
 			return err
 		}
-		basePort, err := devnet.FindFreePorts(3 * hostCount)
+		basePort, err := ports.Reserve(3 * hostCount)
 		if err != nil {
 			return err
 		}

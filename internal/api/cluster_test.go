@@ -5,12 +5,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -64,18 +62,10 @@ type testCluster struct {
 	generator *workload.Generator
 }
 
-// portCounter gives parallel tests distinct ports.
-var portCounter atomic.Int64
-
-// findFreeAddresses avoids the ephemeral range, where an outgoing connection could take a port before its listener.
-func findFreeAddresses(count int) []string {
-	var addresses []string
-	for len(addresses) < count {
-		address := fmt.Sprint("127.0.0.1:", 4000+(int64(os.Getpid())*100+portCounter.Add(1))%6000)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			addresses = append(addresses, address)
-		}
+func reserveAddresses(count int) []string {
+	basePort, addresses := require.Value(ports.Reserve(count)), make([]string, count)
+	for offset := range addresses {
+		addresses[offset] = fmt.Sprint("127.0.0.1:", basePort+offset)
 	}
 	return addresses
 }
@@ -86,7 +76,7 @@ func startCluster(t *testing.T, runningCount int) *testCluster {
 }
 
 func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount int, hotBytes uint64) *testCluster {
-	directory, addresses := t.TempDir(), findFreeAddresses(8)
+	directory, addresses := t.TempDir(), reserveAddresses(8)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var nodes sync.WaitGroup
 	t.Cleanup(func() { cancel(); nodes.Wait() })

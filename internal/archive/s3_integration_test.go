@@ -5,7 +5,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,19 +13,13 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
-func findFreePort(t *testing.T) int {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
 // startSeaweedFS returns a function that opens a prefix of a new bucket.
 func startSeaweedFS(t *testing.T) func(prefix string) Bucket {
-	directory, s3Port := t.TempDir(), findFreePort(t)
+	directory, s3Port := t.TempDir(), require.Value(ports.Reserve(1))
 	identitiesPath, credentialsPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "credentials")
 	identities := `{"identities": [{"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}`
 	require.NoError(t, os.WriteFile(identitiesPath, []byte(identities), 0o600))
@@ -34,7 +27,7 @@ func startSeaweedFS(t *testing.T) func(prefix string) Bucket {
 	arguments := []string{"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.volumeSizeLimitMB=64", "-volume.max=100",
 		"-master.telemetry=false", "-s3", "-s3.config=" + identitiesPath, fmt.Sprint("-s3.port=", s3Port), "-s3.port.iceberg=0"}
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc"} {
-		arguments = append(arguments, fmt.Sprintf("-%s=%d", name, findFreePort(t)))
+		arguments = append(arguments, fmt.Sprintf("-%s=%d", name, require.Value(ports.Reserve(1))))
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	server := exec.CommandContext(ctx, "weed", arguments...)

@@ -4,22 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/ports"
 )
 
 const (
 	loopbackHost = "127.0.0.1"
 	// portsPerValidator is a peer port, then an API port.
 	portsPerValidator = 2
-	// Free ports are drawn from below the kernel's ephemeral range. A port inside it could be taken by one of
-	// the cluster's thousands of outgoing connections before its validator starts or restarts.
-	minFreePort, maxFreePort = 10_000, 32_000
-	maxPortSearches          = 100
+	probeTimeout      = time.Second
 )
 
 type nodeAddresses struct {
@@ -34,7 +33,7 @@ func assignAddresses(options Options) ([]nodeAddresses, error) {
 		hosts, listenHost = slices.Repeat([]string{loopbackHost}, options.ValidatorCount), loopbackHost
 		if basePort == 0 {
 			var err error
-			if basePort, err = FindFreePorts(len(hosts) * portsPerValidator); err != nil {
+			if basePort, err = ports.Reserve(len(hosts) * portsPerValidator); err != nil {
 				return nil, err
 			}
 		}
@@ -58,34 +57,13 @@ func assignAddresses(options Options) ([]nodeAddresses, error) {
 	return addresses, nil
 }
 
-// FindFreePorts returns the first of portCount consecutive loopback ports on which nothing listens.
-func FindFreePorts(portCount int) (int, error) {
-	var err error
-	for range maxPortSearches {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount)
-		if err = checkPorts(basePort, portCount); err == nil {
-			return basePort, nil
-		}
+// isListening reports whether a server accepts connections on address.
+func isListening(address string) bool {
+	connection, err := net.DialTimeout("tcp", address, probeTimeout)
+	if err == nil {
+		_ = connection.Close() // It has carried no data.
 	}
-	return 0, fmt.Errorf("found no %d consecutive free ports: %w", portCount, err)
-}
-
-func checkPorts(basePort, portCount int) error {
-	for offset := range portCount {
-		if err := checkAddress(joinAddress(loopbackHost, basePort+offset)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkAddress returns an error if a process could not listen on address.
-func checkAddress(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
+	return err == nil
 }
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

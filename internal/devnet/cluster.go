@@ -101,8 +101,8 @@ func (c *Cluster) startNodes() error {
 			return err
 		}
 		// Otherwise WaitUntilReady could take the answer of a validator that is already running for that of the child.
-		if err := checkAddress(config.APIListen); err != nil {
-			return fmt.Errorf("%s cannot start; is the cluster still running? %w", name, err)
+		if isListening(config.APIListen) {
+			return fmt.Errorf("%s cannot start, because %s is in use; is the cluster still running?", name, config.APIListen)
 		}
 		added = append(added, NodeInfo{
 			Name: name, DataDirectory: config.DataDirectory,

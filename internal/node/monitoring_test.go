@@ -14,13 +14,14 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 )
 
 // enableMonitoring returns the URL of validator 0's monitoring server.
 func enableMonitoring(t *testing.T, deployment *devnet.Deployment) string {
-	port, err := devnet.FindFreePorts(1)
+	port, err := ports.Reserve(1)
 	require.NoError(t, err)
 	config, err := node.ReadConfig(deployment.GetNodeConfigPath(0))
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -65,7 +66,7 @@ func newTestNodes(t testing.TB, nodeCount int) []*testNode {
 	var listeners []*net.TCPListener
 	var peers []Peer
 	for index := range nodeCount {
-		listener := listenOn(t, "127.0.0.1:0")
+		listener := listenOn(t, fmt.Sprint("127.0.0.1:", require.Value(ports.Reserve(1))))
 		listeners = append(listeners, listener)
 		peers = append(peers, Peer{Name: fmt.Sprint(index), PublicKey: deriveTestKey(index).GetPublicKey(), Address: listener.Addr().String()})
 	}
