@@ -85,7 +85,9 @@ func (c *chain) PrefetchBlocks(blocks []*pb.Block) { c.prefetcher.addBlocks(bloc
 
 func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.config.Store.AppendSafety(state)
+	startedAt := c.getElapsed()
 	c.snapshots.runWhenDurable(func() {
+		c.slowLeader.recordSync(c.getElapsed() - startedAt)
 		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
 		c.outbox.sendBallot()
 		c.core.HandlePersisted(c.getElapsed(), token)
@@ -207,6 +209,7 @@ func (c *chain) EnterTerm(term uint64, leader int) {
 	c.pool.resetOverdue()
 	c.quotas.enterTerm(term)
 	c.watcher.enterTerm()
+	c.slowLeader.enterTerm(c.getElapsed())
 	c.voter.forgetProposedPositions()
 	c.outbox.restart()
 }

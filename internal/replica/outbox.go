@@ -37,11 +37,23 @@ type sentBallot struct {
 	sentAt   time.Duration
 	// finalizedHeight is the finalized height at sentAt.
 	finalizedHeight uint64
+	hasContent      bool
 }
 
 // isSettled reports whether the ballot with this sequence was finalized or given up.
 func (o *outbox) isSettled(sequence uint64) bool {
 	return len(o.inFlight) == 0 || sequence < o.inFlight[0].sequence
+}
+
+// getOldestContentAge returns the age of the oldest ballot with content in flight, or 0.
+// A heartbeat does not count, because it may wait for idle intervals.
+func (o *outbox) getOldestContentAge() time.Duration {
+	for _, sent := range o.inFlight {
+		if sent.hasContent {
+			return o.getElapsed() - sent.sentAt
+		}
+	}
+	return 0
 }
 
 func (o *outbox) getHeartbeatInterval() time.Duration {
@@ -114,11 +126,12 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	}
 	attempts, attemptBytes := o.ingress.takeUnsent(sequence, maxAttemptBytes)
 	statements := o.voter.takeStatements(sequence, contentBytes-attemptBytes)
-	if len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && len(segment) == 0 && !allowsEmpty {
+	isEmpty := len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && len(segment) == 0
+	if isEmpty && !allowsEmpty {
 		return nil
 	}
 	o.sequence, o.sentAt = sequence, o.getElapsed()
-	o.inFlight = append(o.inFlight, sentBallot{sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight()})
+	o.inFlight = append(o.inFlight, sentBallot{sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight(), hasContent: !isEmpty})
 	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
 		Validator:    uint32(o.config.Self),
 		Sequence:     sequence,

@@ -72,6 +72,7 @@ type Replica struct {
 	pool        *ballotPool
 	outbox      *outbox
 	watcher     *watcher
+	slowLeader  *slowLeaderMonitor
 	voter       *voter
 	ingress     *ingress
 	governor    *governor
@@ -97,6 +98,7 @@ func Start(config Config) (*Replica, error) {
 	r.pool = newBallotPool(config.Log.Committee.GetSize())
 	r.outbox = &outbox{Replica: r}
 	r.watcher = newWatcher(r)
+	r.slowLeader = newSlowLeaderMonitor(r.getLeaderTimeout(), config.Log.ByzantineCount)
 	r.voter = newVoter(r)
 	r.ingress = newIngress(r)
 	r.governor = &governor{Replica: r}
@@ -245,6 +247,7 @@ func (r *Replica) runMaintenance() {
 	r.voter.reconcile()
 	r.ingress.reconcile()
 	r.governor.reconcile()
+	r.checkLeaderSpeed()
 	r.outbox.checkTimeouts()
 	r.watcher.checkTimeouts()
 	r.syncer.flushDerivedData()

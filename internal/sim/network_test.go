@@ -83,6 +83,10 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 		delay += receiver.evidenceDelay
 	} else if message.GetConsensus().GetBlockResponse() != nil {
 		delay += receiver.blockDelay
+	} else if message.GetConsensus().GetProposal() != nil {
+		delay += p.proposalDelay
+	} else if message.GetBallot() != nil {
+		delay += receiver.ballotDelay
 	}
 	if p.drawChance(conditions.delayRate) {
 		delay += p.drawDuration(0, conditions.maxDelay)

@@ -58,6 +58,8 @@ type node struct {
 	dropsPullRequests bool
 	// blockDelay holds back fetched blocks. Executing them takes no simulated time, so they would otherwise outrun a snapshot.
 	blockDelay time.Duration
+	// proposalDelay holds back the node's proposals, and ballotDelay the ballots that it receives.
+	proposalDelay, ballotDelay time.Duration
 }
 
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.

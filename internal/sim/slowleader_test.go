@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// measureWorstLatency returns the longest time to a decision among the requests of the next two seconds.
+func (s *simulation) measureWorstLatency() (worst time.Duration) {
+	submittedAt := map[*request]time.Duration{}
+	for range 20 {
+		submittedAt[s.submit(requestOptions{})] = s.now
+		s.runFor(100 * time.Millisecond)
+	}
+	s.runUntil(10*time.Second, pollInterval, func() error {
+		for r, at := range submittedAt {
+			if r.receipt == nil {
+				return fmt.Errorf("%v has no receipt", r)
+			}
+			worst = max(worst, r.decidedAt-at)
+		}
+		return nil
+	})
+	return worst
+}
+
+// TestDelayingLeadersAreReplaced has f leaders in a row whose delay reaches no timeout.
+func TestDelayingLeadersAreReplaced(t *testing.T) {
+	for name, applyDelay := range map[string]func(*node){
+		"proposals by 200 ms": func(n *node) { n.proposalDelay = 200 * time.Millisecond },
+		"proposals by 340 ms": func(n *node) { n.proposalDelay = 340 * time.Millisecond },
+		"ballots by 1 s":      func(n *node) { n.ballotDelay = time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+				firstTerm := s.getTerm()
+				for offset := range uint64(2) {
+					s.getLeader(firstTerm + offset).isByzantine = true
+					applyDelay(s.getLeader(firstTerm + offset))
+				}
+				s.startSteadyLoad(100 * time.Millisecond)
+				s.runFor(6 * time.Second)
+				if latency, term := s.measureWorstLatency(), s.getTerm(); latency > 250*time.Millisecond || term != firstTerm+2 {
+					s.failf("a decision takes %v in term %d, expected at most 250 ms in term %d", latency, term, firstTerm+2)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowDisksCostNoLeader(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		firstTerm := s.getTerm()
+		for _, n := range s.nodes {
+			n.diskLatency = 200 * time.Millisecond
+		}
+		s.startSteadyLoad(200 * time.Millisecond)
+		s.runFor(20 * time.Second)
+		if term := s.getTerm(); term != firstTerm {
+			s.failf("the term went from %d to %d", firstTerm, term)
+		}
+	})
+}
+
+func TestSlowNetworkCostsFewLeaders(t *testing.T) {
+	for latency, maxLeaderChanges := range map[time.Duration]uint64{40 * time.Millisecond: 0, 130 * time.Millisecond: 2} {
+		t.Run(fmt.Sprint(latency), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+				firstTerm := s.getTerm()
+				s.network.baseLatency = latency
+				s.startSteadyLoad(200 * time.Millisecond)
+				s.runFor(30 * time.Second)
+				if changes := s.getTerm() - firstTerm; changes > maxLeaderChanges {
+					s.failf("the leader changed %d times, expected at most %d", changes, maxLeaderChanges)
+				}
+			})
+		})
+	}
+}
