@@ -160,7 +160,7 @@ func (f *fetcher) advanceFetch(current *fetch) {
 	switch {
 	case float64(current.attemptCount) < attemptsPerSubset*countSubsets(len(current.rows), neededCount):
 		f.startDecoding(current)
-	case current.awaited.IsEmpty():
+	case current.awaited.IsEmpty() || len(current.rows)+current.awaited.Count() < neededCount:
 		f.finishFetch(current, nil)
 	}
 }

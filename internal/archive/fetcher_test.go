@@ -1,0 +1,95 @@
+package archive
+
+import (
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// virtualCluster runs the archives of a stopped cluster on one goroutine, in virtual time. It is their Scheduler.
+type virtualCluster struct {
+	services []*Service
+	// silentPeers receive no messages.
+	silentPeers validatorset.Set
+	now         time.Duration
+	timers      []virtualTimer
+}
+
+type virtualTimer struct {
+	deadline time.Duration
+	callback func()
+}
+
+type virtualNetwork struct {
+	*virtualCluster
+	self int
+}
+
+func newVirtualCluster(c *cluster) *virtualCluster {
+	v := &virtualCluster{}
+	for _, n := range c.nodes {
+		n.stop()
+		config := n.service.config
+		config.Scheduler, config.Network = v, virtualNetwork{v, n.index}
+		service := NewService(config, &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()})
+		service.SetCatalog(c.ledger.GetCatalog())
+		v.services = append(v.services, service)
+	}
+	return v
+}
+
+func (v *virtualCluster) GetElapsed() time.Duration { return v.now }
+
+func (v *virtualCluster) GetWallClockMs() int64 { return v.now.Milliseconds() }
+
+func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
+	position := sort.Search(len(v.timers), func(position int) bool { return v.timers[position].deadline > v.now+delay })
+	v.timers = slices.Insert(v.timers, position, virtualTimer{v.now + delay, callback})
+}
+
+func (v *virtualCluster) RunJob(_ runloop.Pool, work, done func()) {
+	v.RunAfter(0, func() {
+		work()
+		done()
+	})
+}
+
+func (v *virtualCluster) runFor(duration time.Duration) {
+	end := v.now + duration
+	for len(v.timers) > 0 && v.timers[0].deadline <= end {
+		first := v.timers[0]
+		v.now, v.timers = first.deadline, v.timers[1:]
+		first.callback()
+	}
+	v.now = end
+}
+
+func (n virtualNetwork) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
+	if !n.silentPeers.Contains(peer) {
+		n.RunAfter(0, func() { n.services[peer].HandleMessage(n.self, message.GetArchive()) })
+	}
+}
+
+func (virtualNetwork) Broadcast(runloop.Lane, *pb.PeerMessage) {}
+
+// TestSilentPeerDoesNotDelayAFailedFetch has two peers that refuse the read, so the third cannot complete it.
+func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	reader, segment := v.services[0], v.services[0].getCatalog()[0]
+	require.NoError(t, reader.config.Bucket.Delete(reader.formatOwnKey(segment)))
+	for _, refusing := range v.services[1:3] {
+		refusing.server.quotas[0].paidUntil = 2 * readBurstTime
+	}
+	v.silentPeers.Add(3)
+	var fetchErr error
+	reader.fetcher.fetchRun(makeUnitRun(segment, segment.GetHeader()), func(_ *decodedRun, err error) { fetchErr = err })
+	v.runFor(2 * hedgeDelay)
+	require.ErrorIs(t, fetchErr, ErrUnavailable)
+}
