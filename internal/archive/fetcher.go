@@ -85,7 +85,7 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 	if requested.isUnit {
 		request.Length += uint64(layout.GetProofSize(0))
 	}
-	// The nonce keeps a faulty validator from predicting the subsets, and a response to an earlier process from matching.
+	// The nonce keeps a response to an earlier process from matching.
 	seed := binary.BigEndian.Uint64(f.config.Nonce[:])
 	request.RequestId += seed
 	f.waiting = append(f.waiting, &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))})
@@ -238,7 +238,7 @@ func (f *fetch) decodeRows(rows []receivedRow) (decoded *decodedRun, wrongPeers 
 		for _, shard := range shards {
 			decoded.row = append(decoded.row, shard.GetData()...)
 		}
-		return decoded, f.listWrongPeers(rows, selected)
+		return decoded, f.listWrongPeers(rows, contents)
 	}
 	return nil, wrongPeers
 }
@@ -274,9 +274,22 @@ func (f *fetch) selectRows(rows []receivedRow) [][]byte {
 	return selected
 }
 
-// listWrongPeers compares rows with those that follow from correctRows.
-func (f *fetch) listWrongPeers(rows []receivedRow, correctRows [][]byte) (wrongPeers validatorset.Set) {
-	if len(rows) > f.layout.GetDataShardCount() && f.layout.CompleteRows(correctRows) == nil {
+// listWrongPeers compares rows with the encoding of contents. The rows that were decoded cannot serve as the reference,
+// because a wrong byte in their padding does not change contents.
+func (f *fetch) listWrongPeers(rows []receivedRow, contents [][]byte) (wrongPeers validatorset.Set) {
+	dataRowCount := f.layout.GetDataShardCount()
+	if len(rows) <= dataRowCount {
+		return wrongPeers
+	}
+	correctRows := make([][]byte, f.layout.GetShardCount())
+	for _, content := range contents {
+		shardSize := int(f.layout.GetShardSize(uint64(len(content))))
+		for index := range dataRowCount {
+			shard := content[min(index*shardSize, len(content)):min((index+1)*shardSize, len(content))]
+			correctRows[index] = append(append(correctRows[index], shard...), make([]byte, shardSize-len(shard))...)
+		}
+	}
+	if f.layout.CompleteRows(correctRows) == nil {
 		for _, row := range rows {
 			if !bytes.Equal(row.data, correctRows[row.shardIndex]) {
 				wrongPeers.Add(row.peer)

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/erasure"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -92,4 +94,20 @@ func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
 	reader.fetcher.fetchRun(makeUnitRun(segment, segment.GetHeader()), func(_ *decodedRun, err error) { fetchErr = err })
 	v.runFor(2 * hedgeDelay)
 	require.ErrorIs(t, fetchErr, ErrUnavailable)
+}
+
+// TestWrongPaddingIsAttributedToItsSender corrupts a byte that follows the content, which therefore still has its root.
+func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
+	coder, content := require.Value(erasure.NewCoder(4, 2)), []byte("odd")
+	encoding, shards := coder.Encode(content)
+	var rows []receivedRow
+	for index, shard := range shards {
+		rows = append(rows, receivedRow{index, index, bytes.Clone(shard.GetData())})
+	}
+	rows[1].data[1] ^= 1
+	current := &fetch{run: run{encodings: []*pb.Encoding{encoding}}, layout: layout{Coder: coder}, request: &pb.SegmentReadRequest{Length: 2}}
+	decoded, wrongPeers := current.decodeRows(rows)
+	if decoded == nil || !bytes.Equal(decoded.contents[0], content) || wrongPeers != validatorset.New(1) {
+		t.Errorf("decoded %v with wrong peers %v, expected %q with wrong peer 1", decoded, slices.Collect(wrongPeers.All()), content)
+	}
 }
