@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sort"
 	"testing"
@@ -109,5 +110,25 @@ func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
 	decoded, wrongPeers := current.decodeRows(rows)
 	if decoded == nil || !bytes.Equal(decoded.contents[0], content) || wrongPeers != validatorset.New(1) {
 		t.Errorf("decoded %v with wrong peers %v, expected %q with wrong peer 1", decoded, slices.Collect(wrongPeers.All()), content)
+	}
+}
+
+// TestRestorationFasterThanTheReadQuotaCompletes has an object that exceeds the burst of the peers' quotas.
+func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	restoring, segment := v.services[0], v.services[0].getCatalog()[0]
+	bucket, key := restoring.config.Bucket, restoring.formatOwnKey(segment)
+	original := require.Value(bucket.Get(key))
+	require.NoError(t, bucket.Delete(key))
+	for _, service := range v.services {
+		service.server.quotas = make([]readQuota, clusterReadRate/2048) // Each peer's share is 2,048 bytes per second.
+	}
+	restoreErr := errors.New("the restoration has not finished")
+	restoring.keeper.restoreObject(segment, func(err error) { restoreErr = err })
+	v.runFor(time.Minute)
+	require.NoError(t, restoreErr)
+	if !bytes.Equal(require.Value(bucket.Get(key)), original) {
+		t.Error("the restored object differs from the original")
 	}
 }

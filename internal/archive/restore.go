@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -40,7 +41,7 @@ func (k *keeper) restoreObject(segment *pb.Segment, done func(error)) {
 		for _, stripe := range header.GetEntryStripes() {
 			steps = append(steps, r.makeEntryStep(stripe))
 		}
-		r.runSteps(steps)
+		r.runSteps(steps, restoreBatchSize)
 	})
 }
 
@@ -77,15 +78,15 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 	}
 }
 
-// runSteps runs the steps in batches, at the repair rate, and then uploads the object.
-func (r *restoration) runSteps(steps []restoreStep) {
+// runSteps runs batchSize steps and then the others in batches, at the repair rate, and uploads the object.
+func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	if len(steps) == 0 {
 		r.runBucketWrite(func() error {
 			return r.config.Bucket.Put(r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
 		}, r.done)
 		return
 	}
-	batch, startedAt := steps[:min(len(steps), restoreBatchSize)], r.config.Scheduler.GetElapsed()
+	batch, startedAt := steps[:min(len(steps), batchSize)], r.config.Scheduler.GetElapsed()
 	Read(r.Service, func(reader *Reader) (totalSize uint64, firstErr error) {
 		for _, step := range batch {
 			size, err := step(reader)
@@ -93,11 +94,16 @@ func (r *restoration) runSteps(steps []restoreStep) {
 		}
 		return totalSize, firstErr
 	}, func(size uint64, err error) {
+		if errors.Is(err, ErrUnavailable) && batchSize > 1 {
+			// The peers' read quotas may be exhausted. A restart of the object would exhaust them again.
+			r.config.Scheduler.RunAfter(readBurstTime, func() { r.runSteps(steps, 1) })
+			return
+		}
 		if err != nil {
 			r.done(err)
 			return
 		}
 		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.config.RepairRate)
-		r.config.Scheduler.RunAfter(max(nextAt-r.config.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):]) })
+		r.config.Scheduler.RunAfter(max(nextAt-r.config.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
 }
