@@ -3,8 +3,10 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"slices"
 	"sort"
+	"syscall"
 	"testing"
 	"time"
 
@@ -130,5 +132,40 @@ func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 	require.NoError(t, restoreErr)
 	if !bytes.Equal(require.Value(bucket.Get(key)), original) {
 		t.Error("the restored object differs from the original")
+	}
+}
+
+// badSectorBucket fails each read of the whole object at badKey until that object is replaced.
+type badSectorBucket struct {
+	Bucket
+	badKey string
+}
+
+func (b *badSectorBucket) Get(key string) ([]byte, error) {
+	if key == b.badKey {
+		return nil, &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}
+	}
+	return b.Bucket.Get(key)
+}
+
+func (b *badSectorBucket) Put(key string, data []byte) error {
+	if key == b.badKey {
+		b.badKey = ""
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	scrubbing := v.services[0]
+	key := scrubbing.formatOwnKey(scrubbing.getCatalog()[0])
+	original := require.Value(scrubbing.config.Bucket.Get(key))
+	bucket := &badSectorBucket{scrubbing.config.Bucket, key}
+	scrubbing.config.Bucket = bucket
+	scrubbing.keeper.advance()
+	v.runFor(time.Minute)
+	if object, err := bucket.Get(key); !bytes.Equal(object, original) {
+		t.Errorf("after the scrub the object has %d bytes and error %v, expected the original %d bytes", len(object), err, len(original))
 	}
 }

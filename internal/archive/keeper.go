@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/runloop"
@@ -111,8 +112,9 @@ func (k *keeper) resumeAfter(delay time.Duration) {
 	})
 }
 
+// isLoss includes EIO, which is how a disk reports a bad sector and a file system a wrong checksum.
 func isLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorruptObject)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorruptObject) || errors.Is(err, syscall.EIO)
 }
 
 // inspectObject runs inspect, in a job, on the record of a segment, and passes the record and any error to done.
