@@ -45,9 +45,11 @@ func getMaxRequestBytes(log *genesis.Log) int64 {
 // caller is the authenticated origin of a request.
 type caller struct {
 	client *genesis.Client
-	lease  *lease
+	// state is the governance state in which client was found.
+	state governance.State
+	lease *lease
 	// checkAccess repeats the check of the key and the role, which governance may have revoked.
-	checkAccess func() error
+	checkAccess func(context.Context) error
 }
 
 type callerKey struct{}
@@ -57,14 +59,15 @@ func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(call
 // admission refuses requests by role, size and load before their body is read.
 type admission struct {
 	config      Config
+	barrier     *readBarrier
 	limiter     *limiter
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
 }
 
-func newAdmission(config Config, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
 	perClient := usage{requestCount: 16384, byteCount: max(2*getMaxRequestBytes(config.Log), 32<<20)}
-	return &admission{config: config, limiter: newLimiter(perClient), next: next, errorWriter: errorWriter}
+	return &admission{config: config, barrier: barrier, limiter: newLimiter(perClient), next: next, errorWriter: errorWriter}
 }
 
 func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -79,33 +82,47 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 }
 
 // authorizeRequest applies the configuration in force, because a connection outlives its handshake.
-func (a *admission) authorizeRequest(publicKey []byte, procedure string) (*genesis.Client, error) {
-	client, isCurrent := findCaller(a.config, publicKey)
+// It refuses only after a read barrier, because the validator may not have executed a registration yet.
+func (a *admission) authorizeRequest(ctx context.Context, publicKey []byte, procedure string) (caller, error) {
+	authorized, err := a.checkRoles(publicKey, procedure)
+	if err == nil || connect.CodeOf(err) != connect.CodePermissionDenied {
+		return authorized, err
+	}
+	if barrierErr := a.barrier.waitUntilCurrent(ctx); barrierErr != nil {
+		return caller{}, newUnconfirmedError(err, barrierErr)
+	}
+	return a.checkRoles(publicKey, procedure)
+}
+
+func (a *admission) checkRoles(publicKey []byte, procedure string) (caller, error) {
+	client, state, hasView := findCaller(a.config, publicKey)
 	roles, isKnown := allowedRoles[procedure]
+	isEpochRequest := procedure == declogv1connect.DecisionServiceGetEpochsProcedure
 	switch {
-	case procedure == declogv1connect.DecisionServiceGetEpochsProcedure: // Validators call it too.
-		return cmp.Or(client, &genesis.Client{}), nil
-	case !isKnown:
-		return nil, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
+	case isEpochRequest && !isKeyRefused(a.config, publicKey): // Validators call it too.
+		return caller{client: cmp.Or(client, &genesis.Client{}), state: state}, nil
+	case !isKnown && !isEpochRequest:
+		return caller{}, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
 	case slices.ContainsFunc(roles, client.HasRole):
-		return client, nil
-	case !isCurrent:
-		return nil, errRecovering
+		return caller{client: client, state: state}, nil
+	case !hasView:
+		return caller{}, errRecovering
 	case client == nil:
-		return nil, newError(connect.CodePermissionDenied, "key %x is not the key of a registered client", publicKey)
+		return caller{}, newError(connect.CodePermissionDenied, "key %x is not the key of a registered client", publicKey)
 	default:
-		return nil, newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
+		return caller{}, newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
 	}
 }
 
 func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Request) error {
 	publicKey, procedure := identity.GetPeerKey(request.TLS), request.URL.Path
-	client, err := a.authorizeRequest(publicKey, procedure)
+	authorized, err := a.authorizeRequest(request.Context(), publicKey, procedure)
 	if err != nil {
 		return err
 	}
-	checkAccess := func() error {
-		_, err := a.authorizeRequest(publicKey, procedure)
+	client := authorized.client
+	checkAccess := func(ctx context.Context) error {
+		_, err := a.authorizeRequest(ctx, publicKey, procedure)
 		return err
 	}
 
@@ -135,7 +152,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	defer lease.close()
 	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
 	defer cancel()
-	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, lease: lease, checkAccess: checkAccess}))
+	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, state: authorized.state, lease: lease, checkAccess: checkAccess}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
 	}

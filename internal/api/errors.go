@@ -49,16 +49,21 @@ func convertError(err error) error {
 }
 
 // wrapHandler converts a handler's error, and charges its response to the caller until it is written.
-func wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
+func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
 		procedure := request.Spec().Procedure
-		if err == nil && (procedure == declogv1connect.DecisionServiceReadLogProcedure || procedure == declogv1connect.DecisionServiceGetDecisionProcedure) {
-			err = getCaller(ctx).checkAccess()
-		}
 		if err != nil {
-			return nil, convertError(err)
+			if err = convertError(err); dependsOnGovernance(procedure, err) {
+				err = b.confirmRefusal(ctx, err, getCaller(ctx).state)
+			}
+			return nil, err
+		}
+		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
+		if procedure == declogv1connect.DecisionServiceReadLogProcedure || procedure == declogv1connect.DecisionServiceGetDecisionProcedure {
+			if err := getCaller(ctx).checkAccess(ctx); err != nil {
+				return nil, convertError(err)
+			}
 		}
 		if err := getCaller(ctx).lease.addBytes(int64(proto.Size(response.Any().(proto.Message)))); err != nil {
 			return nil, err

@@ -22,19 +22,26 @@ func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
 	return cache
 }
 
-// findCaller returns the client that has the key now, or nil. isCurrent is false while the validator is catching up;
-// it then serves no part of the log.
-func findCaller(config Config, publicKey []byte) (client *genesis.Client, isCurrent bool) {
+// findCaller returns the client that has the key in the validator's latest state, or nil. hasView is false while the
+// validator is catching up; it then serves no part of the log.
+func findCaller(config Config, publicKey []byte) (client *genesis.Client, state governance.State, hasView bool) {
 	backend := config.GetBackend()
 	if backend == nil {
-		return config.Log.GetRoot().FindClientByKey(publicKey), false
+		return config.Log.GetRoot().FindClientByKey(publicKey), state, false
 	}
-	isCurrent = backend.Replica.GetView() != nil
-	log := backend.Replica.GetGovernance().Log
+	hasView = backend.Replica.GetView() != nil
+	state = backend.Replica.GetGovernance()
+	log := state.Log
 	if log.Version == nil { // After the first epoch, the replica awaits a snapshot.
 		log = log.GetRoot()
 	}
-	return log.FindClientByKey(publicKey), isCurrent
+	return log.FindClientByKey(publicKey), state, hasView
+}
+
+// isKeyRefused reports whether a validator that has caught up knows the key as neither a client's nor a validator's.
+func isKeyRefused(config Config, publicKey []byte) bool {
+	client, _, hasView := findCaller(config, publicKey)
+	return client == nil && hasView && config.Log.FindFormerOrCurrentValidator(publicKey) == nil
 }
 
 // loadConfiguration returns the configuration that an entry of this log names.

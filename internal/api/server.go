@@ -1,9 +1,9 @@
 // Package api serves a validator's client API as gRPC and HTTP/JSON over mutual TLS 1.3.
 //
-// A request passes three stages: the TLS handshake, which only registered keys complete once the validator
-// has caught up; admission,
-// which checks role, size and load before the body is read; and its handler. Handlers serve only entries that a
-// quorum-signed checkpoint covers, and report missing history as unavailable, never as absent.
+// A request passes three stages: the TLS handshake, which only registered keys complete while the validator
+// is up to date; admission, which checks role, size and load before the body is read; and its handler.
+// Handlers serve only entries that a quorum-signed checkpoint covers, and report missing history as unavailable,
+// never as absent. Each stage passes a read barrier before a refusal that governance could have lifted.
 package api
 
 import (
@@ -73,6 +73,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	service    *service
+	barrier    *readBarrier
 	httpServer *http.Server
 	cancel     context.CancelFunc
 	sentBytes  atomic.Uint64
@@ -80,17 +81,18 @@ type Server struct {
 
 // NewServer returns a server that does not listen yet.
 func NewServer(config Config) *Server {
+	barrier := &readBarrier{config: config}
 	options := connect.WithHandlerOptions(
 		rpc.NewHandlerOptions(),
 		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
-		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(wrapHandler), attachEpochs(config.Log)),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
 	service := newService(config)
 	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{config: config, service: service, cancel: cancel, httpServer: &http.Server{
-		Handler:           newAdmission(config, handler, connect.NewErrorWriter(options)),
+	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{
+		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
 		HTTP2:             rpc.NewHTTP2Config(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
@@ -106,7 +108,8 @@ func NewServer(config Config) *Server {
 // Serve adds TLS to listener and handles requests. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	tlsConfig, err := identity.NewServerConfig(s.config.Key, func(publicKey []byte) error {
-		if client, isCurrent := findCaller(s.config, publicKey); client == nil && isCurrent && s.config.Log.FindFormerOrCurrentValidator(publicKey) == nil {
+		// A TLS alert cannot say "retry", so after a failed barrier the handshake completes and admission answers.
+		if isKeyRefused(s.config, publicKey) && s.barrier.waitUntilCurrent(context.Background()) == nil && isKeyRefused(s.config, publicKey) {
 			return fmt.Errorf("key %x is not the key of a registered client", publicKey)
 		}
 		return nil

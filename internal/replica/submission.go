@@ -21,6 +21,8 @@ import (
 var (
 	// ErrInvalid means that no validator accepts the request as it is.
 	ErrInvalid = errors.New("invalid proposal")
+	// ErrInvalidAttestation is an ErrInvalid that may depend on the attestors in force.
+	ErrInvalidAttestation = fmt.Errorf("%w", ErrInvalid)
 	// ErrInvalidAction is ErrInvalid for a governance action.
 	ErrInvalidAction = errors.New("invalid action")
 	// ErrSuperseded means that another governance action came first.
@@ -87,13 +89,15 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 
 	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
+	errorKind := ErrInvalid
 	if err == nil {
+		errorKind = ErrInvalidAttestation
 		submission.encoded, err = r.evidence.Encode(log, opened)
 	}
 	if errors.Is(err, ErrTooLarge) {
 		return nil, err
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, fmt.Errorf("%w: %w", errorKind, err)
 	}
 	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	if domain := log.MatchDomain(change); domain != nil {
@@ -101,6 +105,34 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission.attemptID = signing.HashAttempt(submission.attempt)
 	return submission, nil
+}
+
+// RunReadBarrier runs done on the loop: with nil once GetGovernance reflects every block that any validator had
+// finalized before the call, or with an error if that cannot be established in time.
+//
+// It waits until the ledger has executed an own ballot that is signed after the call. That ballot's block follows all
+// of those blocks, and they are finalized here even if its own execution is speculative. No clocks are compared.
+func (r *Replica) RunReadBarrier(done func(error)) {
+	self, timeout, startedAt := r.config.Self, 4*r.getOrderingTimeout(), r.getElapsed()
+	earlierSequence := max(r.outbox.sequence, r.ledger.GetSequence(self))
+	r.outbox.sentAt = min(r.outbox.sentAt, startedAt-r.outbox.getHeartbeatInterval()) // A heartbeat is due now.
+	r.outbox.requestBallot()
+	var checkProgress func()
+	checkProgress = func() {
+		switch {
+		case r.GetView() == nil || r.hasEpochEnded():
+			done(errCatchingUp)
+		case r.ledger.GetSequence(self) > earlierSequence:
+			done(nil)
+		case r.isCutOff():
+			done(fmt.Errorf("%w: no block was finalized for %v", ErrUnavailable, r.getElapsed()-r.chain.finalizedAt))
+		case r.getElapsed()-startedAt > timeout:
+			done(fmt.Errorf("%w: its ballot was not ordered within %v", ErrUnavailable, timeout))
+		default:
+			r.config.Scheduler.RunAfter(r.getBlockInterval(), checkProgress)
+		}
+	}
+	checkProgress()
 }
 
 func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {
