@@ -116,7 +116,12 @@ func (p *pool) followEpochs(address string) connect.UnaryInterceptorFunc {
 			if err := p.discoverEpoch(ctx, address, readEpoch(response.Header())); err != nil {
 				return nil, connect.NewError(connect.CodeUnavailable, err)
 			}
-			rpc.AttachEpochs(p.verifier.GetLatestEpoch().ListEpochProofs(), response)
+			proofs := p.verifier.GetLatestEpoch().ListEpochProofs()
+			rpc.AttachEpochs(proofs, response)
+			page, _ := response.Any().(*pb.SearchResponse)
+			for _, certificate := range page.GetCertificates() {
+				rpc.AttachEpochs(proofs, connect.NewResponse(&pb.GetDecisionResponse{Certificate: certificate}))
+			}
 			return response, nil
 		}
 	}
