@@ -122,7 +122,11 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	}
 	client := authorized.client
 	checkAccess := func(ctx context.Context) error {
-		_, err := a.authorizeRequest(ctx, publicKey, procedure)
+		current, err := a.authorizeRequest(ctx, publicKey, procedure)
+		if err == nil && client.HasRole(pb.Role_ROLE_READER) && !current.client.HasRole(pb.Role_ROLE_READER) {
+			// The handler has skipped the check of ownership, which a retry makes.
+			return newError(connect.CodeUnavailable, "client %q lost the reader role during the request", client.Name)
+		}
 		return err
 	}
 

@@ -12,6 +12,9 @@ import (
 
 // JudgeCase never reaches the replica, so it signs, orders and stores nothing.
 func (s *service) JudgeCase(ctx context.Context, request *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error) {
+	if _, _, err := getView(s.config); err != nil { // Admission may have applied genesis, which lacks revocations.
+		return nil, err
+	}
 	if request.GetJudgeVersion() == "" {
 		return nil, newError(connect.CodeInvalidArgument, "judge_version is empty")
 	}

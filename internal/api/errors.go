@@ -60,7 +60,8 @@ func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
-		if procedure == declogv1connect.DecisionServiceReadLogProcedure || procedure == declogv1connect.DecisionServiceGetDecisionProcedure {
+		switch procedure {
+		case declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceGetDecisionProcedure, declogv1connect.DecisionServiceSearchProcedure:
 			if err := getCaller(ctx).checkAccess(ctx); err != nil {
 				return nil, convertError(err)
 			}

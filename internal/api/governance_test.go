@@ -82,6 +82,23 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 	}
 }
 
+func TestWaitingProposerLosesTheReaderRole(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	promotion := c.applyOperations(newRegistration("proposer", "proposer", pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER))
+	require.Value(c.newClient(t, "proposer", c.endpoints[0]).WaitByIndex(c.ctx, promotion.Index))
+	service, request := connectAs(t, "proposer", c.endpoints[0]), selectIndex(promotion.Index+2)
+	require.Value(service.GetStatus(c.ctx, &pb.GetStatusRequest{}))
+	request.WaitMs = 30_000
+	waitResult := make(chan error)
+	go func() { waitResult <- getError(service.GetDecision(c.ctx, request)) }()
+	c.applyOperations(newRegistration("proposer", "proposer", pb.Role_ROLE_PROPOSER))
+	require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	if err := <-waitResult; err == nil {
+		t.Error("a client received another client's later decision after it lost the reader role")
+	}
+}
+
 func TestActionErrors(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

@@ -259,6 +259,7 @@ func requireUnavailable(t *testing.T, ctx context.Context, service declogv1conne
 	requireCode(t, "GetDecision by ID", getError(service.GetDecision(ctx, selectProposal(make([]byte, 32)))), connect.CodeUnavailable)
 	requireCode(t, "ReadLog", getError(service.ReadLog(ctx, &pb.ReadLogRequest{})), connect.CodeUnavailable)
 	requireCode(t, "GetEvidence", getError(service.GetEvidence(ctx, &pb.GetEvidenceRequest{})), connect.CodeUnavailable)
+	requireCode(t, "JudgeCase", getError(service.JudgeCase(ctx, &pb.JudgeCaseRequest{})), connect.CodeUnavailable)
 	if status, err := service.GetStatus(ctx, &pb.GetStatusRequest{}); err != nil || status.GetReady() || status.GetValidator() != "validator-0" {
 		t.Errorf("status is %v with error %v, expected validator-0 and not ready", status, err)
 	}
