@@ -1,13 +1,21 @@
 package api
 
 import (
+	"context"
 	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 )
 
 // totalLimitFactor is the ratio of the server's limits to one client's, so that no single client exhausts them.
 const totalLimitFactor = 3
+
+// maxConcurrentScans bounds one client's calls of one procedure that read a range of entries. Each holds megabytes
+// before its response can be charged.
+const maxConcurrentScans = 16
+
+type scanKey struct{ client, procedure string }
 
 type usage struct {
 	requestCount int
@@ -26,9 +34,10 @@ func (u usage) exceeds(limit usage) bool {
 type limiter struct {
 	clientLimit, totalLimit usage
 
-	mutex    sync.Mutex
-	total    usage
-	byClient map[string]usage // Bounded by the clients of genesis.
+	mutex     sync.Mutex
+	total     usage
+	byClient  map[string]usage // Bounded by the clients that were ever registered, like scanSlots.
+	scanSlots map[scanKey]*semaphore.Weighted
 }
 
 func newLimiter(clientLimit usage) *limiter {
@@ -36,6 +45,7 @@ func newLimiter(clientLimit usage) *limiter {
 		clientLimit: clientLimit,
 		totalLimit:  usage{clientLimit.requestCount * totalLimitFactor, clientLimit.byteCount * totalLimitFactor},
 		byClient:    map[string]usage{},
+		scanSlots:   map[scanKey]*semaphore.Weighted{},
 	}
 }
 
@@ -49,6 +59,22 @@ type lease struct {
 func (l *limiter) acquireLease(client string, byteCount int64) (*lease, error) {
 	acquired := &lease{limiter: l, client: client}
 	return acquired, acquired.increase(usage{requestCount: 1, byteCount: byteCount})
+}
+
+// acquireScanSlot waits instead of refusing, because one new entry wakes all of a client's followers at once.
+func (l *lease) acquireScanSlot(ctx context.Context, procedure string) (release func(), err error) {
+	key := scanKey{client: l.client, procedure: procedure}
+	l.limiter.mutex.Lock()
+	slots := l.limiter.scanSlots[key]
+	if slots == nil {
+		slots = semaphore.NewWeighted(maxConcurrentScans)
+		l.limiter.scanSlots[key] = slots
+	}
+	l.limiter.mutex.Unlock()
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { slots.Release(1) }, nil
 }
 
 func (l *lease) addBytes(byteCount int64) error { return l.increase(usage{byteCount: byteCount}) }

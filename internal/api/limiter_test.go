@@ -1,9 +1,15 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 func TestLimiter(t *testing.T) {
@@ -44,4 +50,26 @@ func TestLimiter(t *testing.T) {
 	if limiter.total != (usage{}) || limiter.byClient["a"] != (usage{}) {
 		t.Fatalf("usage after all leases closed is %+v, expected zero", limiter.total)
 	}
+}
+
+func TestScansWaitPerClientAndProcedure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter(usage{requestCount: 100})
+		acquireSlot := func(client, procedure string) (func(), error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return require.Value(limiter.acquireLease(client, 0)).acquireScanSlot(ctx, procedure)
+		}
+		var release func()
+		for range maxConcurrentScans {
+			release = require.Value(acquireSlot("a", "ReadLog"))
+		}
+		if _, err := acquireSlot("a", "ReadLog"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("error of an excess scan is %v, expected it to wait until its deadline", err)
+		}
+		require.Value(acquireSlot("a", "Search"))
+		require.Value(acquireSlot("b", "ReadLog"))
+		release()
+		require.Value(acquireSlot("a", "ReadLog"))
+	})
 }

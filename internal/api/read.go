@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -45,6 +46,11 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 		}
 	}
 	if firstIndex < logSize {
+		release, err := getCaller(ctx).lease.acquireScanSlot(ctx, declogv1connect.DecisionServiceReadLogProcedure)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		count := min(logSize-firstIndex, maxRangeCount)
 		if maxCount := request.GetMaxCount(); maxCount > 0 {
 			count = min(count, uint64(maxCount))

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/archive"
 	"github.com/pilgrim-cloud/declog/internal/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 const (
@@ -45,6 +46,11 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	if timeMs := backend.Replica.GetLedgerTimeMs(); timeMs < request.GetMinLedgerTimeMs() {
 		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its ledger time is %d, min_ledger_time_ms is %d", timeMs, request.GetMinLedgerTimeMs())
 	}
+	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, declogv1connect.DecisionServiceSearchProcedure)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	maxCount := int(min(cmp.Or(request.GetMaxCount(), maxSearchCount), maxSearchCount))
 	result, err := backend.searchLog(ctx, query, request.GetFirstIndex(), endIndex, maxCount, time.Now().Add(searchTime))
 	if err != nil {
