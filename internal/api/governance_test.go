@@ -22,6 +22,14 @@ func (c *testCluster) applyOperations(operations ...*pb.Operation) *verify.Decis
 	return require.Value(c.client.SubmitAction(c.ctx, c.SignAction(draft.GetAction(), "operator-0", "operator-2")))
 }
 
+func (c *testCluster) waitForEntryEverywhere(t *testing.T, index uint64) {
+	for _, endpoint := range c.endpoints {
+		request := selectIndex(index)
+		request.WaitMs = 30_000
+		require.Value(connectAs(t, genesistest.ClientName, endpoint).GetDecision(c.ctx, request))
+	}
+}
+
 func TestUpgradeUnderLoadCommitsEveryProposal(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
@@ -46,7 +54,8 @@ func TestUpgradeUnderLoadCommitsEveryProposal(t *testing.T) {
 		t.Fatalf("after %v, the decision is %v under configuration %d", upgrade.Outcome, latest.Outcome, latest.Configuration.Sequence)
 	}
 	// The server must now read the first configuration from its entry, and a new reader must fetch it.
-	c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "proposer"}})
+	revocation := c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "proposer"}})
+	c.waitForEntryEverywhere(t, revocation.Index) // The end of a new reader's ReadLog may be stale.
 	require.Value(verify.New(c.Log).VerifyCertificate(require.Value(c.client.GetFullCertificate(c.ctx, latest)).Certificate))
 	reader := require.Value(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
 	defer reader.Close()
@@ -70,11 +79,7 @@ func TestRevocationEndsAccessOnOpenConnections(t *testing.T) {
 	requireCode(t, "waiting ReadLog", <-waitResult, connect.CodePermissionDenied)
 	requireCode(t, "later ReadLog", getError(service.ReadLog(c.ctx, &pb.ReadLogRequest{})), connect.CodePermissionDenied)
 
-	for _, endpoint := range c.endpoints {
-		request := selectIndex(revocation.Index)
-		request.WaitMs = 30_000
-		require.Value(connectAs(t, genesistest.ClientName, endpoint).GetDecision(c.ctx, request))
-	}
+	c.waitForEntryEverywhere(t, revocation.Index)
 	revoked := require.Value(client.New(c.Log, "reader", genesistest.DeriveKey("reader"), c.endpoints))
 	defer revoked.Close()
 	if _, err := revoked.GetByIndex(c.ctx, 0); !errors.Is(err, client.ErrPermission) {
