@@ -22,7 +22,7 @@ func (c *Coder) GetProofSize(index int) (size int) {
 
 // DecodeRun restores several byte strings from unverified rows, and also returns their shards at index.
 // rows[i] is nil, or the concatenation of the strings' shards at index i. DecodeRun fills in the missing data rows.
-// It returns ErrRootMismatch if a row that it used is wrong.
+// It returns ErrRootMismatch if a row that it used is wrong, except in its padding.
 func (c *Coder) DecodeRun(encodings []*pb.Encoding, rows [][]byte, index int) (data [][]byte, shards []*pb.Shard, err error) {
 	if err := c.encoder.ReconstructData(rows); err != nil {
 		return nil, nil, fmt.Errorf("reconstruct the data rows: %w", err)

@@ -55,3 +55,14 @@ func (l *Ledger) cancelRenewals(reports disconnectionReports) {
 
 // GetAwaited returns the validators for whose votes a commit may wait.
 func (l *Ledger) GetAwaited() validatorset.Set { return l.awaited }
+
+// AwaitsSilentValidator reports whether a commit may wait for a validator that has had no new ballot ordered
+// for half of the responsive window, which is two heartbeats.
+func (l *Ledger) AwaitsSilentValidator() bool {
+	for validator := range l.awaited.All() {
+		if l.steadyMs-l.validators[validator].orderedAtSteadyMs > l.log.Parameters.GetResponsiveWindowMs()/2 {
+			return true
+		}
+	}
+	return false
+}

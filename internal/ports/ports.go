@@ -17,6 +17,9 @@ const (
 // Reserve returns the first of portCount consecutive free ports. On Linux, no other call in any process
 // returns one of them until this process exits. A server can listen on them with SO_REUSEADDR, as net.Listen does.
 func Reserve(portCount int) (int, error) {
+	if portCount >= maxPort-minPort {
+		return 0, fmt.Errorf("portCount is %d, expected less than %d", portCount, maxPort-minPort)
+	}
 	var err error
 	for range maxSearches {
 		basePort := minPort + rand.IntN(maxPort-minPort-portCount)

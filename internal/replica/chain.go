@@ -209,7 +209,7 @@ func (c *chain) EnterTerm(term uint64, leader int) {
 	c.pool.resetOverdue()
 	c.quotas.enterTerm(term)
 	c.watcher.enterTerm()
-	c.slowLeader.enterTerm(c.getElapsed())
+	c.slowLeader.enterTerm()
 	c.voter.forgetProposedPositions()
 	c.outbox.restart()
 }

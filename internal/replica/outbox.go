@@ -57,7 +57,7 @@ func (o *outbox) getOldestContentAge() time.Duration {
 }
 
 func (o *outbox) getHeartbeatInterval() time.Duration {
-	return time.Duration(o.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond / 4
+	return o.getResponsiveWindow() / 4
 }
 
 // requestBallot makes sure that queued attempts and statements leave even if no block arrives.

@@ -98,7 +98,7 @@ func Start(config Config) (*Replica, error) {
 	r.pool = newBallotPool(config.Log.Committee.GetSize())
 	r.outbox = &outbox{Replica: r}
 	r.watcher = newWatcher(r)
-	r.slowLeader = newSlowLeaderMonitor(r.getLeaderTimeout(), config.Log.ByzantineCount)
+	r.slowLeader = newSlowLeaderMonitor(r.getLeaderTimeout(), r.getResponsiveWindow(), config.Log.ByzantineCount)
 	r.voter = newVoter(r)
 	r.ingress = newIngress(r)
 	r.governor = &governor{Replica: r}
@@ -271,8 +271,7 @@ func (r *Replica) isParticipating() bool {
 // isCutOff reports whether the replica has finalized no block for the responsive window. It then sends and forwards
 // no ballot: one that arrived after the heal would make commits wait for its author, which must first catch up.
 func (r *Replica) isCutOff() bool {
-	window := time.Duration(r.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
-	return r.getElapsed()-r.chain.finalizedAt > max(window, 2*r.getOrderingTimeout())
+	return r.getElapsed()-r.chain.finalizedAt > max(r.getResponsiveWindow(), 2*r.getOrderingTimeout())
 }
 
 // getBase returns the last finalized block, of which the ledger can be one block ahead.
@@ -303,6 +302,10 @@ func (r *Replica) getBlockInterval() time.Duration {
 
 func (r *Replica) getLeaderTimeout() time.Duration {
 	return time.Duration(r.config.Log.Parameters.GetLeaderTimeoutMs()) * time.Millisecond
+}
+
+func (r *Replica) getResponsiveWindow() time.Duration {
+	return time.Duration(r.config.Log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
 }
 
 // getOrderingTimeout returns the time in which a leader must finalize a ballot. Finality takes more than

@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-const testLeaderTimeout = 700 * time.Millisecond
+const lateAge, promptAge = 400 * time.Millisecond, 300 * time.Millisecond
+
+func newTestMonitor() *slowLeaderMonitor {
+	return newSlowLeaderMonitor(700*time.Millisecond, 3*time.Second, 5)
+}
 
 // countReplacements feeds the monitor the ages in a cycle, and ends the term at each complaint.
-func countReplacements(monitor *slowLeaderMonitor, duration time.Duration, ages ...time.Duration) (count int) {
+func countReplacements(monitor *slowLeaderMonitor, duration time.Duration, awaitsSilentValidator bool, ages ...time.Duration) (count int) {
 	for sample := range int(duration / maintenanceInterval) {
-		now := time.Duration(sample) * maintenanceInterval
-		if monitor.recordSample(ages[sample%len(ages)]); monitor.shouldComplain(now) {
-			monitor.enterTerm(now)
+		if monitor.recordSample(ages[sample%len(ages)], awaitsSilentValidator) {
+			monitor.enterTerm()
 			count++
 		}
 	}
@@ -20,33 +23,37 @@ func countReplacements(monitor *slowLeaderMonitor, duration time.Duration, ages 
 }
 
 func TestSlowLeaderReplacements(t *testing.T) {
-	const late, prompt = 400 * time.Millisecond, 300 * time.Millisecond
+	alwaysLate := []time.Duration{lateAge}
 	for name, testCase := range map[string]struct {
-		duration      time.Duration
-		ages          []time.Duration
-		expectedCount int
+		duration              time.Duration
+		awaitsSilentValidator bool
+		ages                  []time.Duration
+		expectedCount         int
 	}{
-		"prompt":                        {time.Hour, []time.Duration{prompt}, 0},
-		"late for less than 2L":         {1200 * time.Millisecond, []time.Duration{late}, 0},
-		"late for 2L":                   {1400 * time.Millisecond, []time.Duration{late}, 1},
-		"late for a fifth of the time":  {time.Hour, []time.Duration{late, prompt, prompt, prompt, prompt}, 0},
-		"late for half of the time":     {4 * time.Second, []time.Duration{late, prompt}, 1},
-		"f+1 in a row":                  {time.Minute, []time.Duration{late}, 6},
-		"then one in each later minute": {10 * time.Minute, []time.Duration{late}, 15},
+		"prompt":                       {time.Hour, false, []time.Duration{promptAge}, 0},
+		"late for less than 2L":        {1200 * time.Millisecond, false, alwaysLate, 0},
+		"late for 2L":                  {1400 * time.Millisecond, false, alwaysLate, 1},
+		"late for a fifth of the time": {time.Hour, false, []time.Duration{lateAge, 0, 0, 0, 0}, 0},
+		"late for half of the time":    {4 * time.Second, false, []time.Duration{lateAge, promptAge}, 1},
+		"f+1 in a row":                 {10 * time.Minute, false, alwaysLate, 6},
+		"then one in ten minutes":      {35 * time.Minute, false, alwaysLate, 9},
+		"a silent validator defers":    {7200 * time.Millisecond, true, alwaysLate, 0},
+		"but only by two windows":      {7400 * time.Millisecond, true, alwaysLate, 1},
 	} {
-		if count := countReplacements(newSlowLeaderMonitor(testLeaderTimeout, 5), testCase.duration, testCase.ages...); count != testCase.expectedCount {
+		if count := countReplacements(newTestMonitor(), testCase.duration, testCase.awaitsSilentValidator, testCase.ages...); count != testCase.expectedCount {
 			t.Errorf("%s: %d replacements, expected %d", name, count, testCase.expectedCount)
 		}
 	}
 }
 
-func TestOtherLeaderChangesCostNoBudget(t *testing.T) {
-	monitor := newSlowLeaderMonitor(testLeaderTimeout, 5)
-	for range 20 {
-		monitor.recordSample(time.Second)
-		monitor.enterTerm(0)
+func TestFaultyLeadersCannotRaiseTheAgeLimit(t *testing.T) {
+	monitor := newTestMonitor()
+	countReplacements(monitor, time.Minute, false, lateAge)
+	monitor.enterTerm()
+	if count := countReplacements(monitor, 7*time.Second, false, 3*lateAge); count != 5 {
+		t.Errorf("%d replacements of f leaders at three times the network's ballot age, expected 5", count)
 	}
-	if count := countReplacements(monitor, time.Minute, time.Second); count != 6 {
-		t.Errorf("%d replacements, expected 6", count)
+	if limit := monitor.getAgeLimit(); limit != 2*lateAge {
+		t.Errorf("the age limit is %v, expected %v", limit, 2*lateAge)
 	}
 }

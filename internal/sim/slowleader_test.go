@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -80,4 +82,30 @@ func TestSlowNetworkCostsFewLeaders(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestSlowLeadersDoNotRenewTheWaitForASilentLineage heals a partition into a slow network, while one lineage
+// keeps its connections and sends no ballot.
+func TestSlowLeadersDoNotRenewTheWaitForASilentLineage(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 64, byzantineCount: 5})
+		lineage := s.listLineageOf(s.getLeader(s.getTerm() + 7))
+		others := s.listOthers(lineage)
+		s.network.baseLatency = 150 * time.Millisecond
+		s.trackFault(applyFault(lineage, func(n *node) { n.diskLatency = time.Hour }, (*node).cutPower))
+		heal := s.partition(others[:28])
+		s.runFor(6 * time.Second)
+		heal()
+		earlierCount := len(s.requests)
+		s.runUntil(10*time.Second, 400*time.Millisecond, func() error {
+			if slices.ContainsFunc(s.requests[earlierCount:], func(r *request) bool { return r.receipt != nil }) {
+				return nil
+			}
+			s.submit(requestOptions{ingress: others[40]})
+			return errors.New("no request since the heal has a receipt")
+		})
+		for _, n := range lineage {
+			n.diskLatency = 0
+		}
+	})
 }
