@@ -82,7 +82,8 @@ func TestPageInChromium(t *testing.T) {
 	checkView("escalation", "h1 .escalated")
 	requireText("h1", markup)
 
-	runSteps(chromedp.Click(chromedp.CSS(`nav a[href="#/calibration"]`)), chromedp.Reload())
+	// Without the wait, the reload can overtake the click and load the previous view.
+	runSteps(chromedp.Click(chromedp.CSS(`nav a[href="#/calibration"]`)), chromedp.WaitVisible(chromedp.CSS(".histogram .bar")), chromedp.Reload())
 	checkView("calibration", ".histogram .bar")
 	requireText("main", "Commits at 3 of 4")
 }
