@@ -116,12 +116,7 @@ func (p *pool) followEpochs(address string) connect.UnaryInterceptorFunc {
 			if err := p.discoverEpoch(ctx, address, readEpoch(response.Header())); err != nil {
 				return nil, connect.NewError(connect.CodeUnavailable, err)
 			}
-			proofs := p.verifier.GetLatestEpoch().ListEpochProofs()
-			rpc.AttachEpochs(proofs, response)
-			page, _ := response.Any().(*pb.SearchResponse)
-			for _, certificate := range page.GetCertificates() {
-				rpc.AttachEpochs(proofs, connect.NewResponse(&pb.GetDecisionResponse{Certificate: certificate}))
-			}
+			rpc.AttachEpochs(p.verifier.GetLatestEpoch().ListEpochProofs(), response)
 			return response, nil
 		}
 	}

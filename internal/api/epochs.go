@@ -23,10 +23,6 @@ func attachEpochs(log *genesis.Log) connect.UnaryInterceptorFunc {
 			response, err := next(ctx, request)
 			if err == nil && request.Header().Get(rpc.EpochHeader) == "" {
 				rpc.AttachEpochs(log.ListEpochProofs(), response)
-				page, _ := response.Any().(*pb.SearchResponse)
-				for _, certificate := range page.GetCertificates() {
-					rpc.AttachEpochs(log.ListEpochProofs(), connect.NewResponse(&pb.GetDecisionResponse{Certificate: certificate}))
-				}
 			}
 			return response, err
 		}

@@ -9,12 +9,16 @@ import (
 // AttachEpochs gives the response's certificate, if it has one, the proofs up to the epoch of its checkpoint.
 // proofs begins with that of epoch 2.
 func AttachEpochs(proofs []*pb.EpochProof, response connect.AnyResponse) {
-	message, hasCertificate := response.Any().(interface{ GetCertificate() *pb.Certificate })
-	if !hasCertificate {
-		return
+	var certificates []*pb.Certificate
+	switch message := response.Any().(type) {
+	case interface{ GetCertificate() *pb.Certificate }:
+		certificates = append(certificates, message.GetCertificate())
+	case interface{ GetCertificates() []*pb.Certificate }:
+		certificates = message.GetCertificates()
 	}
-	certificate := message.GetCertificate()
-	if epoch := certificate.GetCheckpoint().GetHeader().GetEpoch(); epoch > 1 && epoch-1 <= uint64(len(proofs)) {
-		certificate.Epochs = proofs[: epoch-1 : epoch-1]
+	for _, certificate := range certificates {
+		if epoch := certificate.GetCheckpoint().GetHeader().GetEpoch(); epoch > 1 && epoch-1 <= uint64(len(proofs)) {
+			certificate.Epochs = proofs[: epoch-1 : epoch-1]
+		}
 	}
 }
