@@ -6,7 +6,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// AttachEpochs gives the response's certificate, if it has one, the proofs up to the epoch of its checkpoint.
+// AttachEpochs gives each certificate in the response the proofs up to the epoch of its checkpoint.
 // proofs begins with that of epoch 2.
 func AttachEpochs(proofs []*pb.EpochProof, response connect.AnyResponse) {
 	var certificates []*pb.Certificate

@@ -79,13 +79,14 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	}
 	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
 	delay := route.lastArrivalAt[lane] - p.now
-	if message.GetEvidence() != nil {
+	switch {
+	case message.GetEvidence() != nil:
 		delay += receiver.evidenceDelay
-	} else if message.GetConsensus().GetBlockResponse() != nil {
+	case message.GetConsensus().GetBlockResponse() != nil:
 		delay += receiver.blockDelay
-	} else if message.GetConsensus().GetProposal() != nil {
+	case message.GetConsensus().GetProposal() != nil:
 		delay += p.proposalDelay
-	} else if message.GetBallot() != nil {
+	case message.GetBallot() != nil:
 		delay += receiver.ballotDelay
 	}
 	if p.drawChance(conditions.delayRate) {
