@@ -79,7 +79,7 @@ A lower rate would make a recovering validator wait beyond its request timeouts.
 ## Left as it is
 
 - A leader that delays each round by 280 or 350 ms stays, and a commit takes 1.6 to 2.4 s instead of 85 ms in the simulator. At 420 ms it is replaced.
-  A tighter or adaptive timeout risks replacing honest leaders under overload.
+  A tighter or adaptive timeout risks replacing honest leaders under overload. [slow-leaders.md](slow-leaders.md) has the later fix.
 - `bench` failed its gate whenever a lying server was caught. It now expects those failures in such a scenario.
 - Fuzzing found one defect: a huge `at_ms` in a trace became a negative offset.
 
