@@ -14,3 +14,6 @@ and a registration accepted by the others, that validator answered the new clien
 
 The others were rejected by argument. The cost falls on refusals only. On an idle log of four validators, a refused handshake took 376 to 413 ms in four
 tries, and the Go client returned `ErrPermission` after 596 to 808 ms. That time grows with f, because the client asks in turn.
+With 64 validators the CLI reports an unregistered key after 2.3 to 2.5 s, against a median of 0.16 s before.
+
+Admission checked access before it read the body. A reader that delayed the body of `GetEvidence` until after its revocation got evidence that was logged later. Every handler now starts with a second check.

@@ -51,6 +51,10 @@ func convertError(err error) error {
 // wrapHandler converts a handler's error, and charges its response to the caller until it is written.
 func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		// The client decides how long its body takes to arrive after admission.
+		if err := getCaller(ctx).checkAccess(ctx); err != nil {
+			return nil, convertError(err)
+		}
 		response, err := next(ctx, request)
 		procedure := request.Spec().Procedure
 		if err != nil {

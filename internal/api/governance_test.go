@@ -2,6 +2,9 @@ package api_test
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"sync"
 	"testing"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -129,4 +133,26 @@ func TestActionErrors(t *testing.T) {
 		t.Errorf("a repeated action has indexes %d and %d, expected 0", first.Index, second.Index)
 	}
 	requireFailure(c.SignAction(draft("proposer"), "operator-0", "operator-1"), client.ErrKeyConflict)
+}
+
+func TestRevocationAppliesToARequestWhoseBodyArrivesLater(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	body, bodyWriter := io.Pipe()
+	httpClient, statusCodes := newHTTPClient(t, newTLSConfig("reader"), true), make(chan int, 1)
+	go func() {
+		response := require.Value(httpClient.Post("https://"+c.endpoints[0]+declogv1connect.DecisionServiceGetEvidenceProcedure, "application/json", body))
+		defer response.Body.Close()
+		statusCodes <- response.StatusCode
+	}()
+	// The transport reads the body only after it has sent the headers.
+	require.Value(io.WriteString(bodyWriter, "{"))
+	c.applyOperations(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "reader"}})
+	later := require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)))
+	c.waitForEntryEverywhere(t, later.Index)
+	_, _ = fmt.Fprintf(bodyWriter, `"index":%d}`, later.Index) // It fails if admission has already refused.
+	require.NoError(t, bodyWriter.Close())
+	if code := <-statusCodes; code != http.StatusForbidden {
+		t.Errorf("GetEvidence of an entry after the revocation has status %d, expected %d", code, http.StatusForbidden)
+	}
 }
