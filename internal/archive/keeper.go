@@ -59,6 +59,8 @@ type keeper struct {
 	// corrupt holds the objects that this pass of the scrub has found corrupt and has not restored.
 	corrupt           numberRange
 	scrubFailureCount int
+	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
+	restoreAt, restoreBackoff time.Duration
 
 	scrubNumber         uint64
 	scrubAt, nextPassAt time.Duration
@@ -112,9 +114,8 @@ func (k *keeper) resumeAfter(delay time.Duration) {
 	})
 }
 
-// isLoss includes EIO, which is how a disk reports a bad sector and a file system a wrong checksum.
 func isLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorruptObject) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorruptObject)
 }
 
 // inspectObject runs inspect, in a job, on the record of a segment, and passes the record and any error to done.
@@ -216,7 +217,8 @@ func (k *keeper) scrubSegment(stored numberRange) {
 		}
 		return layout.verifyObject(object, k.config.Log.ID, segment)
 	}, func(segment *pb.Segment, err error) {
-		if !isLoss(err) {
+		// EIO reports a bad sector. Only the scrub repairs it, because on a failed disk it recurs after each repair.
+		if !isLoss(err) && !errors.Is(err, syscall.EIO) {
 			finish(err)
 			return
 		}

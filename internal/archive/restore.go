@@ -3,12 +3,16 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// restoreBatchSize stripes are fetched at once, each with at most a few megabytes of evidence.
-const restoreBatchSize = 4
+const (
+	// restoreBatchSize stripes are fetched at once, each with at most a few megabytes of evidence.
+	restoreBatchSize  = 4
+	maxRestoreBackoff = time.Minute
+)
 
 // restoration rebuilds this validator's object of one segment from the objects of the others.
 // Every row is derived from content that was verified against a root in the sealed header or in an entry.
@@ -24,6 +28,10 @@ type restoration struct {
 type restoreStep func(*Reader) (uint64, error)
 
 func (k *keeper) restoreObject(segment *pb.Segment, done func(error)) {
+	if k.writeError != nil && k.config.Scheduler.GetElapsed() < k.restoreAt {
+		done(k.writeError)
+		return
+	}
 	Read(k.Service, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
 		r := &restoration{keeper: k, segment: segment, done: done}
 		if err == nil {
@@ -83,7 +91,7 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	if len(steps) == 0 {
 		r.runBucketWrite(func() error {
 			return r.config.Bucket.Put(r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
-		}, r.done)
+		}, r.finishUpload)
 		return
 	}
 	batch, startedAt := steps[:min(len(steps), batchSize)], r.config.Scheduler.GetElapsed()
@@ -106,4 +114,14 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.config.RepairRate)
 		r.config.Scheduler.RunAfter(max(nextAt-r.config.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
+}
+
+func (r *restoration) finishUpload(err error) {
+	if err == nil {
+		r.restoreBackoff = 0
+	} else {
+		r.restoreBackoff = min(max(2*r.restoreBackoff, retryDelay), maxRestoreBackoff)
+	}
+	r.restoreAt = r.config.Scheduler.GetElapsed() + r.restoreBackoff
+	r.done(err)
 }

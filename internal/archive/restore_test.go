@@ -1,0 +1,43 @@
+package archive
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+// failedDiskBucket fails every read, and every write unless acceptsWrites is set.
+type failedDiskBucket struct {
+	Bucket
+	acceptsWrites bool
+	putCount      int
+}
+
+func (*failedDiskBucket) Get(string) ([]byte, error) { return nil, syscall.EIO }
+
+func (*failedDiskBucket) GetRange(string, uint64, uint64) ([]byte, error) { return nil, syscall.EIO }
+
+func (b *failedDiskBucket) Put(key string, data []byte) error {
+	if b.putCount++; !b.acceptsWrites {
+		return syscall.EIO
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestFailedDiskCausesFewRebuilds(t *testing.T) {
+	const step = 200 * time.Millisecond
+	// The scrub makes two passes over the two objects before its first interval.
+	for acceptsWrites, maxRebuildCount := range map[bool]int{true: 4, false: 16} {
+		cluster := newVirtualCluster(newSealedCluster(t, 4, 20))
+		service := cluster.services[0]
+		bucket := &failedDiskBucket{Bucket: service.config.Bucket, acceptsWrites: acceptsWrites}
+		service.config.Bucket, service.config.ScrubInterval = bucket, 24*time.Hour
+		for range 10 * time.Minute / step {
+			service.keeper.advance()
+			cluster.runFor(step)
+		}
+		if bucket.putCount == 0 || bucket.putCount > maxRebuildCount {
+			t.Errorf("%d rebuilds in 10 minutes with acceptsWrites = %t, expected 1 to %d", bucket.putCount, acceptsWrites, maxRebuildCount)
+		}
+	}
+}
