@@ -14,6 +14,8 @@ const (
 	minSamplesPerTerm = 7
 	// referenceLifetime is the part of a term in which earlier terms can excuse late ballots.
 	referenceLifetime = 10 * time.Minute
+	// recoveryTime is the promised time from a heal to a commit, which has no room for an avoidable leader change.
+	recoveryTime = 10 * time.Second
 )
 
 // slowLeaderMonitor decides when to complain about a leader that orders this validator's ballots within the
@@ -28,13 +30,21 @@ type slowLeaderMonitor struct {
 	// referenceAges holds the mean ballot ages of the last f+1 measured terms, oldest first. They start at 0.
 	referenceAges []time.Duration
 	term          termSamples
+	// resumeAt ends the pause that follows an outage.
+	resumeAt time.Duration
 }
+
+type meanAge struct {
+	sum   time.Duration
+	count int
+}
+
+func (m *meanAge) addSample(age time.Duration) { m.sum, m.count = m.sum+age, m.count+1 }
 
 type termSamples struct {
 	duration time.Duration
-	// ageSum and ageCount cover the samples with a ballot in flight.
-	ageSum   time.Duration
-	ageCount int
+	// inFlight covers the samples with a ballot in flight, and late the late ones since lateness was 0.
+	inFlight, late meanAge
 	// lateness is the time with a late ballot, less a quarter of the time without one.
 	lateness time.Duration
 }
@@ -61,28 +71,39 @@ func (m *slowLeaderMonitor) getAgeLimit() time.Duration {
 func (m *slowLeaderMonitor) recordSample(ballotAge time.Duration, awaitsSilentValidator bool) (shouldComplain bool) {
 	term := &m.term
 	if term.duration += maintenanceInterval; ballotAge > 0 {
-		term.ageSum, term.ageCount = term.ageSum+ballotAge, term.ageCount+1
+		term.inFlight.addSample(ballotAge)
 	}
 	if ballotAge <= m.getAgeLimit() {
-		term.lateness = max(term.lateness-maintenanceInterval/4, 0)
+		if term.lateness = max(term.lateness-maintenanceInterval/4, 0); term.lateness == 0 {
+			term.late = meanAge{}
+		}
 		return false
 	}
+	term.late.addSample(ballotAge)
 	slowLateness := 2 * m.leaderTimeout
 	maxLateness := slowLateness + 2*m.responsiveWindow
 	term.lateness = min(term.lateness+maintenanceInterval, maxLateness)
 	return term.lateness == maxLateness || term.lateness >= slowLateness && !awaitsSilentValidator
 }
 
+// enterTerm records a term that ended late by its late samples, so that recurring bursts of latency become the reference too.
 func (m *slowLeaderMonitor) enterTerm() {
-	if m.term.ageCount >= minSamplesPerTerm {
-		m.referenceAges = append(m.referenceAges[1:], m.term.ageSum/time.Duration(m.term.ageCount))
+	if ages := m.term.inFlight; ages.count >= minSamplesPerTerm {
+		if m.term.lateness >= m.leaderTimeout {
+			ages = m.term.late
+		}
+		m.referenceAges = append(m.referenceAges[1:], ages.sum/time.Duration(ages.count))
 	}
 	m.term = termSamples{}
 }
 
-// checkLeaderSpeed runs once per maintenanceInterval.
+// checkLeaderSpeed runs once per maintenanceInterval. No leader survives a stall of the ordering timeout, so none can pause it.
 func (r *Replica) checkLeaderSpeed() {
-	if r.slowLeader.recordSample(r.outbox.getOldestContentAge(), r.ledger.AwaitsSilentValidator()) {
-		r.core.SuspectLeader(r.getElapsed())
+	monitor, now := r.slowLeader, r.getElapsed()
+	if now-r.chain.finalizedAt > r.getOrderingTimeout() {
+		monitor.resumeAt, monitor.term = now+recoveryTime, termSamples{}
+	}
+	if now >= monitor.resumeAt && monitor.recordSample(r.outbox.getOldestContentAge(), r.ledger.AwaitsSilentValidator()) {
+		r.core.SuspectLeader(now)
 	}
 }

@@ -84,6 +84,42 @@ func TestSlowNetworkCostsFewLeaders(t *testing.T) {
 	}
 }
 
+func TestBurstsOfLatencyCostFewLeaders(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		firstTerm, usualLatency := s.getTerm(), s.network.baseLatency
+		s.startSteadyLoad(50 * time.Millisecond)
+		for range 6 {
+			s.runFor(5 * time.Second)
+			s.network.baseLatency = 150 * time.Millisecond
+			s.runFor(3 * time.Second)
+			s.network.baseLatency = usualLatency
+		}
+		if changes := s.getTerm() - firstTerm; changes > 3 {
+			s.failf("the leader changed %d times in 6 bursts, expected at most 3", changes)
+		}
+	})
+}
+
+func TestSlowLeaderStaysDuringTheRecoveryFromAnOutage(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.startSteadyLoad(100 * time.Millisecond)
+		heal := s.partition(s.nodes[:3])
+		s.runFor(2 * time.Second)
+		heal()
+		s.runFor(time.Second)
+		term := s.getTerm()
+		s.getLeader(term).isByzantine, s.getLeader(term).proposalDelay = true, 200*time.Millisecond
+		if s.runFor(8 * time.Second); s.getTerm() != term {
+			s.failf("the term went from %d to %d within 9 s of the heal", term, s.getTerm())
+		}
+		if s.runFor(4 * time.Second); s.getTerm() != term+1 {
+			s.failf("the term is %d 13 s after the heal, expected %d", s.getTerm(), term+1)
+		}
+	})
+}
+
 // TestSlowLeadersDoNotRenewTheWaitForASilentLineage heals a partition into a slow network, while one lineage
 // keeps its connections and sends no ballot.
 func TestSlowLeadersDoNotRenewTheWaitForASilentLineage(t *testing.T) {
