@@ -141,7 +141,12 @@ func TestRevocationAppliesToARequestWhoseBodyArrivesLater(t *testing.T) {
 	body, bodyWriter := io.Pipe()
 	httpClient, statusCodes := newHTTPClient(t, newTLSConfig("reader"), true), make(chan int, 1)
 	go func() {
-		response := require.Value(httpClient.Post("https://"+c.endpoints[0]+declogv1connect.DecisionServiceGetEvidenceProcedure, "application/json", body))
+		response, err := httpClient.Post("https://"+c.endpoints[0]+declogv1connect.DecisionServiceGetEvidenceProcedure, "application/json", body)
+		if err != nil {
+			t.Error(err)
+			close(statusCodes)
+			return
+		}
 		defer response.Body.Close()
 		statusCodes <- response.StatusCode
 	}()
