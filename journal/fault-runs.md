@@ -146,7 +146,7 @@ A pruned block is accepted once entry 0 has expired, which is looser than the ch
 ### Final runs
 
 The run at `477349e` had the plan of the rehearsal and 8 s of slow evidence. It violated no requirement in 806,478 entries and failed no seed, but showed the two defects below.
-After their fixes, the fourth model repeated it once at `d19baba`, with the same plan and seed on other VMs. All requirements held again; `docs/chaos.md` has that run's figures.
+After their fixes, the fourth model repeated it once at `d19baba`, with the same plan and seed on other VMs. All requirements held again.
 
 | | Second run, `3e0f91e` | Rehearsal, `95af80d` | `477349e` | `d19baba` |
 |---|---|---|---|---|
@@ -173,3 +173,23 @@ The vote tables of the repeated run were not examined, so it does not show wheth
 
 The second run's figures that these runs did not repeat: with 5 silent leaders in a row after a partition, the first commit took 5.3 s; at 17,000 proposals/s for 20 s,
 about 3,500 a second were decided without a leader change, and p99 was 330 ms from 10 s after the end.
+
+## After the replacement of slow leaders and the read barrier
+
+A fifth model, which wrote none of the product, repeated the run once at `6cf309b`, with the same plan and seed on other VMs. All 16 requirements held in 817,231 entries;
+`docs/chaos.md` has the figures. With one run of each commit, the differences below cannot be attributed to the code.
+
+| | `d19baba` | `6cf309b` |
+|---|---|---|
+| First commit after a power loss on all machines | 2.7 s and 1.0 s | 1.5 s and 1.8 s |
+| Commit gap when a lineage is killed; in a membership change | 1.1 s; 2.9 s | 2.1 s; 3.7 s |
+| Median interval between faults: p50 and p99 | 0.21 and 0.73 s | 0.30 and 0.86 s |
+| Peak memory: median and largest validator | 557 and 727 MiB | 581 and 633 MiB |
+
+**Leader changes.** The concern was that the rule against slow leaders would replace honest ones under peak load. None of the 36 changes did so between faults, although p50 latency stayed
+at 0.5 to 1.1 s for long periods, and slow evidence caused none. The 43/21 partition had 9, all from honest leaders. A quorum there needs all five Byzantine validators, some of which sent invalid
+signatures, and only 49 blocks were certified between the first change and the last. Those changes were therefore presumably timeouts; the logs do not name a complaint's cause.
+
+**Access probes.** They are sequential, and each refusal now waits for a ballot. 3,060 were sent, of at most 10,800 without any wait, and the median answer took about 70 ms.
+2,312 were outside partitions, power losses on all machines and the membership change, at least 24 at each honest validator. Ten were issued after their deadline.
+A probe records only whether it was served, so a validator that always answered `unavailable` would pass. The revoked client's 917 denials show that refusals do complete.
