@@ -51,7 +51,7 @@ The reference expires after 10 minutes of a term, because a faulty leader could 
 Three runs of `byzantine-lineage-down` on 64 VMs, before the last two fixes, held the rate and committed 99.98% or more in time. An honest leader had taken over 1.4 to 3.3 s after the faults began. The old version was not run again there.
 
 On one machine, `faulty-leaders` at 800/s gains only in its worst case. The old version got past the five leaders by chance in four of six runs, at a p99 of 7.4 to 12.0 s, and in the other two had 16.5 and 19.5 s.
-The two versions with a budget always got past them, at 8.0 to 13.6 s: five leaders in a row take 1 to 3 s each.
+The two versions with a budget always got past them, at 8.0 to 13.6 s, and the final one at 7.8 to 10.8 s: five leaders in a row take 1 to 3 s each.
 
 Not solved: a leader that delays only up to `t` validators draws too few complaints. [promises.md](../docs/promises.md#limits) has that cost.
 The review also showed, with and without this monitor, that five stalling leaders and a connected but silent lineage exceed the 10 s after a heal. A renewal that is shorter by one heartbeat
