@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -117,4 +118,16 @@ func TestClusterKeepsItsLogThroughFaultsAndReuse(t *testing.T) {
 	if _, err := Start(ctx, reused, executable); err == nil || !strings.Contains(err.Error(), "read key file") {
 		t.Errorf("error is %v, expected the log of the validator that lacks its key", err)
 	}
+}
+
+const errorFreeScenarioPath = "../../cmd/declog/testdata/error-free-judges.toml"
+
+// startTestCluster runs validators until the end of the test.
+func startTestCluster(ctx context.Context, t *testing.T, validatorCount int, shape *scenario.Scenario) (*Cluster, *workload.Generator) {
+	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: validatorCount, Scenario: shape})
+	require.NoError(t, err)
+	cluster, err := Start(ctx, d, require.Value(os.Executable()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	return cluster, require.Value(d.NewGenerator())
 }

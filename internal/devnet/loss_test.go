@@ -24,18 +24,9 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	const validatorCount, lostCount, entryCount = 7, 2, 60
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	executable, err := os.Executable()
-	require.NoError(t, err)
-	errorFree, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
-	require.NoError(t, err)
+	errorFree := require.Value(scenario.Load(errorFreeScenarioPath))
 	errorFree.Archive.SegmentBytes = 64 << 10
-	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: validatorCount, Scenario: errorFree})
-	require.NoError(t, err)
-	generator, err := d.NewGenerator()
-	require.NoError(t, err)
-	cluster, err := Start(ctx, d, executable)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	cluster, generator := startTestCluster(ctx, t, validatorCount, errorFree)
 
 	var load errgroup.Group
 	load.SetLimit(4)

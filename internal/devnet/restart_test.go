@@ -22,20 +22,10 @@ import (
 // because the term's leader changes only when it stops.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	const submitterCount, commitsPerStep = 8, 40
+	const validatorCount, submitterCount, commitsPerStep = 4, 8, 40
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	executable, err := os.Executable()
-	require.NoError(t, err)
-	errorFree, err := scenario.Load("../../cmd/declog/testdata/error-free-judges.toml")
-	require.NoError(t, err)
-	d, err := Create(ctx, Options{Directory: t.TempDir(), ValidatorCount: 4, Scenario: errorFree})
-	require.NoError(t, err)
-	generator, err := d.NewGenerator()
-	require.NoError(t, err)
-	cluster, err := Start(ctx, d, executable)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	cluster, generator := startTestCluster(ctx, t, validatorCount, require.Value(scenario.Load(errorFreeScenarioPath)))
 
 	var startedCount, committedCount atomic.Uint64
 	var isFinished atomic.Bool
@@ -67,7 +57,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	}
 
 	waitForCommits()
-	for validator := range d.Log.Validators {
+	for validator := range validatorCount {
 		stopped := cluster.getProcess(validator)
 		require.NoError(t, stopped.terminate())
 		output, err := os.ReadFile(stopped.logPath)
@@ -84,9 +74,9 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 
 	// Each request has exactly one entry.
 	last := committedCount.Load() - 1
-	_, err = cluster.Client.WaitByIndex(ctx, last)
+	_, err := cluster.Client.WaitByIndex(ctx, last)
 	require.NoError(t, err)
-	for validator := range d.Log.Validators {
+	for validator := range validatorCount {
 		status, err := cluster.Client.GetStatus(ctx, validator)
 		require.NoError(t, err)
 		if status.GetLogSize() > last+1 {
