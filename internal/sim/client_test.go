@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -60,18 +61,27 @@ type request struct {
 }
 
 func (s *simulation) submit(options requestOptions) *request {
-	issuedAtMs := startTimeMs + s.now.Truncate(evidenceLifetime/2).Milliseconds()
-	source := require.Value(s.committee.getGenerator(s.bundleShape, issuedAtMs).Generate(s.random.Uint64N(1e9), options.Options))
-	key := options.reusedKey
-	if key == "" {
-		key = fmt.Sprint("request-", len(s.requests))
-	}
-	r := &request{simulation: s, requestOptions: options, source: source, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds()}
-	r.proposal = require.Value(client.Request{IdempotencyKey: key, Change: source.Change, Bundle: source.Bundle}.BuildProposal(genesistest.ClientName))
+	return s.submitCase(s.generateCase(options.Options), options, cmp.Or(options.reusedKey, fmt.Sprint("request-", len(s.requests))))
+}
+
+// getIssuedAtMs returns the time of the attestations that are generated now.
+func (s *simulation) getIssuedAtMs() int64 {
+	return startTimeMs + s.now.Truncate(evidenceLifetime/2).Milliseconds()
+}
+
+func (s *simulation) generateCase(options workload.Options) *workload.Case {
+	return require.Value(s.committee.getGenerator(s.bundleShape, s.getIssuedAtMs()).Generate(s.random.Uint64N(1e9), options))
+}
+
+func buildProposal(source *workload.Case, key string) *pb.Proposal {
+	return require.Value(client.Request{IdempotencyKey: key, Change: source.Change, Bundle: source.Bundle}.BuildProposal(genesistest.ClientName))
+}
+
+// submitCase is submit for a given case and idempotency key.
+func (s *simulation) submitCase(source *workload.Case, options requestOptions, key string) *request {
+	options.hedgeDelay = cmp.Or(options.hedgeDelay, defaultHedgeDelay)
+	r := &request{simulation: s, requestOptions: options, source: source, staleAtMs: s.getIssuedAtMs() + evidenceLifetime.Milliseconds(), proposal: buildProposal(source, key)}
 	r.proposalID = signing.HashProposal(r.proposal)
-	if r.hedgeDelay == 0 {
-		r.hedgeDelay = defaultHedgeDelay
-	}
 	s.requests, s.requestsByID[r.proposalID] = append(s.requests, r), r
 	r.sendAttempt()
 	return r

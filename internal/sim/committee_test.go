@@ -33,6 +33,8 @@ type committee struct {
 	hasPanels    bool
 	// retention, if not 0, also selects tiny segments and a tiny hot window.
 	retention time.Duration
+	// scenarioName is set by loadShippedCommittee.
+	scenarioName string
 }
 
 type generatorKey struct {

@@ -60,6 +60,8 @@ type node struct {
 	blockDelay time.Duration
 	// proposalDelay holds back the node's proposals, and ballotDelay the ballots that it receives.
 	proposalDelay, ballotDelay time.Duration
+	// editConfig, if not nil, modifies the replica configuration at each start, before the adversary wraps the judge.
+	editConfig func(*process, *replica.Config)
 }
 
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
@@ -114,14 +116,18 @@ func (n *node) start() {
 		p.handler = replica.StartDeparted(replica.Config{Log: p.epoch, Self: p.self, Store: store, Bucket: n.openBucket(), Scheduler: p, Network: p, Logger: n.logger})
 		return
 	}
+	config := replica.Config{
+		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
+		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
+	}
+	if n.editConfig != nil {
+		n.editConfig(p, &config)
+	}
 	p.adversary = require.Value(adversary.New(adversary.Config{
-		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: p.newJudgeFunc(), Seed: n.random.Uint64(),
+		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: config.Judge, Seed: n.random.Uint64(),
 	}))
-	p.replica, err = replica.Start(replica.Config{
-		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p, Network: p.adversary,
-		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(),
-		Judge: p.adversary.Judge, Nonce: signing.Hash("nonce", fmt.Append(nil, n.random.Uint64())), Logger: n.logger, Fail: p.handleFailure,
-	})
+	config.Network, config.Judge, config.Nonce = p.adversary, p.adversary.Judge, signing.Hash("nonce", fmt.Append(nil, n.random.Uint64()))
+	p.replica, err = replica.Start(config)
 	if errors.Is(err, replica.ErrLaterEpoch) && n.disk.hasDamage {
 		n.process, n.standby = nil, p
 		return
