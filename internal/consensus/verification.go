@@ -30,12 +30,13 @@ func identifyCertificate(committee *signing.Committee, certificate *pb.QuorumCer
 
 // verifyCertificate returns the block that a certificate certifies; nil stands for the origin. If the replica already
 // has a certificate for that block, the result holds that one, and the signatures of the argument are not examined.
+// The origin has no certificate in this epoch, so one that names it fails: its view belongs to the previous epoch.
 func (c *Core) verifyCertificate(certificate *pb.QuorumCertificate) (certifiedBlock, error) {
 	claimed := identifyCertificate(c.committee, certificate)
 	if certificate == nil {
 		return claimed, nil
 	}
-	if claimed.id == c.highest.id {
+	if claimed.id == c.highest.id && c.highest.certificate != nil {
 		return c.highest, nil
 	}
 	if node := c.tree.find(claimed.id); node != nil && node.certificate != nil {
