@@ -10,14 +10,12 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
-
-const maxCompletionBytes = 1 << 20
 
 // modelJudge implements judge.Judge with one chat completion per case.
 type modelJudge struct {
@@ -35,15 +33,6 @@ type chatRequest struct {
 	Model          string            `json:"model"`
 	Messages       []chatMessage     `json:"messages"`
 	ResponseFormat map[string]string `json:"response_format"`
-}
-
-type chatResponse struct {
-	Model   string       `json:"model"`
-	Choices []chatChoice `json:"choices"`
-}
-
-type chatChoice struct {
-	Message chatMessage `json:"message"`
 }
 
 func newModelJudge(baseURL, model, apiKey string, maxPromptBytes int) (*modelJudge, error) {
@@ -74,15 +63,19 @@ func (m *modelJudge) Judge(ctx context.Context, c *justification.Case) (judge.Ju
 		vote := judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
 		return judge.Judgment{Vote: vote, Rationale: err.Error(), Version: formatVersion(m.model)}, nil
 	}
+	systemPrompt := buildSystemPrompt(c.Policy)
 	completion, err := m.requestCompletion(ctx, chatRequest{
 		Model: m.model, ResponseFormat: map[string]string{"type": "json_object"},
-		Messages: []chatMessage{{"system", buildSystemPrompt(c.Policy)}, {"user", prompt}},
+		Messages: []chatMessage{{"system", systemPrompt}, {"user", prompt}},
 	})
 	if err != nil {
 		return judge.Judgment{}, err
 	}
-	vote, rationale := parseAnswer(completion.Choices[0].Message.Content)
-	return judge.Judgment{Vote: vote, Rationale: rationale, Version: formatVersion(completion.Model)}, nil
+	judgment := judge.Judgment{Version: formatVersion(completion.Model)}
+	if judgment.Vote, judgment.Rationale, err = completion.parseVote(systemPrompt + prompt); err != nil {
+		judgment.Vote, judgment.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), err.Error()
+	}
+	return judgment, nil
 }
 
 // requestCompletion returns a response with at least one choice.
@@ -101,22 +94,18 @@ func (m *modelJudge) requestCompletion(ctx context.Context, chat chatRequest) (*
 	}
 	response, err := m.httpClient.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
+		return nil, &judge.TransientError{Cause: err}
 	}
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-		return nil, fmt.Errorf("the API refused this case with status %s", response.Status)
-	default:
-		return nil, fmt.Errorf("%w: the API returned status %s", remote.ErrUnavailable, response.Status)
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxCompletionBytes+1))
+	if err != nil {
+		return nil, &judge.TransientError{Cause: fmt.Errorf("read the API's response: %w", err)}
 	}
-	var completion chatResponse
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxCompletionBytes)).Decode(&completion); err != nil {
-		return nil, fmt.Errorf("%w: decode the API's response: %w", remote.ErrUnavailable, err)
+	if response.StatusCode == http.StatusOK {
+		return decodeCompletion(body)
 	}
-	if len(completion.Choices) == 0 {
-		return nil, errors.New("the API's response has no choices")
+	if m.apiKey != "" { // Some servers quote the key that they refuse.
+		body = bytes.ReplaceAll(body, []byte(m.apiKey), []byte("$AGENT_API_KEY"))
 	}
-	return &completion, nil
+	return nil, newStatusError(response, body, time.Now())
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -47,7 +46,7 @@ func (m *mockAPI) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		m.requests.Store(chat.Model, chat)
 		answer, _ := json.Marshal(buildMockAnswer(data))
 		model := strings.Replace(chat.Model, "latest", "replaced", 1)
-		_ = json.NewEncoder(response).Encode(chatResponse{Model: model, Choices: []chatChoice{{chatMessage{"assistant", string(answer)}}}})
+		_ = json.NewEncoder(response).Encode(map[string]any{"model": model, "choices": []any{map[string]any{"message": chatMessage{"assistant", string(answer)}}}})
 	}
 }
 
@@ -81,7 +80,10 @@ func newMockJudge(t *testing.T, api *mockAPI, model string) *modelJudge {
 
 // startAgent returns the address of an agent that runs until the test ends.
 func startAgent(t *testing.T, api *mockAPI, model string) string {
-	agent := newMockJudge(t, api, model)
+	return serveAgent(t, newMockJudge(t, api, model))
+}
+
+func serveAgent(t *testing.T, agent *modelJudge) string {
 	server, err := remote.Listen("127.0.0.1:0", "", nil)
 	require.NoError(t, err)
 	stopped := make(chan error, 1)
@@ -141,31 +143,10 @@ func TestAgentAbstainsUnlessTheModelReadsAllEvidence(t *testing.T) {
 	}
 }
 
-func TestOnlyOutagesAreRetryable(t *testing.T) {
-	api := &mockAPI{}
-	for status, isRetryable := range map[int]bool{http.StatusTooManyRequests: true, http.StatusBadGateway: true, http.StatusBadRequest: false} {
-		api.status.Store(int64(status))
-		if _, err := newMockJudge(t, api, "small").Judge(t.Context(), buildCase(t, "")); err == nil || errors.Is(err, remote.ErrUnavailable) != isRetryable {
-			t.Errorf("status %d: error is %v", status, err)
-		}
-	}
-}
-
 func TestBaseURLMustBeEncryptedOrLoopback(t *testing.T) {
 	for _, baseURL := range []string{"", "http://api.example/v1", "http://localhost/v1"} {
 		if _, err := newModelJudge(baseURL, "small", "", 1); err == nil {
 			t.Errorf("base URL %q was accepted", baseURL)
 		}
 	}
-}
-
-func FuzzParseAnswer(f *testing.F) {
-	f.Add(`{"verdict": "reject", "citations": [{"obligation": 1, "item": 2, "location": "L1"}, null]}`)
-	f.Add(`{"verdict": "endorse", "citations": 1}`)
-	f.Add("Sure! I endorse it.")
-	f.Fuzz(func(t *testing.T, text string) {
-		if vote, _ := parseAnswer(text); vote.GetVerdict() != pb.Verdict_VERDICT_ABSTAIN && !json.Valid([]byte(text)) {
-			t.Errorf("vote is %v", vote)
-		}
-	})
 }

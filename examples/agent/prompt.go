@@ -7,9 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // promptRevision is part of the judge version. Increment it with every change to this file.
@@ -87,26 +85,4 @@ func buildUserPrompt(c *justification.Case, maxBytes int) (string, error) {
 		return "", fmt.Errorf("prompt has %d bytes, and its limit is %d", len(prompt), maxBytes)
 	}
 	return string(prompt), err
-}
-
-// modelAnswer is the object that instructions asks for.
-type modelAnswer struct {
-	Verdict   string         `json:"verdict"`
-	Citations []*pb.Citation `json:"citations"`
-	Rationale string         `json:"rationale"`
-}
-
-// parseAnswer turns anything but an endorsement or a rejection into an abstention. The validator checks the citations.
-func parseAnswer(text string) (vote *pb.Vote, rationale string) {
-	var answer modelAnswer
-	if err := json.Unmarshal([]byte(text), &answer); err != nil {
-		answer = modelAnswer{Rationale: "the model's answer is not the requested JSON object: " + err.Error()}
-	}
-	switch answer.Verdict {
-	case "endorse":
-		return &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: answer.Citations}, answer.Rationale
-	case "reject":
-		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: answer.Citations}, answer.Rationale
-	}
-	return judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN), answer.Rationale
 }

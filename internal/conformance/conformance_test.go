@@ -29,13 +29,16 @@ func TestRunChecks(t *testing.T) {
 		// statuses holds the first letter of each check's status.
 		statuses, detail string
 	}{
-		{func(*judge.Judgment) {}, "pppppppp", ""},
-		{func(j *judge.Judgment) { j.Version = "v2" }, "ffffffff", `judge_version is "v2"`},
-		{func(j *judge.Judgment) { j.Vote = nil }, "ffffffff", "a validator would abstain"},
-		{func(j *judge.Judgment) { j.Vote.Citations[0].Location = "L9999" }, "ffffffff", "L9999"},
+		{func(*judge.Judgment) {}, "pppppppppp", ""},
+		{func(j *judge.Judgment) { j.Version = "v2" }, "ffffffffff", `judge_version is "v2"`},
+		{func(j *judge.Judgment) { j.Vote = nil }, "ffffffffff", "a validator would abstain"},
+		{func(j *judge.Judgment) { j.Vote.Citations[0].Location = "L9999" }, "ffffffffff", "L9999"},
 		{func(j *judge.Judgment) {
 			j.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
-		}, "wwwwpppp", "expected VERDICT_ENDORSE"},
+		}, "wwwwwppppf", "expected VERDICT_ENDORSE"},
+		{func(j *judge.Judgment) {
+			j.Vote, j.Rationale = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED), "unreadable answer"
+		}, "ffffffffff", "unreadable answer"},
 	} {
 		results, err := conformance.RunChecks(t.Context(), test.agent, "v1", time.Minute)
 		require.NoError(t, err)

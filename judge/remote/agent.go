@@ -30,6 +30,7 @@ type agent struct {
 	logger  *slog.Logger
 	// The breakers are separate so that calibration cases can neither open that of live proposals nor hold its probe.
 	liveBreaker, shadowBreaker breaker
+	pushback                   pushback
 	// admitted counts live calls that run or wait. running counts all calls that run, and shadows those of calibration.
 	admitted, running, shadows *semaphore.Weighted
 	// nextWarningAt is in Unix nanoseconds.
@@ -57,7 +58,7 @@ func newAgent(config Config, options Options) (*agent, error) {
 func (a *agent) judgeLive(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	if !a.admitted.TryAcquire(1) {
 		a.logWarning("the agent's queue is full")
-		return judge.Judgment{}, fmt.Errorf("%w: max_queued cases are waiting", ErrUnavailable)
+		return judge.Judgment{}, newOverloadError("max_queued cases are waiting")
 	}
 	defer a.admitted.Release(1)
 	if !a.running.TryAcquire(1) {
@@ -79,14 +80,22 @@ func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.J
 	}
 	defer a.shadows.Release(1)
 	if !a.running.TryAcquire(1) {
-		return judge.Judgment{}, fmt.Errorf("%w: live proposals use all of max_concurrency", ErrUnavailable)
+		return judge.Judgment{}, newOverloadError("live proposals use all of max_concurrency")
 	}
 	defer a.running.Release(1)
 	return a.callAgent(ctx, c, &a.shadowBreaker)
 }
 
+// judgeProbe has reserved capacity, and no circuit breaker that the timeouts of a loaded agent could open.
+func (a *agent) judgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	return a.callAgent(ctx, c, &breaker{})
+}
+
 func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
 	startedAt := time.Now()
+	if err := a.pushback.checkDelay(startedAt); err != nil {
+		return judge.Judgment{}, err
+	}
 	isAdmitted, isProbe := circuit.admitCall(startedAt)
 	if !isAdmitted {
 		return judge.Judgment{}, errBreakerOpen
@@ -97,9 +106,10 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *b
 	callCtx, cancel := context.WithTimeout(ctx, a.options.CallTimeout)
 	defer cancel()
 	judgment, err := a.client.Judge(callCtx, c)
+	a.pushback.recordError(time.Now(), err)
 
 	result, cause, elapsed := resultSuccess, err, time.Since(startedAt)
-	switch code := connect.CodeOf(err); {
+	switch {
 	case err == nil && judgment.Version != a.version:
 		a.logWarning("the agent reports another version", "reported_version", judgment.Version)
 		judgment = judge.Judgment{Version: judgment.Version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)}
@@ -109,11 +119,14 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *b
 	case ctx.Err() != nil:
 		// The calls of a hung agent end here: the other validators decide before CallTimeout.
 		result = resultFailure
-	case elapsed >= a.options.CallTimeout || code == connect.CodeDeadlineExceeded:
+	case elapsed >= a.options.CallTimeout || connect.CodeOf(err) == connect.CodeDeadlineExceeded:
 		result, err = resultFailure, nil
 		judgment = judge.Judgment{Version: a.version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)}
-	case !connect.IsWireError(err) || code == connect.CodeUnavailable || code == connect.CodeResourceExhausted:
-		result, err = resultFailure, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case judge.IsRateLimit(err):
+		a.logWarning("the agent is rate-limited", "retry_after", judge.GetRetryDelay(err), "error", err)
+		result = resultInconclusive
+	case errors.Is(err, ErrUnavailable):
+		result = resultFailure
 	default:
 		// The error concerns this case. Counting it would let a client open the breaker with malformed evidence.
 		a.logWarning("the agent failed on a case", "error", err)

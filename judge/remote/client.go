@@ -73,21 +73,22 @@ func selectProtocols(hasTLS bool) *http.Protocols {
 // Close closes the connections that no call uses.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// Judge returns the agent's unchecked judgment, whatever its version.
+// Judge returns the agent's unchecked judgment, whatever its version. An error that does not depend on the case is a
+// judge.TransientError that wraps ErrUnavailable.
 func (c *Client) Judge(ctx context.Context, judged *justification.Case) (judge.Judgment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := c.service.Judge(ctx)
 	if err != nil {
-		return judge.Judgment{}, err
+		return judge.Judgment{}, decodeError(err)
 	}
 	// After io.EOF, the agent has ended the call, and the response holds its reason.
 	if err := sendCase(stream.Send, judged); err != nil && !errors.Is(err, io.EOF) {
-		return judge.Judgment{}, err
+		return judge.Judgment{}, decodeError(err)
 	}
 	response, err := stream.CloseAndReceive()
 	if err != nil {
-		return judge.Judgment{}, err
+		return judge.Judgment{}, decodeError(err)
 	}
 	if response.GetVote() != nil {
 		response.Vote.RationaleDigest = nil

@@ -302,3 +302,45 @@ func FuzzAssembleCase(f *testing.F) {
 		}
 	})
 }
+
+func TestRetryDelayStopsAllCalls(t *testing.T) {
+	for _, isRateLimit := range []bool{true, false} {
+		var callCount atomic.Int64
+		address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+			callCount.Add(1)
+			return judge.Judgment{}, &judge.TransientError{IsRateLimit: isRateLimit, RetryAfter: time.Hour, Cause: errors.New("quota")}
+		}))
+		// The second router stands for a validator after a restart.
+		for range 2 {
+			router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})
+			for _, call := range []judgeFunc{router.Judge, router.JudgeShadow, router.JudgeProbe} {
+				_, err := call(t.Context(), buildCase(t, "v1"))
+				require.ErrorIs(t, err, ErrUnavailable)
+				require.ErrorContains(t, err, "quota")
+				if delay := judge.GetRetryDelay(err); judge.IsRateLimit(err) != isRateLimit || delay < time.Minute || delay > maxRetryDelay {
+					t.Errorf("IsRateLimit is %t, expected %t; the delay is %v", judge.IsRateLimit(err), isRateLimit, delay)
+				}
+			}
+			delay := &router.agents["v1"].pushback
+			require.ErrorContains(t, delay.checkDelay(time.Now()), "quota")
+			require.NoError(t, delay.checkDelay(time.Now().Add(maxRetryDelay)))
+		}
+		if callCount.Load() != 1 {
+			t.Errorf("the agent got %d calls, expected 1", callCount.Load())
+		}
+	}
+}
+
+func TestRateLimitsLeaveTheBreakerClosed(t *testing.T) {
+	var callCount atomic.Int64
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+		callCount.Add(1)
+		return judge.Judgment{}, &judge.TransientError{IsRateLimit: true, RetryAfter: time.Millisecond, Cause: errors.New("quota")}
+	}))
+	router, c := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}), buildCase(t, "v1")
+	for callCount.Load() <= breakerThreshold {
+		if _, err := router.Judge(t.Context(), c); !judge.IsRateLimit(err) {
+			t.Fatalf("error is %v, expected a rate limit", err)
+		}
+	}
+}

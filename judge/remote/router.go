@@ -63,6 +63,11 @@ func (r *Router) JudgeShadow(ctx context.Context, c *justification.Case) (judge.
 	return r.routeCase(ctx, c, (*agent).judgeShadow)
 }
 
+// JudgeProbe is Judge for a health check. It is outside max_concurrency, so the caller makes one call at a time.
+func (r *Router) JudgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	return r.routeCase(ctx, c, (*agent).judgeProbe)
+}
+
 func (r *Router) routeCase(ctx context.Context, c *justification.Case,
 	call func(*agent, context.Context, *justification.Case) (judge.Judgment, error),
 ) (judge.Judgment, error) {

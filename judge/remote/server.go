@@ -74,9 +74,10 @@ func (s *Server) GetAddress() string {
 }
 
 // Serve answers with agent until ctx ends, and then returns nil. The agent must set Judgment.Version,
-// and wrap ErrUnavailable in errors that do not depend on the case.
+// and return a judge.TransientError, or wrap ErrUnavailable, for a cause that does not depend on the case.
+// The agent gets no call during the RetryAfter of such an error.
 func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
-	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes)}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
+	_, handler := declogv1connect.NewJudgeServiceHandler(service{agent, judge.NewCaseOpener(maxCaseBytes), &pushback{}}, rpc.NewHandlerOptions(), connect.WithReadMaxBytes(4*maxChunkBytes))
 	server := &http.Server{
 		Handler: handler, TLSConfig: s.tlsConfig, Protocols: selectProtocols(s.tlsConfig != nil),
 		HTTP2: rpc.NewHTTP2Config(), ReadHeaderTimeout: 10 * time.Second,
@@ -95,8 +96,9 @@ func (s *Server) Serve(ctx context.Context, agent judge.Judge) error {
 }
 
 type service struct {
-	agent  judge.Judge
-	opener *judge.CaseOpener
+	agent    judge.Judge
+	opener   *judge.CaseOpener
+	pushback *pushback
 }
 
 func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.JudgeRequest]) (*pb.JudgeResponse, error) {
@@ -109,11 +111,13 @@ func (s service) Judge(ctx context.Context, stream *connect.ClientStream[pb.Judg
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := s.pushback.checkDelay(time.Now()); err != nil {
+		return nil, encodeError(err)
+	}
 	judgment, err := s.agent.Judge(ctx, judged)
-	if errors.Is(err, ErrUnavailable) {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		s.pushback.recordError(time.Now(), err)
+		return nil, encodeError(err)
 	}
 	return &pb.JudgeResponse{JudgeVersion: judgment.Version, Vote: judgment.Vote, Rationale: judgment.Rationale}, nil
 }

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const maxCompletionBytes = 1 << 20
+
+type chatResponse struct {
+	Model   string `json:"model"`
+	Choices []struct {
+		Message struct {
+			// Content is a string, a list of parts or null.
+			Content jsontext.Value `json:"content"`
+			Refusal string         `json:"refusal"`
+		} `json:"message"`
+		FinishReason string `json:"finish_reason"`
+	} `json:"choices"`
+	Usage struct {
+		// PromptTokens is 0 if the server does not count tokens.
+		PromptTokens int `json:"prompt_tokens"`
+	} `json:"usage"`
+}
+
+// decodeCompletion returns a response with at least one choice.
+func decodeCompletion(body []byte) (*chatResponse, error) {
+	if len(body) > maxCompletionBytes {
+		return nil, fmt.Errorf("the API's response exceeds the limit of %d bytes", maxCompletionBytes)
+	}
+	var completion chatResponse
+	if err := json.Unmarshal(body, &completion, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return nil, &judge.TransientError{Cause: fmt.Errorf("decode the API's response: %w", err)}
+	}
+	if len(completion.Choices) == 0 { // Gateways report a provider's failure in this way.
+		return nil, &judge.TransientError{Cause: fmt.Errorf("the API's response has no choices: %s", extractErrorMessage(body))}
+	}
+	return &completion, nil
+}
+
+// parseVote returns an error unless the model read all of prompt and gave one complete, unambiguous answer.
+func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string, err error) {
+	choice := r.Choices[0]
+	if actual, minimum := r.Usage.PromptTokens, estimateMinTokens(prompt); actual > 0 && actual < minimum {
+		return nil, "", fmt.Errorf("the server truncated the prompt: usage.prompt_tokens is %d, expected at least %d for %d bytes; raise its context length",
+			actual, minimum, len(prompt))
+	}
+	switch reason := strings.ToLower(choice.FinishReason); {
+	case choice.Message.Refusal != "":
+		return nil, "", fmt.Errorf("the model refused to answer: %.500q", choice.Message.Refusal)
+	case !completeFinishReasons[reason]:
+		return nil, "", fmt.Errorf("the model's answer is incomplete: finish_reason is %q", reason)
+	}
+	var text strings.Builder
+	for _, part := range gjson.ParseBytes(choice.Message.Content).Array() {
+		switch kind := part.Get("type").Str; {
+		case part.Type == gjson.String:
+			text.WriteString(part.Str)
+		case kind == "text" || kind == "output_text":
+			text.WriteString(part.Get("text").Str)
+		case kind == "refusal":
+			return nil, "", errors.New("the model refused to answer")
+		}
+	}
+	return parseAnswer(text.String())
+}
+
+// completeFinishReasons holds the values with which servers report that the model ended its answer itself.
+var completeFinishReasons = map[string]bool{"": true, "stop": true, "eos": true, "eos_token": true, "end_turn": true, "stop_sequence": true}
+
+// estimateMinTokens returns a lower bound for common tokenizers, which do not merge words. Text without words can
+// have long tokens, so the number of bytes alone gives no bound.
+func estimateMinTokens(text string) int {
+	words := strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsNumber(character) })
+	return min(len(words), len(text)/5)
+}
+
+// newStatusError describes a response whose status is not 200.
+func newStatusError(response *http.Response, body []byte, now time.Time) error {
+	err := fmt.Errorf("the API returned status %s: %s", response.Status, extractErrorMessage(body))
+	switch response.StatusCode {
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return err
+	}
+	// An account without credit also gets status 429, and no delay ends that.
+	isRateLimit := response.StatusCode == http.StatusTooManyRequests && gjson.GetBytes(body, "error.code").Str != "insufficient_quota"
+	return &judge.TransientError{IsRateLimit: isRateLimit, RetryAfter: parseRetryAfter(response.Header, now), Cause: err}
+}
+
+// extractErrorMessage returns the quoted start of the message in body, or of body itself.
+func extractErrorMessage(body []byte) string {
+	fields := gjson.GetManyBytes(body, "error.message", "error", "message")
+	return fmt.Sprintf("%.500q", cmp.Or(fields[0].Str, fields[1].Str, fields[2].Str, string(body)))
+}
+
+// parseRetryAfter returns 0 if header names no delay.
+func parseRetryAfter(header http.Header, now time.Time) time.Duration {
+	if date, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		if serverTime, err := http.ParseTime(header.Get("Date")); err == nil {
+			now = serverTime
+		}
+		return max(date.Sub(now), 0)
+	}
+	return cmp.Or(parseDelay(header.Get("Retry-After-Ms"), time.Millisecond), parseDelay(header.Get("Retry-After"), time.Second))
+}
+
+func parseDelay(text string, unit time.Duration) time.Duration {
+	if count, err := strconv.ParseFloat(text, 64); err == nil && count > 0 {
+		return time.Duration(min(count*float64(unit), float64(24*time.Hour)))
+	}
+	return 0
+}

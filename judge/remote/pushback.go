@@ -1,0 +1,90 @@
+package remote
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/judge"
+)
+
+const (
+	// pushbackTrailer is gRPC's standard trailer for the delay before a retry.
+	pushbackTrailer = "grpc-retry-pushback-ms"
+	// maxRetryDelay bounds the time for which one response can disable an agent.
+	maxRetryDelay = 5 * time.Minute
+	// defaultRateLimitDelay applies to a rate limit that names no delay.
+	defaultRateLimitDelay = 250 * time.Millisecond
+)
+
+// encodeError gives an agent's error its gRPC status code and trailer.
+func encodeError(err error) error {
+	if _, isTransient := errors.AsType[*judge.TransientError](err); !isTransient && !errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	code := connect.CodeUnavailable
+	if judge.IsRateLimit(err) {
+		code = connect.CodeResourceExhausted
+	}
+	encoded := connect.NewError(code, err)
+	if delay := judge.GetRetryDelay(err); delay > 0 {
+		encoded.Meta().Set(pushbackTrailer, strconv.FormatInt(max(delay.Milliseconds(), 1), 10))
+	}
+	return encoded
+}
+
+// decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError.
+func decodeError(err error) error {
+	code := connect.CodeOf(err)
+	if code == connect.CodeDeadlineExceeded || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+		return err
+	}
+	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err)}
+	if status, isStatus := errors.AsType[*connect.Error](err); isStatus && connect.IsWireError(err) {
+		delayMs, _ := strconv.ParseInt(status.Meta().Get(pushbackTrailer), 10, 64) // A malformed delay counts as none.
+		transient.RetryAfter = time.Duration(min(max(delayMs, 0), maxRetryDelay.Milliseconds())) * time.Millisecond
+		if transient.IsRateLimit = code == connect.CodeResourceExhausted; transient.IsRateLimit {
+			transient.RetryAfter = cmp.Or(transient.RetryAfter, defaultRateLimitDelay)
+		}
+	}
+	return transient
+}
+
+func newOverloadError(cause string) error {
+	return &judge.TransientError{IsRateLimit: true, Cause: fmt.Errorf("%w: %s", ErrUnavailable, cause)}
+}
+
+// pushback holds the error whose RetryAfter ends last. It is safe for concurrent use.
+type pushback struct {
+	mutex  sync.Mutex
+	cause  judge.TransientError
+	endsAt time.Time
+}
+
+// recordError starts or extends the delay if err names one.
+func (p *pushback) recordError(now time.Time, err error) {
+	transient, isTransient := errors.AsType[*judge.TransientError](err)
+	if !isTransient || transient.RetryAfter <= 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if endsAt := now.Add(min(transient.RetryAfter, maxRetryDelay)); endsAt.After(p.endsAt) {
+		p.cause, p.endsAt = *transient, endsAt
+	}
+}
+
+// checkDelay returns the recorded error with the remaining delay, or nil if the delay has ended.
+func (p *pushback) checkDelay(now time.Time) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !now.Before(p.endsAt) {
+		return nil
+	}
+	return &judge.TransientError{IsRateLimit: p.cause.IsRateLimit, RetryAfter: p.endsAt.Sub(now), Cause: p.cause.Cause}
+}
