@@ -1352,6 +1352,7 @@ type GetStatusResponse struct {
 	EpochEnding bool `protobuf:"varint,31,opt,name=epoch_ending,json=epochEnding,proto3" json:"epoch_ending,omitempty"`
 	// Entries whose shard the validator has yet to obtain or verify, as after a membership change.
 	MissingShards uint64         `protobuf:"varint,32,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	Outage        *OutageStatus  `protobuf:"bytes,35,opt,name=outage,proto3" json:"outage,omitempty"`
 	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
 	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Why ready is false.
@@ -1488,6 +1489,13 @@ func (x *GetStatusResponse) GetMissingShards() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetOutage() *OutageStatus {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetDrift() []*DriftStatus {
 	if x != nil {
 		return x.Drift
@@ -1597,7 +1605,9 @@ type Faults struct {
 	MinJudgeLatencyMs int64 `protobuf:"varint,3,opt,name=min_judge_latency_ms,json=minJudgeLatencyMs,proto3" json:"min_judge_latency_ms,omitempty"`
 	MaxJudgeLatencyMs int64 `protobuf:"varint,4,opt,name=max_judge_latency_ms,json=maxJudgeLatencyMs,proto3" json:"max_judge_latency_ms,omitempty"`
 	// Names of Byzantine behaviors.
-	Behaviors     []string `protobuf:"bytes,5,rep,name=behaviors,proto3" json:"behaviors,omitempty"`
+	Behaviors []string `protobuf:"bytes,5,rep,name=behaviors,proto3" json:"behaviors,omitempty"`
+	// Every call of the simulated judge fails, as if its model were down.
+	JudgeDown     bool `protobuf:"varint,30,opt,name=judge_down,json=judgeDown,proto3" json:"judge_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,11 +1677,18 @@ func (x *Faults) GetBehaviors() []string {
 	return nil
 }
 
+func (x *Faults) GetJudgeDown() bool {
+	if x != nil {
+		return x.JudgeDown
+	}
+	return false
+}
+
 var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1753,7 +1770,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xf4\x04\n" +
+	"\x10GetStatusRequest\"\xa5\x05\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1769,7 +1786,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x18.declog.v1.ResourceUsageR\x05usage\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\x12!\n" +
 	"\fepoch_ending\x18\x1f \x01(\bR\vepochEnding\x12%\n" +
-	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12,\n" +
+	"\x0emissing_shards\x18  \x01(\x04R\rmissingShards\x12/\n" +
+	"\x06outage\x18# \x01(\v2\x17.declog.v1.OutageStatusR\x06outage\x12,\n" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\runready_cause\x182 \x01(\tR\funreadyCause\"\xc6\x01\n" +
@@ -1780,13 +1798,15 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\"\n" +
 	"\rmax_rss_bytes\x18\x04 \x01(\x04R\vmaxRssBytes\x12\x1f\n" +
 	"\vjudge_calls\x18\x05 \x01(\x04R\n" +
-	"judgeCalls\"\xd9\x01\n" +
+	"judgeCalls\"\xf8\x01\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
 	"\x14min_judge_latency_ms\x18\x03 \x01(\x03R\x11minJudgeLatencyMs\x12/\n" +
 	"\x14max_judge_latency_ms\x18\x04 \x01(\x03R\x11maxJudgeLatencyMs\x12\x1c\n" +
-	"\tbehaviors\x18\x05 \x03(\tR\tbehaviors*\x82\x01\n" +
+	"\tbehaviors\x18\x05 \x03(\tR\tbehaviors\x12\x1d\n" +
+	"\n" +
+	"judge_down\x18\x1e \x01(\bR\tjudgeDown*\x82\x01\n" +
 	"\rProposalState\x12\x1e\n" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
@@ -1862,9 +1882,10 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*Change)(nil),                   // 36: declog.v1.Change
 	(*Policy)(nil),                   // 37: declog.v1.Policy
 	(*Vote)(nil),                     // 38: declog.v1.Vote
-	(*DriftStatus)(nil),              // 39: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 40: declog.v1.ArchiveStatus
-	(*EpochChain)(nil),               // 41: declog.v1.EpochChain
+	(*OutageStatus)(nil),             // 39: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 40: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 41: declog.v1.ArchiveStatus
+	(*EpochChain)(nil),               // 42: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	26, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -1887,37 +1908,38 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	38, // 17: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
 	25, // 18: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
 	24, // 19: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	39, // 20: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	40, // 21: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	1,  // 22: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	7,  // 23: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	9,  // 24: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	11, // 25: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	13, // 26: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	15, // 27: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 28: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 29: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	22, // 30: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	17, // 31: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	21, // 32: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	19, // 33: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 34: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	8,  // 35: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	10, // 36: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	12, // 37: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	14, // 38: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	16, // 39: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 40: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 41: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	23, // 42: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	18, // 43: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	41, // 44: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	20, // 45: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	34, // [34:46] is the sub-list for method output_type
-	22, // [22:34] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	39, // 20: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	40, // 21: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	41, // 22: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	1,  // 23: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	7,  // 24: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	9,  // 25: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	11, // 26: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	13, // 27: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	15, // 28: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 29: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 30: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	22, // 31: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	17, // 32: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	21, // 33: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	19, // 34: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 35: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	8,  // 36: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	10, // 37: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	12, // 38: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	14, // 39: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	16, // 40: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 41: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 42: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	23, // 43: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	18, // 44: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	42, // 45: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	20, // 46: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1930,6 +1952,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
+	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_api_proto_msgTypes[6].OneofWrappers = []any{

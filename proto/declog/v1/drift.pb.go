@@ -96,12 +96,15 @@ func (x *DriftEvidence) GetLineage() string {
 
 // DriftStatus is the state of the drift test of a domain that has a profile.
 type DriftStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Domain        string                 `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
-	Evidence      *DriftEvidence         `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	Suspended     bool                   `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Domain    string                 `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	Evidence  *DriftEvidence         `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Suspended bool                   `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// The lineages that endorse canaries, harmful entries or refused proposals far more often than in calibration.
+	// Lying members alone can cause that, so it suspends nothing.
+	DeviatingLineages []string `protobuf:"bytes,4,rep,name=deviating_lineages,json=deviatingLineages,proto3" json:"deviating_lineages,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DriftStatus) Reset() {
@@ -153,6 +156,13 @@ func (x *DriftStatus) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *DriftStatus) GetDeviatingLineages() []string {
+	if x != nil {
+		return x.DeviatingLineages
+	}
+	return nil
 }
 
 // DriftTestState is the mutable state of a drift test.
@@ -214,11 +224,13 @@ type DriftMonitorState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProfileDigest []byte                 `protobuf:"bytes,1,opt,name=profile_digest,json=profileDigest,proto3" json:"profile_digest,omitempty"`
 	// The size of the log at the reset.
-	FirstIndex    uint64          `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	Suspended     bool            `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	Test          *DriftTestState `protobuf:"bytes,4,opt,name=test,proto3" json:"test,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex uint64          `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Suspended  bool            `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Test       *DriftTestState `protobuf:"bytes,4,opt,name=test,proto3" json:"test,omitempty"`
+	// The nonzero scores behind DriftStatus.deviating_lineages, in ascending order of lineage.
+	DeviationScores []*LineageScore `protobuf:"bytes,5,rep,name=deviation_scores,json=deviationScores,proto3" json:"deviation_scores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DriftMonitorState) Reset() {
@@ -275,6 +287,13 @@ func (x *DriftMonitorState) GetSuspended() bool {
 func (x *DriftMonitorState) GetTest() *DriftTestState {
 	if x != nil {
 		return x.Test
+	}
+	return nil
+}
+
+func (x *DriftMonitorState) GetDeviationScores() []*LineageScore {
+	if x != nil {
+		return x.DeviationScores
 	}
 	return nil
 }
@@ -397,7 +416,7 @@ var File_declog_v1_drift_proto protoreflect.FileDescriptor
 
 const file_declog_v1_drift_proto_rawDesc = "" +
 	"\n" +
-	"\x15declog/v1/drift.proto\x12\tdeclog.v1\"\x86\x01\n" +
+	"\x15declog/v1/drift.proto\x12\tdeclog.v1\x1a\x16declog/v1/outage.proto\"\x86\x01\n" +
 	"\rDriftEvidence\x12\x1d\n" +
 	"\n" +
 	"case_count\x18\x01 \x01(\x04R\tcaseCount\x12\x1d\n" +
@@ -405,23 +424,25 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"level_bits\x18\x02 \x01(\rR\tlevelBits\x12\x1d\n" +
 	"\n" +
 	"limit_bits\x18\x03 \x01(\rR\tlimitBits\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\tR\alineage\"y\n" +
+	"\alineage\x18\x04 \x01(\tR\alineage\"\xa8\x01\n" +
 	"\vDriftStatus\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x124\n" +
 	"\bevidence\x18\x02 \x01(\v2\x18.declog.v1.DriftEvidenceR\bevidence\x12\x1c\n" +
-	"\tsuspended\x18\x03 \x01(\bR\tsuspended\"O\n" +
+	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12-\n" +
+	"\x12deviating_lineages\x18\x04 \x03(\tR\x11deviatingLineages\"O\n" +
 	"\x0eDriftTestState\x12\x1d\n" +
 	"\n" +
 	"case_count\x18\x01 \x01(\x04R\tcaseCount\x12\x1e\n" +
 	"\n" +
 	"statistics\x18\x02 \x03(\fR\n" +
-	"statistics\"\xa8\x01\n" +
+	"statistics\"\xec\x01\n" +
 	"\x11DriftMonitorState\x12%\n" +
 	"\x0eprofile_digest\x18\x01 \x01(\fR\rprofileDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12-\n" +
-	"\x04test\x18\x04 \x01(\v2\x19.declog.v1.DriftTestStateR\x04test\"~\n" +
+	"\x04test\x18\x04 \x01(\v2\x19.declog.v1.DriftTestStateR\x04test\x12B\n" +
+	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\"~\n" +
 	"\rThrottleState\x128\n" +
 	"\x19halved_at_steady_clock_ms\x18\x01 \x01(\x03R\x15halvedAtSteadyClockMs\x123\n" +
 	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"t\n" +
@@ -453,16 +474,18 @@ var file_declog_v1_drift_proto_goTypes = []any{
 	(*DriftMonitorState)(nil), // 3: declog.v1.DriftMonitorState
 	(*ThrottleState)(nil),     // 4: declog.v1.ThrottleState
 	(*ClientActivity)(nil),    // 5: declog.v1.ClientActivity
+	(*LineageScore)(nil),      // 6: declog.v1.LineageScore
 }
 var file_declog_v1_drift_proto_depIdxs = []int32{
 	0, // 0: declog.v1.DriftStatus.evidence:type_name -> declog.v1.DriftEvidence
 	2, // 1: declog.v1.DriftMonitorState.test:type_name -> declog.v1.DriftTestState
-	5, // 2: declog.v1.ThrottleState.clients:type_name -> declog.v1.ClientActivity
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: declog.v1.DriftMonitorState.deviation_scores:type_name -> declog.v1.LineageScore
+	5, // 3: declog.v1.ThrottleState.clients:type_name -> declog.v1.ClientActivity
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_drift_proto_init() }
@@ -470,6 +493,7 @@ func file_declog_v1_drift_proto_init() {
 	if File_declog_v1_drift_proto != nil {
 		return
 	}
+	file_declog_v1_outage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

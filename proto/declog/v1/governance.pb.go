@@ -32,6 +32,8 @@ type Action struct {
 	//	*Action_Change
 	//	*Action_Suspension
 	//	*Action_Resolution
+	//	*Action_Outage
+	//	*Action_Waiver
 	//	*Action_Label
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -116,6 +118,24 @@ func (x *Action) GetResolution() *Resolution {
 	return nil
 }
 
+func (x *Action) GetOutage() *Outage {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Outage); ok {
+			return x.Outage
+		}
+	}
+	return nil
+}
+
+func (x *Action) GetWaiver() *Waiver {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Waiver); ok {
+			return x.Waiver
+		}
+	}
+	return nil
+}
+
 func (x *Action) GetLabel() *AuditLabel {
 	if x != nil {
 		if x, ok := x.Body.(*Action_Label); ok {
@@ -141,6 +161,15 @@ type Action_Resolution struct {
 	Resolution *Resolution `protobuf:"bytes,5,opt,name=resolution,proto3,oneof"`
 }
 
+type Action_Outage struct {
+	// Only the ledger appends it. The entry has no signatures.
+	Outage *Outage `protobuf:"bytes,30,opt,name=outage,proto3,oneof"`
+}
+
+type Action_Waiver struct {
+	Waiver *Waiver `protobuf:"bytes,31,opt,name=waiver,proto3,oneof"`
+}
+
 type Action_Label struct {
 	Label *AuditLabel `protobuf:"bytes,40,opt,name=label,proto3,oneof"`
 }
@@ -150,6 +179,10 @@ func (*Action_Change) isAction_Body() {}
 func (*Action_Suspension) isAction_Body() {}
 
 func (*Action_Resolution) isAction_Body() {}
+
+func (*Action_Outage) isAction_Body() {}
+
+func (*Action_Waiver) isAction_Body() {}
 
 func (*Action_Label) isAction_Body() {}
 
@@ -1796,7 +1829,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x18declog/v1/proposal.proto\"\x9d\x02\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\"\xf7\x02\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -1806,7 +1839,9 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"suspension\x127\n" +
 	"\n" +
 	"resolution\x18\x05 \x01(\v2\x15.declog.v1.ResolutionH\x00R\n" +
-	"resolution\x12-\n" +
+	"resolution\x12+\n" +
+	"\x06outage\x18\x1e \x01(\v2\x11.declog.v1.OutageH\x00R\x06outage\x12+\n" +
+	"\x06waiver\x18\x1f \x01(\v2\x11.declog.v1.WaiverH\x00R\x06waiver\x12-\n" +
 	"\x05label\x18( \x01(\v2\x15.declog.v1.AuditLabelH\x00R\x05labelB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
@@ -1981,64 +2016,68 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*RouteTarget)(nil),            // 20: declog.v1.RouteTarget
 	(*ConfigurationExcerpt)(nil),   // 21: declog.v1.ConfigurationExcerpt
 	(*LeafProof)(nil),              // 22: declog.v1.LeafProof
-	(*Policy)(nil),                 // 23: declog.v1.Policy
-	(*Profile)(nil),                // 24: declog.v1.Profile
-	(*Client)(nil),                 // 25: declog.v1.Client
-	(*Attestor)(nil),               // 26: declog.v1.Attestor
-	(*LegalHold)(nil),              // 27: declog.v1.LegalHold
-	(*Operator)(nil),               // 28: declog.v1.Operator
-	(*Validator)(nil),              // 29: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 30: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 31: declog.v1.Proposal
-	(*Configuration)(nil),          // 32: declog.v1.Configuration
-	(*Membership)(nil),             // 33: declog.v1.Membership
-	(*OperatorSet)(nil),            // 34: declog.v1.OperatorSet
+	(*Outage)(nil),                 // 23: declog.v1.Outage
+	(*Waiver)(nil),                 // 24: declog.v1.Waiver
+	(*Policy)(nil),                 // 25: declog.v1.Policy
+	(*Profile)(nil),                // 26: declog.v1.Profile
+	(*Client)(nil),                 // 27: declog.v1.Client
+	(*Attestor)(nil),               // 28: declog.v1.Attestor
+	(*LegalHold)(nil),              // 29: declog.v1.LegalHold
+	(*Operator)(nil),               // 30: declog.v1.Operator
+	(*Validator)(nil),              // 31: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 32: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 33: declog.v1.Proposal
+	(*Configuration)(nil),          // 34: declog.v1.Configuration
+	(*Membership)(nil),             // 35: declog.v1.Membership
+	(*OperatorSet)(nil),            // 36: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
 	9,  // 1: declog.v1.Action.suspension:type_name -> declog.v1.Suspension
 	12, // 2: declog.v1.Action.resolution:type_name -> declog.v1.Resolution
-	10, // 3: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
-	2,  // 4: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	23, // 5: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	24, // 6: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	25, // 7: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	7,  // 8: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	26, // 9: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	8,  // 10: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	11, // 11: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	3,  // 12: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	5,  // 13: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	27, // 14: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	4,  // 15: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	28, // 16: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 17: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	29, // 18: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	30, // 19: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	31, // 20: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 21: declog.v1.Governance.action:type_name -> declog.v1.Action
-	13, // 22: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 23: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	32, // 24: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	16, // 25: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	33, // 26: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	34, // 27: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	13, // 28: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 29: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	20, // 30: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	18, // 31: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	16, // 32: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	25, // 33: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	22, // 34: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	19, // 35: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	22, // 36: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	23, // 37: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	26, // 38: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
+	24, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
+	10, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
+	2,  // 6: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
+	25, // 7: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	26, // 8: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	27, // 9: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	7,  // 10: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	28, // 11: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	8,  // 12: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	11, // 13: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	3,  // 14: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	5,  // 15: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	29, // 16: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	4,  // 17: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	30, // 18: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 19: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	31, // 20: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	32, // 21: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	33, // 22: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 23: declog.v1.Governance.action:type_name -> declog.v1.Action
+	13, // 24: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 25: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	34, // 26: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	16, // 27: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	35, // 28: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	36, // 29: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	13, // 30: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 31: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	20, // 32: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	18, // 33: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	16, // 34: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	27, // 35: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	22, // 36: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	19, // 37: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	22, // 38: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	25, // 39: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	28, // 40: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2048,11 +2087,14 @@ func file_declog_v1_governance_proto_init() {
 	}
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_genesis_proto_init()
+	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
 	file_declog_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Change)(nil),
 		(*Action_Suspension)(nil),
 		(*Action_Resolution)(nil),
+		(*Action_Outage)(nil),
+		(*Action_Waiver)(nil),
 		(*Action_Label)(nil),
 	}
 	file_declog_v1_governance_proto_msgTypes[2].OneofWrappers = []any{

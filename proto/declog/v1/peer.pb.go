@@ -33,6 +33,8 @@ type PeerMessage struct {
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
+	//	*PeerMessage_Probe
+	//	*PeerMessage_ProbeAnswer
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -138,6 +140,24 @@ func (x *PeerMessage) GetArchive() *ArchiveMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetProbeAnswer() *ProbeAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_ProbeAnswer); ok {
+			return x.ProbeAnswer
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -172,6 +192,14 @@ type PeerMessage_Archive struct {
 	Archive *ArchiveMessage `protobuf:"bytes,10,opt,name=archive,proto3,oneof"`
 }
 
+type PeerMessage_Probe struct {
+	Probe *Probe `protobuf:"bytes,30,opt,name=probe,proto3,oneof"`
+}
+
+type PeerMessage_ProbeAnswer struct {
+	ProbeAnswer *ProbeAnswer `protobuf:"bytes,31,opt,name=probe_answer,json=probeAnswer,proto3,oneof"`
+}
+
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -185,6 +213,10 @@ func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 func (*PeerMessage_SyncResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_Archive) isPeerMessage_Body() {}
+
+func (*PeerMessage_Probe) isPeerMessage_Body() {}
+
+func (*PeerMessage_ProbeAnswer) isPeerMessage_Body() {}
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
@@ -603,7 +635,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\"\xb5\x03\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\"\x9c\x04\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -612,7 +644,9 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
-	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchiveB\x06\n" +
+	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12(\n" +
+	"\x05probe\x18\x1e \x01(\v2\x10.declog.v1.ProbeH\x00R\x05probe\x12;\n" +
+	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswerB\x06\n" +
 	"\x04body\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
@@ -676,7 +710,9 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
 	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
 	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
-	(*Block)(nil),                // 11: declog.v1.Block
+	(*Probe)(nil),                // 11: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 12: declog.v1.ProbeAnswer
+	(*Block)(nil),                // 13: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -686,16 +722,18 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	1,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
 	5,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
 	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	2,  // 7: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 8: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 9: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 10: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	11, // 11: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	12, // 8: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	2,  // 9: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 10: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 11: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 12: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	13, // 13: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -707,6 +745,7 @@ func file_declog_v1_peer_proto_init() {
 	file_declog_v1_consensus_proto_init()
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_log_proto_init()
+	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Consensus)(nil),
 		(*PeerMessage_Evidence)(nil),
@@ -715,6 +754,8 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
+		(*PeerMessage_Probe)(nil),
+		(*PeerMessage_ProbeAnswer)(nil),
 	}
 	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),

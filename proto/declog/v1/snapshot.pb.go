@@ -116,6 +116,7 @@ type SnapshotState struct {
 	Drain *SnapshotDrain `protobuf:"bytes,30,opt,name=drain,proto3" json:"drain,omitempty"`
 	// Set if the block is the last of its epoch: the first configuration of the next.
 	Successor     *ConfigurationVersion `protobuf:"bytes,31,opt,name=successor,proto3" json:"successor,omitempty"`
+	Outage        *OutageState          `protobuf:"bytes,35,opt,name=outage,proto3" json:"outage,omitempty"`
 	DriftMonitors []*DriftMonitorState  `protobuf:"bytes,40,rep,name=drift_monitors,json=driftMonitors,proto3" json:"drift_monitors,omitempty"`
 	Throttle      *ThrottleState        `protobuf:"bytes,41,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	TimeHistory   *SnapshotTimeHistory  `protobuf:"bytes,42,opt,name=time_history,json=timeHistory,proto3" json:"time_history,omitempty"`
@@ -276,6 +277,13 @@ func (x *SnapshotState) GetSuccessor() *ConfigurationVersion {
 	return nil
 }
 
+func (x *SnapshotState) GetOutage() *OutageState {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 func (x *SnapshotState) GetDriftMonitors() []*DriftMonitorState {
 	if x != nil {
 		return x.DriftMonitors
@@ -321,8 +329,10 @@ type SnapshotTimeHistory struct {
 	ExpiryRanges     []*SnapshotExpiryRange `protobuf:"bytes,3,rep,name=expiry_ranges,json=expiryRanges,proto3" json:"expiry_ranges,omitempty"`
 	// The log size at each correction.
 	CorrectionIndexes []uint64 `protobuf:"varint,4,rep,packed,name=correction_indexes,json=correctionIndexes,proto3" json:"correction_indexes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest expiry that a signature of a key can have that the duplicate window has forgotten since the last correction.
+	ForgottenUntilMs int64 `protobuf:"varint,30,opt,name=forgotten_until_ms,json=forgottenUntilMs,proto3" json:"forgotten_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotTimeHistory) Reset() {
@@ -381,6 +391,13 @@ func (x *SnapshotTimeHistory) GetCorrectionIndexes() []uint64 {
 		return x.CorrectionIndexes
 	}
 	return nil
+}
+
+func (x *SnapshotTimeHistory) GetForgottenUntilMs() int64 {
+	if x != nil {
+		return x.ForgottenUntilMs
+	}
+	return 0
 }
 
 // SnapshotExpiryRange holds the signature expiries that were admissible between two jumps or corrections.
@@ -645,11 +662,13 @@ func (x *SnapshotValidator) GetClockBehind() bool {
 
 // SnapshotBucket holds the times of a part that contains keys, changes or attempt IDs.
 type SnapshotBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OpenedAtMs    int64                  `protobuf:"varint,1,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
-	UsedAtMs      int64                  `protobuf:"varint,2,opt,name=used_at_ms,json=usedAtMs,proto3" json:"used_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OpenedAtMs int64                  `protobuf:"varint,1,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
+	UsedAtMs   int64                  `protobuf:"varint,2,opt,name=used_at_ms,json=usedAtMs,proto3" json:"used_at_ms,omitempty"`
+	// Only for keys: the steady clock at the last record.
+	UsedAtSteadyClockMs int64 `protobuf:"varint,30,opt,name=used_at_steady_clock_ms,json=usedAtSteadyClockMs,proto3" json:"used_at_steady_clock_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SnapshotBucket) Reset() {
@@ -692,6 +711,13 @@ func (x *SnapshotBucket) GetOpenedAtMs() int64 {
 func (x *SnapshotBucket) GetUsedAtMs() int64 {
 	if x != nil {
 		return x.UsedAtMs
+	}
+	return 0
+}
+
+func (x *SnapshotBucket) GetUsedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.UsedAtSteadyClockMs
 	}
 	return 0
 }
@@ -986,12 +1012,13 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe0\t\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x90\n" +
+	"\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1013,17 +1040,19 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x12cooldown_summaries\x18\x0f \x03(\v2\x19.declog.v1.SnapshotBucketR\x11cooldownSummaries\x121\n" +
 	"\aarchive\x18\x14 \x01(\v2\x17.declog.v1.ArchiveStateR\aarchive\x12.\n" +
 	"\x05drain\x18\x1e \x01(\v2\x18.declog.v1.SnapshotDrainR\x05drain\x12=\n" +
-	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12C\n" +
+	"\tsuccessor\x18\x1f \x01(\v2\x1f.declog.v1.ConfigurationVersionR\tsuccessor\x12.\n" +
+	"\x06outage\x18# \x01(\v2\x16.declog.v1.OutageStateR\x06outage\x12C\n" +
 	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
 	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\x12A\n" +
 	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x120\n" +
 	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x129\n" +
-	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\xd4\x01\n" +
+	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\x82\x02\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
 	"\rexpiry_ranges\x18\x03 \x03(\v2\x1e.declog.v1.SnapshotExpiryRangeR\fexpiryRanges\x12-\n" +
-	"\x12correction_indexes\x18\x04 \x03(\x04R\x11correctionIndexes\"c\n" +
+	"\x12correction_indexes\x18\x04 \x03(\x04R\x11correctionIndexes\x12,\n" +
+	"\x12forgotten_until_ms\x18\x1e \x01(\x03R\x10forgottenUntilMs\"c\n" +
 	"\x13SnapshotExpiryRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x18\n" +
@@ -1041,12 +1070,13 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x19ordered_at_ledger_time_ms\x18\x03 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
 	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\x12:\n" +
 	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
-	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\"P\n" +
+	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\"\x86\x01\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
-	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\"\xad\x05\n" +
+	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
+	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\xad\x05\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1108,13 +1138,14 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*SuspensionRecord)(nil),      // 11: declog.v1.SuspensionRecord
 	(*ArchiveState)(nil),          // 12: declog.v1.ArchiveState
 	(*ConfigurationVersion)(nil),  // 13: declog.v1.ConfigurationVersion
-	(*DriftMonitorState)(nil),     // 14: declog.v1.DriftMonitorState
-	(*ThrottleState)(nil),         // 15: declog.v1.ThrottleState
-	(*SignedAction)(nil),          // 16: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 17: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 18: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 19: declog.v1.VoteTable
-	(*Encoding)(nil),              // 20: declog.v1.Encoding
+	(*OutageState)(nil),           // 14: declog.v1.OutageState
+	(*DriftMonitorState)(nil),     // 15: declog.v1.DriftMonitorState
+	(*ThrottleState)(nil),         // 16: declog.v1.ThrottleState
+	(*SignedAction)(nil),          // 17: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 18: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 19: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 20: declog.v1.VoteTable
+	(*Encoding)(nil),              // 21: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -1129,24 +1160,25 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	12, // 9: declog.v1.SnapshotState.archive:type_name -> declog.v1.ArchiveState
 	4,  // 10: declog.v1.SnapshotState.drain:type_name -> declog.v1.SnapshotDrain
 	13, // 11: declog.v1.SnapshotState.successor:type_name -> declog.v1.ConfigurationVersion
-	14, // 12: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
-	15, // 13: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
-	2,  // 14: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	8,  // 15: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	3,  // 16: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	16, // 17: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 18: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	17, // 19: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	18, // 20: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	19, // 21: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 22: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	18, // 23: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	20, // 24: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 12: declog.v1.SnapshotState.outage:type_name -> declog.v1.OutageState
+	15, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
+	16, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
+	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
+	8,  // 16: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	3,  // 17: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	17, // 18: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 19: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	18, // 20: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	19, // 21: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	20, // 22: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 23: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	19, // 24: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	21, // 25: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1158,6 +1190,7 @@ func file_declog_v1_snapshot_proto_init() {
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
+	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
