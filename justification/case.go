@@ -139,6 +139,6 @@ func (c *Case) checkPredicate(obligation uint32, value gjson.Result) error {
 		return err
 	}
 	return predicate.evaluate(&activation{
-		policy: c.Policy, change: c.Change, value: convertValue(value), valueSize: max(len(value.Raw), len(value.Str)),
+		policy: c.Policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
 	})
 }

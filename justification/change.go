@@ -21,11 +21,18 @@ const maxExactInteger = 1<<53 - 1
 // Change is a change whose content is a JSON object in canonical form. It is immutable.
 type Change struct {
 	*pb.Change
-	content jsonObject
+	content    jsonObject
+	isVersion1 bool
+}
+
+// WithProtocolVersion returns a copy on which expressions give the results of that protocol version. In version 1,
+// all numbers in evidence are doubles, and the cost of a call omits the size of most operands.
+func (c *Change) WithProtocolVersion(version uint32) *Change {
+	return &Change{Change: c.Change, content: jsonObject{text: c.content.text}, isVersion1: version == 1}
 }
 
 // ParseChange checks that change.Content is an RFC 8785 canonical JSON object of at most MaxContentBytes.
-// It refuses a number above 2^53-1, which would equal several integers in the evidence.
+// It refuses a number above 2^53-1, which the canonical form could round.
 func ParseChange(change *pb.Change) (*Change, error) {
 	content := change.GetContent()
 	if err := checkContentLimits(content); err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -19,16 +18,9 @@ import (
 	"cel.dev/cel-go/interpreter"
 )
 
-// The environment decides which votes are valid, so any change to it, including these limits and the
-// library versions, needs a new signing.FormatVersion.
-const (
-	maxExpressionLength = 4096
-	maxExpressionCost   = 100_000
-	// costModelVersion keeps costs fixed under a later cel-go, which a module that imports this one may select.
-	costModelVersion = 1
-	// minEstimatedSize exceeds the length of policy.digest and of any number or time converted to a string.
-	minEstimatedSize = 256
-)
+// The environment decides which votes are valid, so any change to it, including this limit and the
+// library versions, needs a new protocol version.
+const maxExpressionLength = 4096
 
 var loadMatchEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 	return cel.NewEnv(
@@ -59,17 +51,9 @@ var loadPredicateEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 type expression struct {
 	uncounted cel.Program
 	// loadCostLimit runs at the first evaluation, because loading a configuration compiles predicates and evaluates none.
-	loadCostLimit func() (costLimit, error)
+	loadCostLimit, loadVersion1CostLimit func() (costLimit, error)
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
-}
-
-// costLimit enforces maxExpressionCost.
-type costLimit struct {
-	// maxUncountedSize is the input size up to which the static worst case is within the limit.
-	maxUncountedSize int
-	// counted is nil if no input is larger.
-	counted cel.Program
 }
 
 func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (*expression, error) {
@@ -87,39 +71,15 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	if err := checkDeterminism(checked.NativeRep().Expr()); err != nil {
 		return nil, err
 	}
-	compiled := &expression{loadCostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked) })}
+	compiled := &expression{
+		loadCostLimit:         sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, false) }),
+		loadVersion1CostLimit: sync.OnceValues(func() (costLimit, error) { return buildCostLimit(environment, checked, true) }),
+	}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
 	}
 	compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
-}
-
-func buildCostLimit(environment *cel.Env, checked *cel.Ast) (limit costLimit, err error) {
-	for size := MaxValueBytes; size >= minEstimatedSize && limit.maxUncountedSize == 0; size /= 4 {
-		estimate, err := environment.EstimateCost(checked, worstCaseEstimator{maxSize: uint64(size)})
-		if err != nil {
-			return costLimit{}, err
-		}
-		if estimate.Max <= maxExpressionCost {
-			limit.maxUncountedSize = size
-		}
-	}
-	if limit.maxUncountedSize < MaxValueBytes {
-		limit.counted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost))
-	}
-	return limit, err
-}
-
-// worstCaseEstimator gives every string, list and map the size maxSize.
-type worstCaseEstimator struct{ maxSize uint64 }
-
-func (e worstCaseEstimator) EstimateSize(cost.AstNode) *cost.SizeEstimate {
-	return &cost.SizeEstimate{Max: e.maxSize}
-}
-
-func (worstCaseEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstNode) *cost.CallEstimate {
-	return nil
 }
 
 // checkDeterminism refuses the constructs of standard CEL whose result can differ between machines.
@@ -195,7 +155,11 @@ func (e *expression) evaluate(variables *activation) error {
 	if change := variables.change; e.readsChange {
 		inputSize = max(inputSize, len(change.GetContent()), len(change.GetResource()), len(change.GetAction()))
 	}
-	limit, err := e.loadCostLimit()
+	loadCostLimit := e.loadCostLimit
+	if variables.change.isVersion1 {
+		loadCostLimit = e.loadVersion1CostLimit
+	}
+	limit, err := loadCostLimit()
 	if err != nil {
 		return fmt.Errorf("estimate the predicate's cost: %w", err)
 	}
@@ -204,6 +168,9 @@ func (e *expression) evaluate(variables *activation) error {
 		program = limit.counted
 	}
 	result, _, err := program.Eval(variables)
+	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled {
+		err = ErrCostLimit
+	}
 	if err != nil {
 		return fmt.Errorf("evaluate the predicate: %w", err)
 	}

@@ -108,8 +108,13 @@ func (p *Policy) ignoresChange(obligation uint32) bool {
 
 // Matches reports whether change belongs to the policy's domain. An evaluation error is a mismatch.
 func (p *Policy) Matches(change *Change) bool {
-	if !slices.Contains(p.Source.GetActions(), change.GetAction()) {
-		return false
+	return slices.Contains(p.Source.GetActions(), change.GetAction()) && p.EvaluateMatch(change) == nil
+}
+
+// EvaluateMatch returns nil if the policy's match is absent or true for change, whatever its action.
+func (p *Policy) EvaluateMatch(change *Change) error {
+	if p.match == nil {
+		return nil
 	}
-	return p.match == nil || p.match.evaluate(&activation{policy: p, change: change}) == nil
+	return p.match.evaluate(&activation{policy: p, change: change})
 }

@@ -2,8 +2,10 @@ package justification
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -13,12 +15,15 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// convertValue converts validated JSON to a CEL value. Numbers become doubles.
-func convertValue(value gjson.Result) ref.Val {
+// convertValue converts validated JSON to a CEL value. Numbers become doubles, but large ones only with roundsNumbers.
+func convertValue(value gjson.Result, roundsNumbers bool) ref.Val {
 	switch value.Type {
 	case gjson.String:
 		return types.String(value.Str)
 	case gjson.Number:
+		if math.Abs(value.Num) > maxExactInteger && !roundsNumbers {
+			return convertLargeNumber(value)
+		}
 		return types.Double(value.Num)
 	case gjson.True, gjson.False:
 		return types.Bool(value.Type == gjson.True)
@@ -26,27 +31,32 @@ func convertValue(value gjson.Result) ref.Val {
 		return types.NullValue
 	}
 	if value.IsObject() {
-		return &jsonObject{text: value.Raw}
+		return &jsonObject{text: value.Raw, roundsNumbers: roundsNumbers}
 	}
 	var elements []ref.Val
 	value.ForEach(func(_, element gjson.Result) bool {
-		elements = append(elements, convertValue(element))
+		elements = append(elements, convertValue(element, roundsNumbers))
 		return true
 	})
 	return types.NewRefValList(types.DefaultTypeAdapter, elements)
 }
 
 // jsonObject is a CEL map over the text of a validated JSON object. It splits the text into members on first use
-// and converts only those that an expression selects. It iterates in key order, so evaluation is deterministic.
+// and converts each at its first selection. It iterates in key order, so evaluation is deterministic.
 type jsonObject struct {
-	text    string
-	once    sync.Once
-	members []jsonMember // Sorted by key.
+	text          string
+	roundsNumbers bool
+	once          sync.Once
+	members       []jsonMember // Sorted by key.
+	// mutex guards keys and the value of each member.
+	mutex sync.Mutex
+	keys  traits.Lister
 }
 
 type jsonMember struct {
-	key  string
-	text string
+	key   string
+	text  string
+	value ref.Val
 }
 
 var _ traits.Mapper = (*jsonObject)(nil)
@@ -69,13 +79,21 @@ func (o *jsonObject) Find(key ref.Val) (ref.Val, bool) {
 		return nil, false
 	}
 	members := o.listMembers()
-	index, isFound := slices.BinarySearchFunc(members, string(name), func(member jsonMember, name string) int {
-		return strings.Compare(member.key, name)
-	})
+	index, isFound := sort.Find(len(members), func(index int) int { return strings.Compare(string(name), members[index].key) })
 	if !isFound {
 		return nil, false
 	}
-	return convertValue(gjson.Parse(members[index].text)), true
+	return o.convertMember(index), true
+}
+
+func (o *jsonObject) convertMember(index int) ref.Val {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	member := &o.members[index]
+	if member.value == nil {
+		member.value = convertValue(gjson.Parse(member.text), o.roundsNumbers)
+	}
+	return member.value
 }
 
 func (o *jsonObject) Get(key ref.Val) ref.Val {
@@ -93,11 +111,16 @@ func (o *jsonObject) Contains(key ref.Val) ref.Val {
 func (o *jsonObject) Size() ref.Val { return types.Int(len(o.listMembers())) }
 
 func (o *jsonObject) Iterator() traits.Iterator {
-	var keys []string
-	for _, member := range o.listMembers() {
-		keys = append(keys, member.key)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.keys == nil {
+		var keys []string
+		for _, member := range o.listMembers() {
+			keys = append(keys, member.key)
+		}
+		o.keys = types.NewStringList(types.DefaultTypeAdapter, keys)
 	}
-	return types.NewStringList(types.DefaultTypeAdapter, keys).Iterator()
+	return o.keys.Iterator()
 }
 
 // Equal compares by value: member order, white space and the notation of numbers and strings do not matter.
@@ -106,9 +129,15 @@ func (o *jsonObject) Equal(other ref.Val) ref.Val {
 	if !isObject {
 		return types.False
 	}
-	return types.Bool(o.text == object.text || slices.EqualFunc(o.listMembers(), object.listMembers(), func(a, b jsonMember) bool {
-		return a.key == b.key && convertValue(gjson.Parse(a.text)).Equal(convertValue(gjson.Parse(b.text))) == types.True
-	}))
+	if o.text == object.text {
+		return types.True
+	}
+	members, others := o.listMembers(), object.listMembers()
+	isEqual := len(members) == len(others)
+	for index := 0; isEqual && index < len(members); index++ {
+		isEqual = members[index].key == others[index].key && o.convertMember(index).Equal(object.convertMember(index)) == types.True
+	}
+	return types.Bool(isEqual)
 }
 
 func (o *jsonObject) Type() ref.Type { return types.MapType }

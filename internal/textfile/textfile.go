@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // NewReader removes a byte order mark from source, and converts to UTF-8 if the mark indicates UTF-16.
@@ -25,12 +27,11 @@ func NewReader(source io.Reader) io.Reader {
 // ReadMessage parses a file in the protobuf JSON mapping, or in the text format if its extension is .txtpb.
 // Unknown fields are an error.
 func ReadMessage(path string, message proto.Message) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+	maxBytes := int64(MaxMessageBytes)
+	if _, isCertificate := message.(*pb.Certificate); isCertificate {
+		maxBytes = MaxCertificateBytes
 	}
-	defer file.Close()
-	content, err := io.ReadAll(NewReader(file))
+	content, err := ReadFile(path, maxBytes)
 	if err != nil {
 		return err
 	}
