@@ -12,7 +12,7 @@ import (
 // DescribeMismatch returns the reason for which MatchDomain finds no domain for change.
 func (l *Log) DescribeMismatch(change *justification.Change) string {
 	parts := []string{fmt.Sprintf("no single domain covers this %q change", change.GetAction())}
-	for _, domain := range l.Domains {
+	for _, domain := range l.domains {
 		if !slices.Contains(domain.Policy.Source.GetActions(), change.GetAction()) {
 			continue
 		}

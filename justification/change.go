@@ -25,9 +25,12 @@ type Change struct {
 	isVersion1 bool
 }
 
-// WithProtocolVersion returns a copy on which expressions give the results of that protocol version. In version 1,
+// WithProtocolVersion returns the change on which expressions give the results of that protocol version. In version 1,
 // all numbers in evidence are doubles, and the cost of a call omits the size of most operands.
 func (c *Change) WithProtocolVersion(version uint32) *Change {
+	if c.isVersion1 == (version == 1) {
+		return c
+	}
 	return &Change{Change: c.Change, content: jsonObject{text: c.content.text}, isVersion1: version == 1}
 }
 

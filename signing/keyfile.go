@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 // GenerateKey returns a new random key.
@@ -35,7 +37,7 @@ func WriteKeyFile(path string, key PrivateKey) error {
 
 // ReadKeyFile loads an Ed25519 key in PKCS #8 PEM, as WriteKeyFile and OpenSSL write it.
 func ReadKeyFile(path string) (PrivateKey, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path, textfile.MaxSettingsBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,13 +118,13 @@ func (a *auditCommand) loadProgress(logID string, hasFirstIndex bool) (*audit.Pr
 	if a.statePath == "" {
 		return progress, nil
 	}
-	content, err := os.ReadFile(a.statePath)
+	content, err := textfile.ReadFile(a.statePath, textfile.MaxMessageBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return progress, a.saveProgress(progress)
 	}
 	progress = &audit.Progress{}
 	if err == nil {
-		err = json.NewDecoder(textfile.NewReader(bytes.NewReader(content))).Decode(progress)
+		err = json.Unmarshal(content, progress)
 	}
 	switch {
 	case err != nil:

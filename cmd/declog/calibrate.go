@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -151,7 +151,7 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 }
 
 func readVotesFile(path string, committee []*pb.Validator, ignored ...string) (*calibration.Votes, error) {
-	file, err := os.Open(path)
+	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
 	if err != nil {
 		return nil, err
 	}

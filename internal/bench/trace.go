@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -63,7 +62,7 @@ type traceReader struct {
 
 // ReadTrace loads and validates a whole JSON Lines trace, and returns its arrivals in time order.
 func ReadTrace(path string, log *genesis.Log, keys *devnet.LoadKeys) ([]Arrival, error) {
-	file, err := os.Open(path)
+	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read trace: %w", err)
 	}

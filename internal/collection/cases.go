@@ -95,7 +95,7 @@ func listDirectory(directory string) ([]label, error) {
 }
 
 func readLabelFile(path string) ([]label, error) {
-	file, err := os.Open(path)
+	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 )
@@ -70,7 +70,7 @@ func Load(nameOrPath string) (*Scenario, error) {
 	if slices.Contains(ListNames(), nameOrPath) {
 		content, err = builtinFiles.ReadFile(path.Join("builtin", nameOrPath+".toml"))
 	} else {
-		content, err = os.ReadFile(nameOrPath)
+		content, err = textfile.ReadFile(nameOrPath, textfile.MaxSettingsBytes)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", nameOrPath, strings.Join(ListNames(), ", "))

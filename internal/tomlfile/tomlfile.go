@@ -32,7 +32,7 @@ func Decode(name string, content []byte, target any) error {
 
 // Read decodes the file at path into target.
 func Read(path string, target any) error {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path, textfile.MaxSettingsBytes)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (
@@ -58,7 +59,7 @@ func (w *Writer) Close() error {
 func ReadFiles(paths ...string) (*History, error) {
 	h := &History{}
 	for _, path := range paths {
-		file, err := os.Open(path)
+		file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
 		if err != nil {
 			return nil, err
 		}
