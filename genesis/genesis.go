@@ -97,7 +97,7 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 		if err := log.CheckAttestors(domain.Policy.Source); err != nil {
 			return nil, err
 		}
-		if rule := domain.Rule; rule != nil && !rule.IsInForce(source.GetCreatedAtMs()) {
+		if rule := domain.Rule; rule != nil && rule.Profile.GetExpiresAtMs() <= source.GetCreatedAtMs() {
 			return nil, fmt.Errorf("profile of domain %q: expires_at_ms is %d, expected a time after created_at_ms %d",
 				domain.Name, rule.Profile.GetExpiresAtMs(), source.GetCreatedAtMs())
 		}

@@ -16,9 +16,10 @@ type Budget struct {
 	Weight uint64
 }
 
-// LineageBudgets holds e_l, r_l and u_l.
+// LineageBudgets holds e_l, r_l, the u_l of version 1, and m_l.
 type LineageBudgets struct {
 	WrongEndorsements, WrongRejections, Abstentions Budget
+	Minimum                                         uint64
 }
 
 // Budgets is everything that follows from a profile's histograms.
@@ -91,6 +92,7 @@ func DeriveBudgets(profile *pb.Profile, weights *Weights) (*Budgets, error) {
 			WrongEndorsements: measureBudget(histograms.GetWrongEndorsements(), harmfulAllowance, 0),
 			WrongRejections:   measureBudget(histograms.GetWrongRejections(), lineageAllowance, lineage.ByzantineWeight),
 			Abstentions:       measureBudget(histograms.GetAbstentions(), lineageAllowance, abstentionFloor),
+			Minimum:           weights.deriveMinimum(lineage, histograms.GetUnusableRemainder()),
 		})
 	}
 	return b, nil
@@ -105,6 +107,10 @@ func (b *Budgets) checkLineageProfile(profile *pb.LineageProfile, lineage Lineag
 	if profile.GetLineage() != lineage.Name {
 		return fmt.Errorf("profile lists lineage %q at its index; lineages must be sorted by name", profile.GetLineage())
 	}
+	var remainderCases uint64
+	if profile.GetUnusableRemainder() != nil {
+		remainderCases = b.ValidCases
+	}
 	for _, field := range []struct {
 		name          string
 		histogram     *pb.Histogram
@@ -113,6 +119,7 @@ func (b *Budgets) checkLineageProfile(profile *pb.LineageProfile, lineage Lineag
 		{"wrong_endorsements", profile.GetWrongEndorsements(), b.HarmfulCases},
 		{"wrong_rejections", profile.GetWrongRejections(), b.ValidCases},
 		{"abstentions", profile.GetAbstentions(), b.ValidCases},
+		{"unusable_remainder", profile.GetUnusableRemainder(), remainderCases},
 	} {
 		caseCount, err := countCases(field.histogram, lineage.Weight)
 		if err != nil {

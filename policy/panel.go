@@ -1,21 +1,25 @@
 package policy
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// MaxPanels is the largest number of panels in a profile. A client can grind its proposal ID, so each adds risk.
-const MaxPanels = 16
+const (
+	// MaxPanels is the largest number of panels in a profile. A lying ingress chooses freely, so each adds risk.
+	MaxPanels = 16
+	// MaxWideningSteps is the largest number of stages between a panel and all validators.
+	MaxWideningSteps = 4
+)
 
-// Panel is a subset of the validators that can commit a proposal without the others. It is immutable.
-type Panel struct {
+// Stage is a set of validators that can commit a proposal without the others: a panel, one of its widening steps,
+// or all validators with the threshold q. It is immutable.
+type Stage struct {
 	Members validatorset.Set
 	// Weight and ByzantineWeight are W and F of the members alone.
 	Weight, ByzantineWeight uint64
@@ -24,10 +28,27 @@ type Panel struct {
 	Lineages []PanelLineage
 }
 
-// PanelLineage holds a lineage's members in a panel, and their proportional part of r_l and u_l.
+// PanelLineage holds a lineage's members in a stage, and their proportional part of r_l and of the u_l of version 1.
 type PanelLineage struct {
 	Members                           validatorset.Set
 	RejectionBudget, AbstentionBudget uint64
+}
+
+// Panel is the sequence of stages that judge a proposal. It embeds the first, and is immutable.
+type Panel struct {
+	*Stage
+	// Number is the value of Attempt.panel and Decision.panel.
+	Number uint32
+	// Stages holds the panel itself, its widening steps and last all validators. Each contains the previous one.
+	Stages []*Stage
+}
+
+// GetNumber returns 0 for a nil Panel.
+func (p *Panel) GetNumber() uint32 {
+	if p == nil {
+		return 0
+	}
+	return p.Number
 }
 
 // HasPanels reports whether any of the profiles has panels.
@@ -35,31 +56,65 @@ func HasPanels(profiles []*pb.Profile) bool {
 	return slices.ContainsFunc(profiles, func(profile *pb.Profile) bool { return profile.GetPanels() != nil })
 }
 
-// NewPanel returns the panel whose threshold is its weight minus slack. It returns an error if the panel lacks
-// a lineage, or if the threshold violates a condition that does not depend on the calibration cases.
-func (r *Rule) NewPanel(members validatorset.Set, slack uint64) (*Panel, error) {
-	panel := &Panel{Members: members, Weight: r.SumWeight(members), ByzantineWeight: r.SumByzantineWeight(members)}
-	panel.Threshold = panel.Weight - min(slack, panel.Weight)
+// GetPanel returns the panel with the given 1-based number, or nil for 0, which asks all validators.
+func (r *Rule) GetPanel(number uint32) (panel *Panel, err error) {
+	if number > uint32(len(r.Panels)) {
+		return nil, fmt.Errorf("panel is %d, but the profile has %d panels", number, len(r.Panels))
+	}
+	if number > 0 {
+		panel = r.Panels[number-1]
+	}
+	return panel, nil
+}
+
+// ListStages returns panel.Stages, or for a nil panel the one stage of all validators. The caller must not modify it.
+func (r *Rule) ListStages(panel *Panel) []*Stage {
+	if panel == nil {
+		return r.committee.Stages
+	}
+	return panel.Stages
+}
+
+// NewPanel returns the panel with the given stages, followed by that of all validators.
+func (r *Rule) NewPanel(number uint32, stages ...*Stage) *Panel {
+	return &Panel{Stage: stages[0], Number: number, Stages: slices.Concat(stages, r.committee.Stages)}
+}
+
+// NewStage returns the stage whose threshold is its weight minus slack. It returns an error if the stage lacks a lineage
+// or a spare member above a minimum, or if the threshold violates a condition that does not depend on the calibration cases.
+func (r *Rule) NewStage(members validatorset.Set, slack uint64) (*Stage, error) {
+	weight := r.SumWeight(members)
+	stage := r.buildStage(members, weight-min(slack, weight))
+	for index, part := range stage.Lineages {
+		if r.SumWeight(part.Members) == 0 {
+			return nil, fmt.Errorf("it has no weight of lineage %q", r.Lineages[index].Name)
+		}
+		if r.GetMaxMinimum(part.Members) < r.GetMinimum(index) {
+			return nil, fmt.Errorf("it has no spare member above the minimum %d of lineage %q", r.GetMinimum(index), r.Lineages[index].Name)
+		}
+	}
+	lowest, _ := FindThresholdRange(stage.Weight, stage.ByzantineWeight, r.findFaultDomainWeight(members), 0)
+	if stage.Threshold < lowest {
+		return nil, fmt.Errorf("its threshold is %d of %d, expected at least %d", stage.Threshold, stage.Weight, lowest)
+	}
+	if faultTolerance := (len(r.effective) - 1) / 3; r.sumHeaviest(members, faultTolerance) >= stage.Threshold {
+		return nil, fmt.Errorf("t = %d validators reach its threshold %d", faultTolerance, stage.Threshold)
+	}
+	return stage, nil
+}
+
+func (r *Rule) buildStage(members validatorset.Set, threshold uint64) *Stage {
+	stage := &Stage{Members: members, Weight: r.SumWeight(members), ByzantineWeight: r.SumByzantineWeight(members), Threshold: threshold}
 	for index, lineage := range r.Lineages {
 		present := lineage.Members.Intersect(members)
 		weight, budgets := r.SumWeight(present), r.Profile.GetLineages()[index]
-		if weight == 0 {
-			return nil, fmt.Errorf("it has no weight of lineage %q", lineage.Name)
-		}
-		panel.Lineages = append(panel.Lineages, PanelLineage{
+		stage.Lineages = append(stage.Lineages, PanelLineage{
 			Members:          present,
 			RejectionBudget:  ScaleBudget(budgets.GetRejectionBudget(), weight, lineage.Weight),
 			AbstentionBudget: ScaleBudget(budgets.GetAbstentionBudget(), weight, lineage.Weight),
 		})
 	}
-	lowest, _ := FindThresholdRange(panel.Weight, panel.ByzantineWeight, r.findFaultDomainWeight(members), 0)
-	if panel.Threshold < lowest {
-		return nil, fmt.Errorf("its threshold is %d of %d, expected at least %d", panel.Threshold, panel.Weight, lowest)
-	}
-	if faultTolerance := (len(r.effective) - 1) / 3; r.sumHeaviest(members, faultTolerance) >= panel.Threshold {
-		return nil, fmt.Errorf("t = %d validators reach its threshold %d", faultTolerance, panel.Threshold)
-	}
-	return panel, nil
+	return stage
 }
 
 // ScaleBudget returns floor(budget * part / whole) for a budget of at most whole.
@@ -70,36 +125,66 @@ func ScaleBudget(budget, part, whole uint64) uint64 {
 }
 
 // MeasureReach returns a harmful case's weight in the histogram of a PanelSet: W if f Byzantine endorsements complete
-// the threshold q, and otherwise W minus the smallest weight that they leave missing from the whole of any panel.
-// So some path commits the case only if the result is at least W minus the slack.
+// the threshold of any stage but a first, and otherwise W minus the smallest weight that they leave missing from the
+// whole of any panel. So some stage commits the case only if the result is at least W minus the panels' slack.
+// It ignores the minimums, so that the bound also holds under a waiver.
 func (r *Rule) MeasureReach(panels []*Panel, endorsers validatorset.Set) uint64 {
-	if r.SumWeight(endorsers)+r.ByzantineWeight >= r.Threshold {
-		return r.TotalWeight
+	sumEndorsing := func(stage *Stage) uint64 {
+		return min(r.sumCommonWeight(&stage.Members, &endorsers)+stage.ByzantineWeight, stage.Weight)
 	}
 	var reach uint64
 	for _, panel := range panels {
-		endorsing := min(r.SumWeight(panel.Members.Intersect(endorsers))+panel.ByzantineWeight, panel.Weight)
-		reach = max(reach, r.TotalWeight-panel.Weight+endorsing)
+		if slices.ContainsFunc(panel.Stages[1:], func(stage *Stage) bool { return sumEndorsing(stage) >= stage.Threshold }) {
+			return r.TotalWeight
+		}
+		reach = max(reach, r.TotalWeight-panel.Weight+sumEndorsing(panel.Stage))
 	}
 	return reach
 }
 
-// DerivePanels returns the panels of source, or an error unless the union of all paths meets the profile's delta.
-func (r *Rule) DerivePanels(source *pb.PanelSet, harmfulCases uint64) ([]*Panel, error) {
-	if count := len(source.GetMembers()); count == 0 || count > MaxPanels {
-		return nil, fmt.Errorf("profile has %d panels, expected 1 to %d", count, MaxPanels)
+// DecodePanels returns the panels of source. Unlike DerivePanels, it does not check them against delta.
+func (r *Rule) DecodePanels(source *pb.PanelSet) ([]*Panel, error) {
+	panelCount := len(source.GetMembers())
+	if panelCount == 0 || panelCount > MaxPanels || len(source.GetSteps()) > MaxWideningSteps {
+		return nil, fmt.Errorf("profile has %d panels and %d widening steps, expected 1 to %d and at most %d", panelCount, len(source.GetSteps()), MaxPanels, MaxWideningSteps)
 	}
-	var panels []*Panel
-	for index, bitmap := range source.GetMembers() {
-		members, err := validatorset.Decode(bitmap, len(r.effective))
-		if err != nil {
-			return nil, fmt.Errorf("panel %d: %w", index, err)
+	steps := append([]*pb.WideningStep{{Members: source.GetMembers(), Slack: source.GetSlack()}}, source.GetSteps()...)
+	stages := make([][]*Stage, panelCount)
+	for stageIndex, step := range steps {
+		if len(step.GetMembers()) != panelCount {
+			return nil, fmt.Errorf("widening step %d has %d bitmaps, expected %d", stageIndex, len(step.GetMembers()), panelCount)
 		}
-		panel, err := r.NewPanel(members, source.GetSlack())
-		if err != nil {
-			return nil, fmt.Errorf("panel %d: %w", index, err)
+		for index, bitmap := range step.GetMembers() {
+			stage, err := r.decodeStage(bitmap, step.GetSlack(), stages[index])
+			if err != nil {
+				return nil, fmt.Errorf("panel %d, stage %d: %w", index+1, stageIndex, err)
+			}
+			stages[index] = append(stages[index], stage)
 		}
-		panels = append(panels, panel)
+	}
+	panels := make([]*Panel, panelCount)
+	for index := range panels {
+		panels[index] = r.NewPanel(uint32(index+1), stages[index]...)
+	}
+	return panels, nil
+}
+
+func (r *Rule) decodeStage(bitmap []byte, slack uint64, earlier []*Stage) (*Stage, error) {
+	members, err := validatorset.Decode(bitmap, len(r.effective))
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(earlier, func(stage *Stage) bool { return stage.Members == members || !stage.Members.Subtract(members).IsEmpty() }) {
+		return nil, errors.New("it is no proper superset of the previous stage")
+	}
+	return r.NewStage(members, slack)
+}
+
+// DerivePanels returns the panels of source, or an error unless the union of all their stages meets the profile's delta.
+func (r *Rule) DerivePanels(source *pb.PanelSet, harmfulCases uint64) ([]*Panel, error) {
+	panels, err := r.DecodePanels(source)
+	if err != nil {
+		return nil, err
 	}
 	caseCount, err := countCases(source.GetReach(), r.TotalWeight)
 	if err != nil {
@@ -114,47 +199,4 @@ func (r *Rule) DerivePanels(source *pb.PanelSet, harmfulCases uint64) ([]*Panel,
 			source.GetSlack(), FormatPPB(r.Profile.GetDeltaPpb()), r.TotalWeight-reach)
 	}
 	return panels, nil
-}
-
-// SelectPanel returns the panel that judges a proposal first, or nil if the rule has no panels.
-func (r *Rule) SelectPanel(proposalID signing.Digest) *Panel {
-	if len(r.Panels) == 0 {
-		return nil
-	}
-	return r.Panels[binary.BigEndian.Uint32(proposalID[:])%uint32(len(r.Panels))]
-}
-
-// MeetsPanel reports whether the votes reach the panel's threshold within all lineage budgets. Rejections from outside
-// the panel count against r_l.
-func (r *Rule) MeetsPanel(panel *Panel, endorsers, rejecters validatorset.Set) bool {
-	if r.SumWeight(panel.Members.Intersect(endorsers)) < panel.Threshold {
-		return false
-	}
-	abstainers := panel.Members.Subtract(endorsers).Subtract(rejecters)
-	for index := range panel.Lineages {
-		if lineage := &panel.Lineages[index]; r.sumCommonWeight(&lineage.Members, &abstainers) > lineage.AbstentionBudget {
-			return false
-		}
-	}
-	return !r.exceedsPanelRejections(panel, &rejecters)
-}
-
-func (r *Rule) exceedsPanelRejections(panel *Panel, rejecters *validatorset.Set) bool {
-	return !rejecters.IsEmpty() && r.containsLineage(func(lineage int) bool {
-		part := &panel.Lineages[lineage]
-		return r.sumCommonWeight(&part.Members, rejecters) > part.RejectionBudget || r.exceedsRejectionBudget(lineage, rejecters)
-	})
-}
-
-// commitsByPanel also waits for the outstanding validators that have been asked to judge.
-func (r *Rule) commitsByPanel(tally *Tally) bool {
-	if tally.Panel == nil || !r.MeetsPanel(tally.Panel, tally.Endorsers, tally.Rejecters) {
-		return false
-	}
-	outstanding := tally.Outstanding.Subtract(tally.Endorsers)
-	if !tally.IsWidened {
-		outstanding = outstanding.Intersect(tally.Panel.Members)
-	}
-	possibleRejecters := tally.Rejecters.Union(outstanding)
-	return tally.IsPastDeadline || !r.exceedsPanelRejections(tally.Panel, &possibleRejecters)
 }

@@ -72,7 +72,7 @@ func TestPanelWaitsForSlowLineage(t *testing.T) {
 		"endorsers of the other panel ": {Tally{Endorsers: outside}, false},
 	} {
 		test.tally.Panel = panel
-		if result := rule.Evaluate(test.tally); result.IsByPanel != test.isCommitted || (result.Outcome == pb.Outcome_OUTCOME_COMMITTED) != test.isCommitted {
+		if result := rule.Evaluate(test.tally); (result.Stage != nil) != test.isCommitted || (result.Outcome == pb.Outcome_OUTCOME_COMMITTED) != test.isCommitted {
 			t.Errorf("%s: result is %+v, expected a commit: %t", name, result, test.isCommitted)
 		}
 	}
@@ -88,11 +88,13 @@ func drawPanelRule(t *testing.T, random *rand.Rand) (rule *Rule, validators []*p
 			Lineage: lineage.Name, RejectionBudget: random.Uint64N(lineage.Weight + 1), AbstentionBudget: min(random.Uint64N(3*lineage.Weight), lineage.Weight),
 		})
 	}
+	rule.Profile.Threshold = rule.Threshold
+	rule = AssembleRule(rule.Profile, weights)
 	slack = random.Uint64N(weights.TotalWeight/4 + 1)
 	for range 3 {
 		members := validatorset.Set{random.Uint64() | random.Uint64()}.Intersect(validatorset.NewRange(len(validators)))
-		if panel, err := rule.NewPanel(members, slack); err == nil {
-			rule.Panels = append(rule.Panels, panel)
+		if stage, err := rule.NewStage(members, slack); err == nil {
+			rule.Panels = append(rule.Panels, rule.NewPanel(1, stage))
 		}
 	}
 	return rule, validators, slack
@@ -118,20 +120,20 @@ func TestReachCoversEveryPathAndByzantinePlacement(t *testing.T) {
 				return rule.Evaluate(Tally{Endorsers: endorsers, Panel: panel, IsPastDeadline: true})
 			}
 			for _, faulty := range listSubsets(len(validators), (len(validators)-1)/3) {
-				if commits(faulty).IsByPanel {
+				if commits(faulty).Stage != nil {
 					t.Fatalf("%v: validators %b forge panel %+v", validators, faulty[0], panel)
 				}
 			}
 			wrong := validatorset.Set{random.Uint64() | random.Uint64()}.Intersect(validatorset.NewRange(len(validators)))
 			for _, byzantine := range byzantineSets {
 				result := commits(wrong.Union(byzantine))
-				if result.IsByPanel {
+				if result.Stage != nil {
 					panelCommitCount++
 				}
 				if result.Outcome == pb.Outcome_OUTCOME_COMMITTED && rule.MeasureReach(rule.Panels, wrong)+slack < rule.TotalWeight {
 					t.Fatalf("%v: %b commits with %b under panel %+v, but its reach is %d", validators, wrong[0], byzantine[0], panel, rule.MeasureReach(rule.Panels, wrong))
 				}
-				if slices.ContainsFunc(rule.faultDomains, func(domain validatorset.Set) bool { return commits(domain.Union(byzantine)).IsByPanel }) {
+				if slices.ContainsFunc(rule.faultDomains, func(domain validatorset.Set) bool { return commits(domain.Union(byzantine)).Stage != nil }) {
 					t.Fatalf("%v: one fault domain and %b commit under panel %+v", validators, byzantine[0], panel)
 				}
 			}
@@ -195,11 +197,14 @@ func TestEvaluateWithPanelMatchesReference(t *testing.T) {
 			expected := evaluateReference(rule, validators, states, tally.IsPastDeadline)
 			isOpen := expected.Outcome != pb.Outcome_OUTCOME_COMMITTED && expected.Outcome != pb.Outcome_OUTCOME_REFUSED
 			if isOpen && commitsByPanelReference(rule, validators, states, tally) {
-				expected = Result{Outcome: pb.Outcome_OUTCOME_COMMITTED, IsByPanel: true}
+				expected = Result{Outcome: pb.Outcome_OUTCOME_COMMITTED, Stage: tally.Panel.Stage}
+				if rule.SumWeight(tally.Endorsers) >= rule.Threshold {
+					expected.Stage = nil
+				}
 				panelCommitCount++
 			}
 			result := rule.Evaluate(tally)
-			if result.Outcome != expected.Outcome || result.Reason != expected.Reason || result.IsByPanel != expected.IsByPanel {
+			if result.Outcome != expected.Outcome || result.Reason != expected.Reason || result.Stage != expected.Stage {
 				t.Fatalf("%v with %+v and votes %v: result is %+v, expected %+v", validators, tally, states, result, expected)
 			}
 			rederived := rule.Evaluate(Tally{Endorsers: tally.Endorsers, Rejecters: tally.Rejecters, IsPastDeadline: true, Panel: tally.Panel})

@@ -13,6 +13,9 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// Version is the version of the commit rule, and so of every new profile and entry.
+const Version = 2
+
 // ErrCommitteeMismatch means that a profile was measured on other validators or judge versions, or under another quarantine.
 var ErrCommitteeMismatch = errors.New("profile was measured on a different committee")
 
@@ -25,13 +28,23 @@ type Rule struct {
 	Threshold uint64
 	// Panels is empty if all validators judge every proposal.
 	Panels []*Panel
+	// committee has all validators as its only stage.
+	committee *Panel
+}
+
+// AssembleRule returns the rule without panels that the profile states. Unlike NewRule, it verifies nothing.
+func AssembleRule(profile *pb.Profile, weights *Weights) *Rule {
+	rule := &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: profile.GetThreshold()}
+	stage := rule.buildStage(validatorset.NewRange(len(weights.effective)), rule.Threshold)
+	rule.committee = &Panel{Stage: stage, Stages: []*Stage{stage}}
+	return rule
 }
 
 // NewRule derives the threshold and the lineage budgets from the profile's histograms. It returns an error
-// if the profile states another threshold, a looser lineage budget or panels that are not safe.
+// if the profile states another threshold, a looser lineage budget, a lower minimum or panels that are not safe.
 func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int) (*Rule, error) {
-	if profile.GetVersion() != signing.FormatVersion {
-		return nil, fmt.Errorf("profile has version %d, expected %d", profile.GetVersion(), signing.FormatVersion)
+	if profile.GetVersion() != Version && profile.GetVersion() != Version1 {
+		return nil, fmt.Errorf("profile has version %d, expected %d or %d", profile.GetVersion(), Version1, Version)
 	}
 	if !MatchesCommittee(profile, validators) {
 		return nil, ErrCommitteeMismatch
@@ -61,8 +74,15 @@ func NewRule(profile *pb.Profile, validators []*pb.Validator, byzantineCount int
 			return nil, fmt.Errorf("lineage %q states rejection budget %d and abstention budget %d, but its histograms allow at most %d and %d",
 				stated.GetLineage(), stated.GetRejectionBudget(), stated.GetAbstentionBudget(), rejections, abstentions)
 		}
+		lowest, highest := budgets.Lineages[index].Minimum, weights.GetMaxMinimum(weights.Lineages[index].Members)
+		if profile.GetVersion() == Version1 {
+			lowest, highest = 0, 0
+		}
+		if stated.GetMinimum() < lowest || stated.GetMinimum() > highest {
+			return nil, fmt.Errorf("lineage %q states minimum %d, expected %d to %d", stated.GetLineage(), stated.GetMinimum(), lowest, highest)
+		}
 	}
-	rule := &Rule{Weights: weights, Profile: profile, Digest: signing.HashProfile(profile), Threshold: budgets.MaxThreshold}
+	rule := AssembleRule(profile, weights)
 	if profile.GetPanels() != nil {
 		if rule.Panels, err = rule.DerivePanels(profile.GetPanels(), budgets.HarmfulCases); err != nil {
 			return nil, err
@@ -77,90 +97,10 @@ func MatchesCommittee(profile *pb.Profile, validators []*pb.Validator) bool {
 	return bytes.Equal(profile.GetCommitteeDigest(), digest[:]) && bytes.Equal(profile.GetQuarantined(), FindQuarantined(validators).Encode())
 }
 
-// IsInForce reports whether the profile is unexpired at the given ledger time.
-func (r *Rule) IsInForce(ledgerTimeMs int64) bool { return ledgerTimeMs < r.Profile.GetExpiresAtMs() }
+// IsInForce reports whether the profile decides new proposals at the given ledger time. One of version 1 never does.
+func (r *Rule) IsInForce(ledgerTimeMs int64) bool { return r.IsInForceFor(Version, ledgerTimeMs) }
 
-// Tally is the state of the vote on one available proposal.
-type Tally struct {
-	// Endorsers and Rejecters are disjoint and have cast valid votes. Every other validator counts as abstaining.
-	Endorsers, Rejecters validatorset.Set
-	// Outstanding holds the responsive validators that may still add a valid rejection.
-	// It is empty after the judge timeout, and is ignored past the deadline.
-	Outstanding    validatorset.Set
-	IsPastDeadline bool
-	// Panel is the result of SelectPanel. Unless IsWidened, it does not wait for outstanding validators outside it.
-	Panel     *Panel
-	IsWidened bool
-}
-
-// Result is the decision on a tally.
-type Result struct {
-	// Outcome is OUTCOME_UNSPECIFIED while the proposal must wait.
-	Outcome pb.Outcome
-	Reason  pb.EscalationReason
-	// Lineages names the lineages that Reason concerns, in ascending order.
-	Lineages []string
-	// IsByPanel is set for a commit that only the panel's threshold supports.
-	IsByPanel bool
-}
-
-// Evaluate applies the commit rule. It allocates only if it escalates.
-//
-// Every outcome equals the one for the same votes past the deadline. Verifiers rely on this,
-// because an entry records neither the outstanding validators nor the deadline.
-func (r *Rule) Evaluate(tally Tally) Result {
-	if r.SumWeight(tally.Rejecters) > r.TotalWeight-r.Threshold {
-		return Result{Outcome: pb.Outcome_OUTCOME_REFUSED}
-	}
-	exceedsRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, &tally.Rejecters) }
-	exceedsAbstentions := func(lineage int) bool {
-		abstainers := r.Lineages[lineage].Members.Subtract(tally.Endorsers).Subtract(tally.Rejecters)
-		return r.SumWeight(abstainers) > r.Profile.GetLineages()[lineage].GetAbstentionBudget()
-	}
-	hasThreshold := r.SumWeight(tally.Endorsers) >= r.Threshold
-	if hasThreshold {
-		if r.containsLineage(exceedsRejections) {
-			return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections)
-		}
-		possibleRejecters := tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))
-		mayExceedRejections := func(lineage int) bool { return r.exceedsRejectionBudget(lineage, &possibleRejecters) }
-		if !r.containsLineage(exceedsAbstentions) && (tally.IsPastDeadline || !r.containsLineage(mayExceedRejections)) {
-			return Result{Outcome: pb.Outcome_OUTCOME_COMMITTED}
-		}
-	}
-	switch {
-	case r.commitsByPanel(&tally):
-		return Result{Outcome: pb.Outcome_OUTCOME_COMMITTED, IsByPanel: true}
-	case !tally.IsPastDeadline:
-		return Result{}
-	case !hasThreshold && r.SumConfiguredWeight(tally.Endorsers)*r.TotalWeight >= r.Threshold*r.TotalConfiguredWeight:
-		return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET,
-			func(lineage int) bool { return r.Lineages[lineage].IsScaled })
-	default:
-		return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_DEADLINE,
-			func(lineage int) bool { return exceedsRejections(lineage) || exceedsAbstentions(lineage) })
-	}
-}
-
-func (r *Rule) exceedsRejectionBudget(lineage int, rejecters *validatorset.Set) bool {
-	return r.sumCommonWeight(rejecters, &r.Lineages[lineage].Members) > r.Profile.GetLineages()[lineage].GetRejectionBudget()
-}
-
-func (r *Rule) containsLineage(matches func(lineage int) bool) bool {
-	for index := range r.Lineages {
-		if matches(index) {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Rule) buildEscalation(reason pb.EscalationReason, isConcerned func(lineage int) bool) Result {
-	result := Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: reason}
-	for index := range r.Lineages {
-		if isConcerned(index) {
-			result.Lineages = append(result.Lineages, r.Lineages[index].Name)
-		}
-	}
-	return result
+// IsInForceFor reports whether the profile decides an entry with the given version and ledger time.
+func (r *Rule) IsInForceFor(entryVersion uint32, ledgerTimeMs int64) bool {
+	return r.Profile.GetVersion() == entryVersion && ledgerTimeMs < r.Profile.GetExpiresAtMs()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -17,7 +16,7 @@ func buildErrorFreeProfile(validators []*pb.Validator, maxSharePPB, outageReserv
 	newHistogram := func() *pb.Histogram { return &pb.Histogram{Weights: []uint64{0}, Counts: []uint64{50_000}} }
 	digest := HashCommittee(validators)
 	profile := &pb.Profile{
-		Version: signing.FormatVersion, CommitteeDigest: digest[:], ExpiresAtMs: 1000,
+		Version: Version1, CommitteeDigest: digest[:], ExpiresAtMs: 1000,
 		DeltaPpb: 100_000, EpsilonPpb: 1_000_000, MaxLineageSharePpb: maxSharePPB, OutageReserve: outageReserve,
 		WrongEndorsements: newHistogram(), UnusableVotes: newHistogram(),
 	}
@@ -50,7 +49,7 @@ func requireStandardRule(t testing.TB) *Rule {
 
 func TestNewRuleRejectsInconsistentProfiles(t *testing.T) {
 	for expectedText, edit := range map[string]func(*pb.Profile){
-		"version 2":                   func(p *pb.Profile) { p.Version = 2 },
+		"version 3":                   func(p *pb.Profile) { p.Version = 3 },
 		"different committee":         func(p *pb.Profile) { p.CommitteeDigest[0]++ },
 		"states threshold 48":         func(p *pb.Profile) { p.Threshold = 48 },
 		"states threshold 50":         func(p *pb.Profile) { p.Threshold = 50 },
@@ -86,7 +85,7 @@ func TestNewRuleAcceptsTightenedBudgets(t *testing.T) {
 	if result.Reason != pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT {
 		t.Errorf("result is %v, expected a lineage dissent", result)
 	}
-	if !rule.IsInForce(999) || rule.IsInForce(1000) {
+	if !rule.IsInForceFor(Version1, 999) || rule.IsInForceFor(Version1, 1000) || rule.IsInForce(999) {
 		t.Error("profile must be in force exactly until expires_at_ms")
 	}
 }
@@ -159,6 +158,8 @@ func TestEvaluateMatchesReference(t *testing.T) {
 				Lineage: lineage.Name, RejectionBudget: random.Uint64N(lineage.Weight + 1), AbstentionBudget: random.Uint64N(2 * lineage.Weight),
 			})
 		}
+		rule.Profile.Threshold = rule.Threshold
+		rule = AssembleRule(rule.Profile, weights)
 		for range 200 {
 			states := make([]voteState, len(validators))
 			var sets [stateAbstained + 1]validatorset.Set

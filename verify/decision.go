@@ -38,8 +38,10 @@ type Decision struct {
 	Rule *policy.Rule
 	// Endorsers and Rejecters cast votes whose citations are confirmed.
 	Endorsers, Rejecters validatorset.Set
-	// Panel is set for a commit that rests on the threshold of the proposal's panel.
-	Panel *policy.Panel
+	// PinnedPanel is the panel that was asked first, or nil if all validators were.
+	PinnedPanel *policy.Panel
+	// Panel is set for a commit that rests on the threshold of PinnedPanel or of one of its widening steps.
+	Panel *policy.Stage
 	// The weights are effective weights, within Panel if that is set.
 	EndorsingWeight, RejectingWeight, Threshold, TotalWeight uint64
 
@@ -49,7 +51,7 @@ type Decision struct {
 	votes  voteTable
 }
 
-func (d *Decision) setPanel(panel *policy.Panel) {
+func (d *Decision) setPanel(panel *policy.Stage) {
 	d.Panel, d.Threshold, d.TotalWeight = panel, panel.Threshold, panel.Weight
 	d.EndorsingWeight, d.RejectingWeight = d.Rule.SumWeight(d.Endorsers.Intersect(panel.Members)), d.Rule.SumWeight(d.Rejecters.Intersect(panel.Members))
 }

@@ -27,8 +27,8 @@ func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision
 	// A configuration change names no configuration, so verifyChange checks its epoch.
 	isChange := entry.GetGovernance().GetInstalled() != nil
 	switch {
-	case entry.GetVersion() != signing.FormatVersion || entry.GetEpoch() != log.Committee.Epoch && !isChange:
-		err = fmt.Errorf("version is %d and epoch is %d, expected %d and %d", entry.GetVersion(), entry.GetEpoch(), signing.FormatVersion, log.Committee.Epoch)
+	case entry.GetVersion() != policy.Version && entry.GetVersion() != policy.Version1 || entry.GetEpoch() != log.Committee.Epoch && !isChange:
+		err = fmt.Errorf("version is %d and epoch is %d, expected 1 to %d and %d", entry.GetVersion(), entry.GetEpoch(), policy.Version, log.Committee.Epoch)
 	case entry.GetGovernance() != nil:
 		decision, err = v.verifyGovernance(log, entry)
 	default:
@@ -66,6 +66,9 @@ func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if err := errors.Join(checkCanary(decision), bindDomain(decision)); err != nil {
 		return nil, err
 	}
+	if err := bindPanelAndWaiver(decision); err != nil {
+		return nil, err
+	}
 	if decision.votes, err = decodeVoteTable(record, len(log.Validators)); err != nil {
 		return nil, err
 	}
@@ -88,7 +91,7 @@ func bindDomain(decision *Decision) error {
 	var policyDigest, profileDigest []byte
 	if domain := decision.domain; domain != nil {
 		name, policyDigest = domain.Name, domain.Policy.Digest[:]
-		if domain.Rule != nil && domain.Rule.IsInForce(decision.Entry.GetLedgerTimeMs()) {
+		if domain.Rule != nil && (domain.Rule.IsInForce(decision.Entry.GetLedgerTimeMs()) || domain.Rule.IsInForceFor(decision.Entry.GetVersion(), decision.Entry.GetLedgerTimeMs())) {
 			decision.Rule, profileDigest = domain.Rule, domain.Rule.Digest[:]
 		}
 	}
@@ -100,6 +103,26 @@ func bindDomain(decision *Decision) error {
 	if !bytes.Equal(record.GetProfileDigest(), profileDigest) {
 		return fmt.Errorf("profile is [%.32x], but the profile in force at ledger time %d ms is [%x]",
 			record.GetProfileDigest(), decision.Entry.GetLedgerTimeMs(), profileDigest)
+	}
+	return nil
+}
+
+// bindPanelAndWaiver sets the pinned panel, and checks that the rule has the panel and the lineage that the entry names.
+func bindPanelAndWaiver(decision *Decision) (err error) {
+	record, rule := decision.Entry.GetDecision(), decision.Rule
+	waived := record.GetWaivedLineage()
+	if rule != nil && decision.Entry.GetVersion() != policy.Version1 {
+		if waived != "" && !slices.ContainsFunc(rule.Lineages, func(lineage policy.Lineage) bool { return lineage.Name == waived }) {
+			return fmt.Errorf("waived_lineage is %.64q, which is no lineage of the profile", waived)
+		}
+		decision.PinnedPanel, err = rule.GetPanel(record.GetPanel())
+		return err
+	}
+	if record.GetPanel() != 0 || waived != "" {
+		return fmt.Errorf("panel is %d and waived_lineage is %.64q, expected neither without a profile of version %d", record.GetPanel(), waived, policy.Version)
+	}
+	if rule != nil {
+		decision.PinnedPanel = rule.SelectPanel(decision.ProposalID)
 	}
 	return nil
 }
@@ -120,10 +143,16 @@ func verifyOutcome(decision *Decision) error {
 		// The reason depends on other entries, so only the checkpoint vouches for it. It authorizes nothing.
 		expected.Reason = record.GetEscalationReason()
 	default:
-		panel := decision.Rule.SelectPanel(decision.ProposalID)
-		expected = decision.Rule.Evaluate(policy.Tally{Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true, Panel: panel})
-		if expected.IsByPanel {
-			decision.setPanel(panel)
+		tally := policy.Tally{
+			Endorsers: decision.Endorsers, Rejecters: decision.Rejecters, IsPastDeadline: true,
+			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
+		}
+		expected = decision.Rule.EvaluateTally(tally)
+		if decision.Entry.GetVersion() == policy.Version1 {
+			expected = decision.Rule.Evaluate(tally)
+		}
+		if expected.Stage != nil {
+			decision.setPanel(expected.Stage)
 		}
 	}
 	if decision.GetRuleOutcome() != expected.Outcome || record.GetEscalationReason() != expected.Reason || !slices.Equal(record.GetLineages(), expected.Lineages) {

@@ -103,7 +103,7 @@ func buildFixture(validatorCount int, verifier signing.Verifier, hasPanels bool,
 }
 
 // addProfiles calibrates every policy on synthetic votes: nobody endorses a harmful case, one validator in 32
-// rejects each valid case, and in smaller committees each validator rejects one valid case.
+// rejects each valid case, and in smaller committees each validator rejects two valid cases.
 func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 	validators := configuration.GetValidators()
 	accumulator, err := calibration.NewAccumulator(validators, int(configuration.GetByzantineCount()), policy.GetDefaultMaxSharePPB(validators))
@@ -120,6 +120,9 @@ func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 		verdicts := slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_ENDORSE}, len(validators))
 		if index < len(validators) {
 			verdicts[index] = wrong
+		}
+		if len(validators) < 32 && index >= caseCount-len(validators) {
+			verdicts[caseCount-1-index] = wrong
 		}
 		for offset := range len(validators) / 32 {
 			verdicts[(index+offset)%len(validators)] = wrong

@@ -33,7 +33,7 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 	if rule == nil {
 		return votes
 	}
-	table, panel := decision.Entry.GetDecision().GetVotes(), rule.SelectPanel(decision.ProposalID)
+	table, panel := decision.Entry.GetDecision().GetVotes(), decision.PinnedPanel
 	voters := decodeBitmap(table.GetEndorsedBy()).Union(decodeBitmap(table.GetRejectedBy()))
 	if panel != nil && !voters.Subtract(panel.Members).IsEmpty() {
 		panel = nil // The ledger has asked all validators.

@@ -14,14 +14,14 @@ import (
 
 func TestValidatorVotesDistinguishWhoWasAskedAndWhatCounted(t *testing.T) {
 	log := genesistest.New(8, signing.Ed25519Verifier{}).Log
-	rule, panel := *log.ListDomains()[0].Rule, &policy.Panel{Members: validatorset.NewRange(5)}
+	rule, panel := *log.ListDomains()[0].Rule, &policy.Panel{Stage: &policy.Stage{Members: validatorset.NewRange(5)}}
 	rule.Panels, rule.Weights = []*policy.Panel{panel}, &policy.Weights{Quarantined: validatorset.New(7)}
 	table := &pb.VoteTable{
 		EndorsedBy: validatorset.New(0, 2).Encode(), RejectedBy: validatorset.New(1).Encode(),
 		Abstentions: []*pb.AbstentionRow{{Reason: pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN, Validators: validatorset.New(3).Encode()}},
 	}
 	decision := &verify.Decision{
-		Configuration: log, Rule: &rule, Panel: panel, Entry: &pb.Entry{Decision: &pb.Decision{Votes: table}},
+		Configuration: log, Rule: &rule, PinnedPanel: panel, Panel: panel.Stage, Entry: &pb.Entry{Decision: &pb.Decision{Votes: table}},
 		Endorsers: validatorset.New(0), Rejecters: validatorset.New(1),
 	}
 	checkStates := func(outsiderStates ...string) {

@@ -52,7 +52,7 @@ func (t judgeTimer) measure(proposal Proposal, decision *verify.Decision) time.D
 	var finished validatorset.Set
 	for _, validator := range slices.SortedFunc(all.All(), func(left, right int) int { return cmp.Compare(latencies[left], latencies[right]) }) {
 		finished.Add(validator)
-		tally := policy.Tally{Endorsers: endorsers.Intersect(finished), Rejecters: rejecters.Intersect(finished), Outstanding: all.Subtract(finished), Panel: decision.Panel}
+		tally := policy.Tally{Endorsers: endorsers.Intersect(finished), Rejecters: rejecters.Intersect(finished), Outstanding: all.Subtract(finished), Panel: decision.PinnedPanel}
 		if domain.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED {
 			return latencies[validator]
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -46,7 +45,7 @@ func NewDefaultOptions() Options { return Options{DeltaPPB: 100_000, EpsilonPPB:
 func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	votesDigest := a.hashVotes()
 	profile := &pb.Profile{
-		Version:              signing.FormatVersion,
+		Version:              policy.Version,
 		CommitteeDigest:      a.committeeDigest[:],
 		Quarantined:          a.weights.Quarantined.Encode(),
 		VotesDigest:          votesDigest[:],
@@ -67,6 +66,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 			WrongEndorsements: histograms.wrongEndorsements.buildMessage(),
 			WrongRejections:   histograms.wrongRejections.buildMessage(),
 			Abstentions:       histograms.abstentions.buildMessage(),
+			UnusableRemainder: a.measureUnusableRemainder(a.weights.Lineages[index]).buildMessage(),
 		})
 	}
 	budgets, err := policy.DeriveBudgets(profile, a.weights)
@@ -133,6 +133,8 @@ func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
 		lineage.WrongEndorsements = compactHistogram(lineage.WrongEndorsements, derived.WrongEndorsements.Measured, maxBins)
 		lineage.WrongRejections = compactHistogram(lineage.WrongRejections, derived.WrongRejections.Measured, maxBins)
 		lineage.Abstentions = compactHistogram(lineage.Abstentions, derived.Abstentions.Measured, maxBins)
+		lineage.Minimum = derived.Minimum
+		lineage.UnusableRemainder = compactHistogram(lineage.UnusableRemainder, policy.FindUnusableRemainder(lineage.UnusableRemainder), maxBins)
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *Report) RemovePanels() { r.Panels, r.profile.Panels = nil, nil }
 // The valid cases alone determine the candidates. They are tested on the harmful cases from the largest down, and the
 // first failure ends the search. Taking any size that passes would give each size its own 5% chance of passing wrongly.
 func (a *Accumulator) addPanels(report *Report) {
-	rule := &policy.Rule{Weights: a.weights, Profile: report.profile, Threshold: *report.Threshold}
+	rule := policy.AssembleRule(report.profile, a.weights)
 	order := interleaveLineages(a.weights.Lineages)
 	panelCount := min(policy.MaxPanels, len(order))
 	for overlap := int(maxPanelShare * float64(panelCount)); overlap > 0; overlap-- {
@@ -98,11 +98,11 @@ func (a *Accumulator) findPanelThreshold(rule *policy.Rule, windows []validators
 	for slack := uint64(0); hitRate < minPanelHitRate; slack += a.weights.GetMaxValidatorWeight() {
 		panels = panels[:0]
 		for _, members := range windows {
-			panel, err := rule.NewPanel(members, slack)
+			stage, err := rule.NewStage(members, slack)
 			if err != nil {
 				return nil, 0
 			}
-			panels = append(panels, panel)
+			panels = append(panels, rule.NewPanel(uint32(len(panels)+1), stage))
 		}
 		hitRate = a.measureHitRate(rule, panels)
 	}

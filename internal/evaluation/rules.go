@@ -80,7 +80,8 @@ func newRuleSet(log *genesis.Log, rule *policy.Rule, wrongEndorsementRate float6
 		for index, budgets := range profile.GetLineages() {
 			budgets.RejectionBudget, budgets.AbstentionBudget = convertBudget(index, budgets.GetRejectionBudget()), convertBudget(index, budgets.GetAbstentionBudget())
 		}
-		return &policy.Rule{Weights: weights, Profile: profile, Threshold: threshold}
+		profile.Threshold = threshold
+		return policy.AssembleRule(profile, weights)
 	}
 	keepBudget := func(_ int, budget uint64) uint64 { return budget }
 	s := &ruleSet{independenceThreshold: findIndependenceThreshold(log, unscaled, wrongEndorsementRate, float64(rule.Profile.GetDeltaPpb())/policy.Billion)}

@@ -1073,9 +1073,10 @@ func (x *Histogram) GetCounts() []uint64 {
 
 // Profile is a domain's calibration result. Replicas derive every budget from its histograms.
 type Profile struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Domain  string                 `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the commit rule. A profile decides only entries of the same version.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Domain  string `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
 	// Digest of the validators' names, lineages, weights, sources and judge versions.
 	CommitteeDigest []byte `protobuf:"bytes,3,opt,name=committee_digest,json=committeeDigest,proto3" json:"committee_digest,omitempty"`
 	PolicyDigest    []byte `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
@@ -1102,8 +1103,12 @@ type Profile struct {
 	Panels *PanelSet `protobuf:"bytes,17,opt,name=panels,proto3" json:"panels,omitempty"`
 	// The operators' limit on each rejection budget, as a share of the lineage's weight; 0 for none. The next profile inherits it.
 	MaxRejectionSharePpb uint64 `protobuf:"varint,18,opt,name=max_rejection_share_ppb,json=maxRejectionSharePpb,proto3" json:"max_rejection_share_ppb,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The operators' floor of each lineage minimum, as a share of the lineage's weight; 0 for none. The next profile inherits it.
+	MinEndorsementSharePpb uint64 `protobuf:"varint,19,opt,name=min_endorsement_share_ppb,json=minEndorsementSharePpb,proto3" json:"min_endorsement_share_ppb,omitempty"`
+	// When the oldest vote behind the histograms was cast; 0 for simulated votes and in a profile that stems from version 1.
+	JudgedAtMs    int64 `protobuf:"varint,20,opt,name=judged_at_ms,json=judgedAtMs,proto3" json:"judged_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -1262,16 +1267,32 @@ func (x *Profile) GetMaxRejectionSharePpb() uint64 {
 	return 0
 }
 
-// PanelSet holds the subsets of the validators of which one, selected by the proposal ID, judges first.
+func (x *Profile) GetMinEndorsementSharePpb() uint64 {
+	if x != nil {
+		return x.MinEndorsementSharePpb
+	}
+	return 0
+}
+
+func (x *Profile) GetJudgedAtMs() int64 {
+	if x != nil {
+		return x.JudgedAtMs
+	}
+	return 0
+}
+
+// PanelSet holds the subsets of the validators of which one, chosen by the ingress, judges first.
 type PanelSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One validator bitmap per panel.
 	Members [][]byte `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// A panel's threshold is its effective weight minus slack.
 	Slack uint64 `protobuf:"varint,2,opt,name=slack,proto3" json:"slack,omitempty"`
-	// Per harmful case, with f Byzantine endorsements added: the total weight if they reach q, and otherwise
-	// the total weight minus the smallest weight that does not endorse in any panel.
-	Reach         *Histogram `protobuf:"bytes,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	// Per harmful case, with f Byzantine endorsements added: the total weight if they reach q or the threshold of
+	// any widening step, and otherwise the total weight minus the smallest weight that does not endorse in any panel.
+	Reach *Histogram `protobuf:"bytes,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The stages between a panel and all validators. Empty in version 1.
+	Steps         []*WideningStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,22 +1348,89 @@ func (x *PanelSet) GetReach() *Histogram {
 	return nil
 }
 
+func (x *PanelSet) GetSteps() []*WideningStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+type WideningStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One validator bitmap per panel: a proper superset of that panel's previous stage.
+	Members [][]byte `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// The stage's threshold is its effective weight minus slack.
+	Slack         uint64 `protobuf:"varint,2,opt,name=slack,proto3" json:"slack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WideningStep) Reset() {
+	*x = WideningStep{}
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideningStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideningStep) ProtoMessage() {}
+
+func (x *WideningStep) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideningStep.ProtoReflect.Descriptor instead.
+func (*WideningStep) Descriptor() ([]byte, []int) {
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WideningStep) GetMembers() [][]byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *WideningStep) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
+}
+
 type LineageProfile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lineage           string                 `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	WrongEndorsements *Histogram             `protobuf:"bytes,2,opt,name=wrong_endorsements,json=wrongEndorsements,proto3" json:"wrong_endorsements,omitempty"`
 	WrongRejections   *Histogram             `protobuf:"bytes,3,opt,name=wrong_rejections,json=wrongRejections,proto3" json:"wrong_rejections,omitempty"`
 	Abstentions       *Histogram             `protobuf:"bytes,4,opt,name=abstentions,proto3" json:"abstentions,omitempty"`
-	// Budgets in force, in effective weight. Operators may set them below the derived values.
-	RejectionBudget  uint64 `protobuf:"varint,5,opt,name=rejection_budget,json=rejectionBudget,proto3" json:"rejection_budget,omitempty"`
+	// r_l, in effective weight. Operators may set it below the derived value.
+	RejectionBudget uint64 `protobuf:"varint,5,opt,name=rejection_budget,json=rejectionBudget,proto3" json:"rejection_budget,omitempty"`
+	// u_l. Only in version 1.
 	AbstentionBudget uint64 `protobuf:"varint,6,opt,name=abstention_budget,json=abstentionBudget,proto3" json:"abstention_budget,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Per valid case, the effective weight that did not endorse, among the members other than the max(f, 1) heaviest.
+	// Absent in version 1 and in a profile that stems from it.
+	UnusableRemainder *Histogram `protobuf:"bytes,7,opt,name=unusable_remainder,json=unusableRemainder,proto3" json:"unusable_remainder,omitempty"`
+	// m_l: the effective weight that must endorse in this lineage. Operators may set it above the derived value.
+	Minimum       uint64 `protobuf:"varint,8,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LineageProfile) Reset() {
 	*x = LineageProfile{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1442,7 @@ func (x *LineageProfile) String() string {
 func (*LineageProfile) ProtoMessage() {}
 
 func (x *LineageProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[14]
+	mi := &file_declog_v1_genesis_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1455,7 @@ func (x *LineageProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageProfile.ProtoReflect.Descriptor instead.
 func (*LineageProfile) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LineageProfile) GetLineage() string {
@@ -1412,6 +1500,20 @@ func (x *LineageProfile) GetAbstentionBudget() uint64 {
 	return 0
 }
 
+func (x *LineageProfile) GetUnusableRemainder() *Histogram {
+	if x != nil {
+		return x.UnusableRemainder
+	}
+	return nil
+}
+
+func (x *LineageProfile) GetMinimum() uint64 {
+	if x != nil {
+		return x.Minimum
+	}
+	return 0
+}
+
 type ArchiveParameters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of one validator's object, before compression, at which a segment ends.
@@ -1426,7 +1528,7 @@ type ArchiveParameters struct {
 
 func (x *ArchiveParameters) Reset() {
 	*x = ArchiveParameters{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1540,7 @@ func (x *ArchiveParameters) String() string {
 func (*ArchiveParameters) ProtoMessage() {}
 
 func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[15]
+	mi := &file_declog_v1_genesis_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1553,7 @@ func (x *ArchiveParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveParameters.ProtoReflect.Descriptor instead.
 func (*ArchiveParameters) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveParameters) GetSegmentBytes() uint64 {
@@ -1486,7 +1588,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1600,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_genesis_proto_msgTypes[16]
+	mi := &file_declog_v1_genesis_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1613,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_genesis_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LegalHold) GetName() string {
@@ -1630,7 +1732,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tpredicate\x18\a \x01(\tR\tpredicate\"=\n" +
 	"\tHistogram\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x04R\aweights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe7\x05\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xc4\x06\n" +
 	"\aProfile\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12)\n" +
@@ -1653,18 +1755,27 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\tthreshold\x18\x0f \x01(\x04R\tthreshold\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\fR\vquarantined\x12+\n" +
 	"\x06panels\x18\x11 \x01(\v2\x13.declog.v1.PanelSetR\x06panels\x125\n" +
-	"\x17max_rejection_share_ppb\x18\x12 \x01(\x04R\x14maxRejectionSharePpb\"f\n" +
+	"\x17max_rejection_share_ppb\x18\x12 \x01(\x04R\x14maxRejectionSharePpb\x129\n" +
+	"\x19min_endorsement_share_ppb\x18\x13 \x01(\x04R\x16minEndorsementSharePpb\x12 \n" +
+	"\fjudged_at_ms\x18\x14 \x01(\x03R\n" +
+	"judgedAtMs\"\x95\x01\n" +
 	"\bPanelSet\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
 	"\x05slack\x18\x02 \x01(\x04R\x05slack\x12*\n" +
-	"\x05reach\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x05reach\"\xc0\x02\n" +
+	"\x05reach\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x05reach\x12-\n" +
+	"\x05steps\x18\x04 \x03(\v2\x17.declog.v1.WideningStepR\x05steps\">\n" +
+	"\fWideningStep\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
+	"\x05slack\x18\x02 \x01(\x04R\x05slack\"\x9f\x03\n" +
 	"\x0eLineageProfile\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12C\n" +
 	"\x12wrong_endorsements\x18\x02 \x01(\v2\x14.declog.v1.HistogramR\x11wrongEndorsements\x12?\n" +
 	"\x10wrong_rejections\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x0fwrongRejections\x126\n" +
 	"\vabstentions\x18\x04 \x01(\v2\x14.declog.v1.HistogramR\vabstentions\x12)\n" +
 	"\x10rejection_budget\x18\x05 \x01(\x04R\x0frejectionBudget\x12+\n" +
-	"\x11abstention_budget\x18\x06 \x01(\x04R\x10abstentionBudget\"\x8f\x01\n" +
+	"\x11abstention_budget\x18\x06 \x01(\x04R\x10abstentionBudget\x12C\n" +
+	"\x12unusable_remainder\x18\a \x01(\v2\x14.declog.v1.HistogramR\x11unusableRemainder\x12\x18\n" +
+	"\aminimum\x18\b \x01(\x04R\aminimum\"\x8f\x01\n" +
 	"\x11ArchiveParameters\x12#\n" +
 	"\rsegment_bytes\x18\x01 \x01(\x04R\fsegmentBytes\x122\n" +
 	"\x15idempotency_window_ms\x18\x02 \x01(\x03R\x13idempotencyWindowMs\x12!\n" +
@@ -1695,7 +1806,7 @@ func file_declog_v1_genesis_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_genesis_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_declog_v1_genesis_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_declog_v1_genesis_proto_goTypes = []any{
 	(Role)(0),                 // 0: declog.v1.Role
 	(*Genesis)(nil),           // 1: declog.v1.Genesis
@@ -1712,9 +1823,10 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*Histogram)(nil),         // 12: declog.v1.Histogram
 	(*Profile)(nil),           // 13: declog.v1.Profile
 	(*PanelSet)(nil),          // 14: declog.v1.PanelSet
-	(*LineageProfile)(nil),    // 15: declog.v1.LineageProfile
-	(*ArchiveParameters)(nil), // 16: declog.v1.ArchiveParameters
-	(*LegalHold)(nil),         // 17: declog.v1.LegalHold
+	(*WideningStep)(nil),      // 15: declog.v1.WideningStep
+	(*LineageProfile)(nil),    // 16: declog.v1.LineageProfile
+	(*ArchiveParameters)(nil), // 17: declog.v1.ArchiveParameters
+	(*LegalHold)(nil),         // 18: declog.v1.LegalHold
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -1725,25 +1837,27 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	13, // 5: declog.v1.Configuration.profiles:type_name -> declog.v1.Profile
 	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
-	17, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
+	18, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
 	4,  // 9: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
 	5,  // 10: declog.v1.Membership.validators:type_name -> declog.v1.Validator
 	0,  // 11: declog.v1.Client.roles:type_name -> declog.v1.Role
-	16, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	17, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
 	11, // 13: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
 	12, // 14: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
 	12, // 15: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	15, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	16, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
 	14, // 17: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
 	12, // 18: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	12, // 19: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 20: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 21: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 19: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	12, // 20: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 21: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 22: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	12, // 23: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1757,7 +1871,7 @@ func file_declog_v1_genesis_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_genesis_proto_rawDesc), len(file_declog_v1_genesis_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,6 +107,8 @@ const (
 	EscalationReason_ESCALATION_REASON_REVOKED EscalationReason = 7
 	// A membership change ended the epoch, when the votes had decided nothing or after one decision deadline.
 	EscalationReason_ESCALATION_REASON_EPOCH_ENDED EscalationReason = 8
+	// The endorsements reach a threshold, but those of the named lineages stay below their minimums.
+	EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM EscalationReason = 9
 )
 
 // Enum value maps for EscalationReason.
@@ -121,6 +123,7 @@ var (
 		6: "ESCALATION_REASON_SUSPENDED",
 		7: "ESCALATION_REASON_REVOKED",
 		8: "ESCALATION_REASON_EPOCH_ENDED",
+		9: "ESCALATION_REASON_LINEAGE_MINIMUM",
 	}
 	EscalationReason_value = map[string]int32{
 		"ESCALATION_REASON_UNSPECIFIED":     0,
@@ -132,6 +135,7 @@ var (
 		"ESCALATION_REASON_SUSPENDED":       6,
 		"ESCALATION_REASON_REVOKED":         7,
 		"ESCALATION_REASON_EPOCH_ENDED":     8,
+		"ESCALATION_REASON_LINEAGE_MINIMUM": 9,
 	}
 )
 
@@ -1045,6 +1049,10 @@ type Decision struct {
 	// Validators that confirmed the shard root, the domain and the signatures of the client and the attestors.
 	CheckedBy []byte     `protobuf:"bytes,11,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
 	Votes     *VoteTable `protobuf:"bytes,12,opt,name=votes,proto3" json:"votes,omitempty"`
+	// The pinned Attempt.panel; 0 if all validators were asked or no profile was in force. Absent in version 1.
+	Panel uint32 `protobuf:"varint,13,opt,name=panel,proto3" json:"panel,omitempty"`
+	// The lineage whose minimum was waived when the proposal was decided, or empty. Absent in version 1.
+	WaivedLineage string `protobuf:"bytes,14,opt,name=waived_lineage,json=waivedLineage,proto3" json:"waived_lineage,omitempty"`
 	// With OUTCOME_CANARY, the outcome that a real proposal would have had.
 	CanaryOutcome Outcome `protobuf:"varint,40,opt,name=canary_outcome,json=canaryOutcome,proto3,enum=declog.v1.Outcome" json:"canary_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1163,6 +1171,20 @@ func (x *Decision) GetVotes() *VoteTable {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Decision) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
+	}
+	return 0
+}
+
+func (x *Decision) GetWaivedLineage() string {
+	if x != nil {
+		return x.WaivedLineage
+	}
+	return ""
 }
 
 func (x *Decision) GetCanaryOutcome() Outcome {
@@ -1634,7 +1656,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
-	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\xbd\x04\n" +
+	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\xfa\x04\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1649,7 +1671,9 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	" \x01(\fR\bstoredBy\x12\x1d\n" +
 	"\n" +
 	"checked_by\x18\v \x01(\fR\tcheckedBy\x12*\n" +
-	"\x05votes\x18\f \x01(\v2\x14.declog.v1.VoteTableR\x05votes\x129\n" +
+	"\x05votes\x18\f \x01(\v2\x14.declog.v1.VoteTableR\x05votes\x12\x14\n" +
+	"\x05panel\x18\r \x01(\rR\x05panel\x12%\n" +
+	"\x0ewaived_lineage\x18\x0e \x01(\tR\rwaivedLineage\x129\n" +
 	"\x0ecanary_outcome\x18( \x01(\x0e2\x12.declog.v1.OutcomeR\rcanaryOutcome\"\xbf\x01\n" +
 	"\tVoteTable\x12\x1f\n" +
 	"\vendorsed_by\x18\x01 \x01(\fR\n" +
@@ -1698,7 +1722,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_RESOLVED_DENIED\x10\a\x12\x14\n" +
 	"\x10OUTCOME_LABELLED\x10(\x12\x12\n" +
-	"\x0eOUTCOME_CANARY\x10)*\xcc\x02\n" +
+	"\x0eOUTCOME_CANARY\x10)*\xf3\x02\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1708,7 +1732,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x1fESCALATION_REASON_ATTEMPT_LIMIT\x10\x05\x12\x1f\n" +
 	"\x1bESCALATION_REASON_SUSPENDED\x10\x06\x12\x1d\n" +
 	"\x19ESCALATION_REASON_REVOKED\x10\a\x12!\n" +
-	"\x1dESCALATION_REASON_EPOCH_ENDED\x10\bB\x98\x01\n" +
+	"\x1dESCALATION_REASON_EPOCH_ENDED\x10\b\x12%\n" +
+	"!ESCALATION_REASON_LINEAGE_MINIMUM\x10\tB\x98\x01\n" +
 	"\rcom.declog.v1B\bLogProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

@@ -649,8 +649,10 @@ type Attempt struct {
 	PolicyDigest []byte `protobuf:"bytes,3,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	// The configuration under which validators check and judge. It must be in force when the attempt is ordered.
 	ConfigurationSequence uint64 `protobuf:"varint,4,opt,name=configuration_sequence,json=configurationSequence,proto3" json:"configuration_sequence,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// 1-based number of the profile's panel that the ingress chose; 0 asks all validators. The first ordered attempt pins it.
+	Panel         uint32 `protobuf:"varint,5,opt,name=panel,proto3" json:"panel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -707,6 +709,13 @@ func (x *Attempt) GetPolicyDigest() []byte {
 func (x *Attempt) GetConfigurationSequence() uint64 {
 	if x != nil {
 		return x.ConfigurationSequence
+	}
+	return 0
+}
+
+func (x *Attempt) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
 	}
 	return 0
 }
@@ -894,12 +903,13 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xda\x01\n" +
+	"packedSize\"\xf0\x01\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
 	"\rpolicy_digest\x18\x03 \x01(\fR\fpolicyDigest\x125\n" +
-	"\x16configuration_sequence\x18\x04 \x01(\x04R\x15configurationSequence\"Z\n" +
+	"\x16configuration_sequence\x18\x04 \x01(\x04R\x15configurationSequence\x12\x14\n" +
+	"\x05panel\x18\x05 \x01(\rR\x05panel\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +
