@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"sort"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -77,6 +79,9 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 	}
 	options.EnsureDefaults()
 	p.writerOptions = options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat())
+	if err := p.removeEmptyLogs(); err != nil {
+		return err
+	}
 	if p.db, err = pebble.Open(p.directory.path, options); err != nil {
 		return errors.Join(guard.getFailure(), err)
 	}
@@ -84,6 +89,21 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 		return errors.Join(err, p.db.Close())
 	}
 	return nil
+}
+
+// removeEmptyLogs deletes the log files that Pebble creates despite DisableWAL. For each, pebble.Open would flush an
+// empty memtable, and it retries a failed flush without end.
+func (p *pebbleIndex) removeEmptyLogs() error {
+	names, err := p.directory.fs.List(p.directory.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".log") {
+			err = p.directory.fs.Remove(p.directory.getPath(name))
+		}
+	}
+	return err
 }
 
 func (p *pebbleIndex) recordCorruption(cause error) error {

@@ -2,11 +2,15 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
@@ -70,4 +74,36 @@ func TestNoPebbleTableSpansTwoPartitions(t *testing.T) {
 	checkTables()
 	require.NoError(t, index.db.Compact(t.Context(), []byte{0}, []byte{1}, false))
 	checkTables()
+}
+
+// A hang is the symptom: Pebble retries a failed flush without end.
+func TestPebbleIndexOpensAfterTheDiskWasFull(t *testing.T) {
+	logger, pair := slog.New(slog.DiscardHandler), indexPair{indexKey{1}, indexValue{2}}
+	for allowedWriteCount, hasFailed := int64(0), true; hasFailed; allowedWriteCount++ {
+		fs := vfs.NewMem()
+		index := require.Value(OpenPebbleIndex(fs, testDirectory, logger))
+		require.NoError(t, errors.Join(index.writeValues([]indexPair{pair}), index.close()))
+
+		// A full disk still creates, renames and removes files.
+		var writeCount atomic.Int64
+		full := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && writeCount.Add(1) > allowedWriteCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		index, err := OpenPebbleIndex(full, testDirectory, logger)
+		if err == nil {
+			err = errors.Join(index.writeValues([]indexPair{{indexKey{3}, indexValue{4}}}), index.removeBelow(indexKey{0, 1}), index.close())
+		}
+		if hasFailed = err != nil; hasFailed {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+
+		index = require.Value(OpenPebbleIndex(fs, testDirectory, logger))
+		if value, _, err := index.findValue(pair.key); value != pair.value {
+			t.Fatalf("after %d writes findValue = %v, %v; expected %v", allowedWriteCount, value, err, pair.value)
+		}
+		require.NoError(t, index.close())
+	}
 }
