@@ -13,6 +13,7 @@ import (
 func newNodeCommand(app *application) *cobra.Command {
 	var configPath, dataDirectory string
 	var coreCount int
+	var isReadOnly bool
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "node --config NODE.toml",
@@ -29,6 +30,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			if dataDirectory != "" {
 				config.DataDirectory = dataDirectory
 			}
+			config.IsReadOnly = isReadOnly
 			runtime.GOMAXPROCS(coreCount)
 			go node.TuneGarbageCollector(command.Context())
 			return node.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
@@ -37,6 +39,7 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "the validator's node.toml")
 	flags.StringVar(&dataDirectory, "data-dir", "", "use this data directory instead of the configured one")
+	flags.BoolVar(&isReadOnly, "read-only", false, "sign nothing, and serve the history of a restored backup")
 	flags.IntVar(&coreCount, "cores", 0, "number of cores to use (default all)")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "minimum `level` of log records: debug, info, warn or error")
 	cobra.CheckErr(command.MarkFlagRequired("config"))

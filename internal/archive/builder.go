@@ -219,6 +219,8 @@ func (b *builder) addBlock() error {
 	block := &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
 	size := uint64(proto.Size(block))
 	b.blocks.Blocks, b.blockBytes = append(b.blocks.Blocks, block), b.blockBytes+size
+	checkpoint := stored.GetHeader().GetCheckpoint()
+	b.isFull = checkpoint.GetEndsSegment() && checkpoint.GetHeight()+1 == b.segment.EndHeight
 	b.segment.EndHeight++
 	b.weight += b.layout.GetShardSize(size)
 	if b.exceedsStripe(b.blockBytes, maxBlockStripeBytes) {

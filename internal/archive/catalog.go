@@ -46,6 +46,16 @@ func (c Catalog) getFirstRetained() (number, index uint64) {
 	return c[0].GetSubtreeFirstNumber(), c[0].GetSubtreeFirstIndex()
 }
 
+// getSegmentsFrom returns a range that contains the sealed segments with the entries from firstIndex on.
+func (c Catalog) getSegmentsFrom(firstIndex uint64) numberRange {
+	for _, segment := range c {
+		if segment.GetEndIndex() >= firstIndex {
+			return numberRange{segment.GetSubtreeFirstNumber(), c.getSealedCount()}
+		}
+	}
+	return numberRange{}
+}
+
 // listChildren returns the records that the next segment replaces. It leaves out those that were sealed more than
 // maxAgeMs before the last one, because retention deletes whole subtrees.
 func (c Catalog) listChildren(maxAgeMs int64) []*pb.Segment {

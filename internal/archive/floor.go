@@ -20,6 +20,8 @@ type floor struct {
 	// index is the end of the sealed entries that are older than the idempotency window.
 	index     uint64
 	isReading bool
+	// isColdTierReadable is false while the validators' reports leave too few shards of a segment in the hot window.
+	isColdTierReadable bool
 	// samples is in ascending order. Only the first can be older than the window.
 	samples []logSizeSample
 }
@@ -42,7 +44,13 @@ func (f *floor) advance(state State) {
 	if oldest := f.samples[0]; oldest.steadyClockMs < windowStartMs {
 		f.index = max(f.index, min(oldest.logSize, sealed.Index))
 	}
-	f.config.Store.SetFloor(storage.Position{Index: f.index, Height: sealed.Height}, f.sealer.archived)
+	archived := f.sealer.archived
+	if !f.keeper.unreadable.isEmpty() {
+		archived = storage.Position{}
+	}
+	f.config.Store.SetFloor(storage.Position{Index: f.index, Height: sealed.Height}, archived)
+	f.isColdTierReadable = f.holdings.areReadable(f.getCatalog().getSegmentsFrom(f.config.Store.GetWindowUsage().FirstIndex))
+	f.config.Store.SuspendEviction(!f.isColdTierReadable)
 	if f.isReading || f.index >= sealed.Index {
 		return
 	}

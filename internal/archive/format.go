@@ -103,14 +103,34 @@ func (l layout) verifyObject(object []byte, logID signing.Digest, segment *pb.Se
 	if uint64(len(object)) != end+checksumBytes {
 		return fmt.Errorf("%w: it has %d bytes, expected %d", errCorruptObject, len(object), end+checksumBytes)
 	}
-	if !bytes.Equal(object[rowsSize:end], trailer) || binary.BigEndian.Uint32(object[end:]) != crc32.Checksum(object[:end], castagnoliTable) {
+	if !bytes.Equal(object[rowsSize:end], trailer) || !hasValidChecksum(object) {
 		return fmt.Errorf("%w: its trailer or checksum differs", errCorruptObject)
 	}
 	return nil
 }
 
+func hasValidChecksum(object []byte) bool {
+	end := len(object) - checksumBytes
+	return end >= 0 && binary.BigEndian.Uint32(object[end:]) == crc32.Checksum(object[:end], castagnoliTable)
+}
+
+// decodeTrailer returns nil unless object is an intact segment object.
+func decodeTrailer(object []byte) *pb.SegmentTrailer {
+	end := len(object) - checksumBytes - 4
+	if end < 0 || !hasValidChecksum(object) {
+		return nil
+	}
+	trailer := &pb.SegmentTrailer{}
+	if length := int(binary.BigEndian.Uint32(object[end:])); length > end || signing.Unmarshal(object[end-length:end], trailer) != nil {
+		return nil
+	}
+	return trailer
+}
+
+func formatLogKey(logID signing.Digest) string { return fmt.Sprintf("%.8x", logID[:]) }
+
 func formatDirectoryKey(logID signing.Digest, number uint64) string {
-	return fmt.Sprintf("%.8x/%09d", logID[:], number/segmentsPerDirectory)
+	return fmt.Sprintf("%s/%09d", formatLogKey(logID), number/segmentsPerDirectory)
 }
 
 // formatSegmentPrefix returns the prefix of all keys that belong to a segment. Such keys sort by segment number.

@@ -16,7 +16,7 @@ const (
 	maxReportedRanges = 2
 )
 
-// holdings exchanges reports of missing shards with the other validators. Only the status depends on them.
+// holdings exchanges reports of missing shards with the other validators. The status and the floor depend on them.
 type holdings struct {
 	*Service
 	reports []report
@@ -71,6 +71,22 @@ func (h *holdings) getLeastRedundancy() *int32 {
 	}
 	holderCount := len(missingSegments) - max(countMaxOverlap(missingSegments), countMaxOverlap(missingEntries))
 	return new(int32(holderCount - h.config.Log.Committee.GetFaultTolerance() - 1))
+}
+
+// areReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
+func (h *holdings) areReadable(segments numberRange) bool {
+	var missingSegments [][]numberRange
+	for _, current := range h.reports {
+		if h.config.Scheduler.GetElapsed() < current.expiresAt {
+			var clipped []numberRange
+			for _, missing := range current.missingSegments {
+				clipped = append(clipped, numberRange{max(missing.first, segments.first), min(missing.end, segments.end)})
+			}
+			missingSegments = append(missingSegments, clipped)
+		}
+	}
+	log := h.config.Log
+	return len(missingSegments)-countMaxOverlap(missingSegments) > log.Committee.GetFaultTolerance()+log.ByzantineCount
 }
 
 // countMaxOverlap returns the largest number of sets, each a union of ranges, that have a value in common.

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"syscall"
@@ -59,6 +60,10 @@ type keeper struct {
 	// corrupt holds the objects that this pass of the scrub has found corrupt and has not restored.
 	corrupt           numberRange
 	scrubFailureCount int
+	// unreadable holds all stored objects while the latest probe failed with an error that does not mean a loss.
+	unreadable numberRange
+	// readError is the latest such error of any read.
+	readError error
 	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
 	restoreAt, restoreBackoff time.Duration
 
@@ -79,6 +84,14 @@ func newKeeper(service *Service, progress *pb.ArchiveProgress) *keeper {
 func (k *keeper) addUnverified(added numberRange) { k.unverified = k.unverified.join(added) }
 
 func (k *keeper) getUnverified() numberRange { return k.unverified.join(k.deferred).join(k.corrupt) }
+
+// getReadError returns nil once every object that a read failed on has been read.
+func (k *keeper) getReadError() error {
+	if k.getUnverified().join(k.unreadable).isEmpty() {
+		k.readError = nil
+	}
+	return k.readError
+}
 
 func (k *keeper) advance() {
 	if k.isBusy {
@@ -114,6 +127,8 @@ func (k *keeper) resumeAfter(delay time.Duration) {
 	})
 }
 
+var errUnreadable = errors.New("the object store refuses a read")
+
 func isLoss(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorruptObject)
 }
@@ -129,7 +144,15 @@ func (k *keeper) inspectObject(number uint64, inspect func(*pb.Segment, layout) 
 			done(nil, err)
 			return
 		}
-		k.config.Scheduler.RunJob(runloop.PoolArchive, func() { err = inspect(segment, layout) }, func() { done(segment, err) })
+		k.config.Scheduler.RunJob(runloop.PoolArchive, func() { err = inspect(segment, layout) }, func() {
+			if err != nil && !isLoss(err) {
+				if err = fmt.Errorf("%w: %w", errUnreadable, err); k.getReadError() == nil {
+					k.config.Logger.Error("reading from the object store failed", "segment", number, "error", err)
+				}
+				k.readError = err
+			}
+			done(segment, err)
+		})
 	})
 }
 
@@ -143,6 +166,10 @@ func (k *keeper) checkTrailer(segment *pb.Segment, layout layout) error {
 	return err
 }
 
+func (k *keeper) deferSegment(number uint64) {
+	k.deferred, k.retryAt = k.deferred.join(numberRange{number, number + 1}), k.config.Scheduler.GetElapsed()+2*retryDelay
+}
+
 func (k *keeper) sweepSegment(number uint64) {
 	finish := func(err error) {
 		if k.unverified.first == number {
@@ -152,7 +179,7 @@ func (k *keeper) sweepSegment(number uint64) {
 			k.resumeAfter(checkPause)
 			return
 		}
-		k.deferred, k.retryAt = k.deferred.join(numberRange{number, number + 1}), k.config.Scheduler.GetElapsed()+2*retryDelay
+		k.deferSegment(number)
 		k.resumeAfter(retryDelay)
 	}
 	k.inspectObject(number, k.checkTrailer, func(segment *pb.Segment, err error) {
@@ -175,12 +202,17 @@ func (k *keeper) probeBucket(stored numberRange) {
 		probed.end = missing.first
 	}
 	if probed.isEmpty() {
+		k.unreadable = numberRange{}
 		k.resumeAfter(0)
 		return
 	}
 	k.inspectObject(probed.first, k.checkTrailer, func(_ *pb.Segment, firstErr error) {
 		k.inspectObject(probed.end-1, k.checkTrailer, func(_ *pb.Segment, lastErr error) {
-			if err := errors.Join(firstErr, lastErr); isLoss(err) {
+			err := errors.Join(firstErr, lastErr)
+			if k.unreadable = (numberRange{}); errors.Is(err, errUnreadable) {
+				k.unreadable = stored
+			}
+			if isLoss(err) {
 				k.config.Logger.Error("the object store has lost data; checking all objects", "error", err)
 				k.addUnverified(stored)
 			}
@@ -219,6 +251,9 @@ func (k *keeper) scrubSegment(stored numberRange) {
 	}, func(segment *pb.Segment, err error) {
 		// EIO reports a bad sector. Only the scrub repairs it, because on a failed disk it recurs after each repair.
 		if !isLoss(err) && !errors.Is(err, syscall.EIO) {
+			if errors.Is(err, errUnreadable) { // It counts as missing until a sweep can read it.
+				k.deferSegment(segment.GetNumber())
+			}
 			finish(err)
 			return
 		}
@@ -235,6 +270,10 @@ func (k *keeper) scrubSegment(stored numberRange) {
 			earlier := k.corrupt
 			k.corrupt = earlier.join(numberRange{segment.GetNumber(), segment.GetNumber() + 1})
 			k.restoreObject(segment, func(err error) {
+				if errors.Is(err, errUnreadable) { // Another rebuild would not help.
+					k.deferSegment(segment.GetNumber())
+					err = nil
+				}
 				if err == nil || k.scrubFailureCount+1 < maxScrubAttempts {
 					k.corrupt = earlier
 				}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -135,11 +136,21 @@ func (r *rationaleBuffer) upload(config *Config, segmentNumber uint64) error {
 		return nil
 	}
 	packed := new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: r.texts})
-	err := config.Bucket.Put(formatRationaleKey(config.Log.ID, segmentNumber, r.partNumber), packed)
-	if err == nil {
-		*r = rationaleBuffer{partNumber: r.partNumber + 1}
+	for ; ; r.partNumber++ {
+		key := formatRationaleKey(config.Log.ID, segmentNumber, r.partNumber)
+		stored, err := config.Bucket.Get(key)
+		if errors.Is(err, fs.ErrNotExist) {
+			stored, err = packed, config.Bucket.Put(key, packed)
+		}
+		if err != nil {
+			return err
+		}
+		// A part of an earlier build stays, because it may hold texts that the disk has since lost.
+		if bytes.Equal(stored, packed) {
+			*r = rationaleBuffer{partNumber: r.partNumber + 1}
+			return nil
+		}
 	}
-	return err
 }
 
 // ListRationaleSegments returns the numbers of the sealed segments that can hold the rationales of an entry.

@@ -90,7 +90,7 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	if len(steps) == 0 {
 		r.runBucketWrite(func() error {
-			return r.config.Bucket.Put(r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
+			return putReadable(r.config.Bucket, r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
 		}, r.finishUpload)
 		return
 	}

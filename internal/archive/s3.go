@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -126,6 +127,7 @@ func (b *s3Bucket) List(directoryKey string) ([]string, error) {
 		}
 		keys = append(keys, path.Join(directoryKey, path.Base(object.Key)))
 	}
+	slices.Sort(keys) // Subdirectories follow the objects of each page.
 	return keys, ctx.Err()
 }
 

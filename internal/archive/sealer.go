@@ -209,7 +209,7 @@ func (s *sealer) uploadRationales(next func()) {
 	}
 	s.runBucketWrite(func() error { return builder.rationales.upload(&s.config, builder.segment.GetNumber()) }, func(err error) {
 		if err != nil {
-			s.resumeAfter(retryDelay)
+			s.resumeAfter(s.writeBackoff)
 		} else {
 			next()
 		}
@@ -251,9 +251,9 @@ func (s *sealer) getUploadDelay() time.Duration {
 
 func (s *sealer) uploadObject() {
 	key, object := s.formatOwnKey(s.builder.segment), s.object
-	s.runBucketWrite(func() error { return s.config.Bucket.Put(key, object) }, func(err error) {
+	s.runBucketWrite(func() error { return putReadable(s.config.Bucket, key, object) }, func(err error) {
 		if err != nil {
-			s.resumeAfter(retryDelay)
+			s.resumeAfter(s.writeBackoff)
 			return
 		}
 		s.object, s.isUploaded, s.skipCount = nil, true, 1

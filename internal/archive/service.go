@@ -6,7 +6,9 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -20,8 +22,12 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// retryDelay follows a failed background operation.
-const retryDelay = time.Second
+const (
+	// retryDelay follows a failed background operation.
+	retryDelay = time.Second
+	// maxWriteBackoff is short, because admission may be waiting for the upload.
+	maxWriteBackoff = 4 * time.Second
+)
 
 // Bucket is one validator's object store. Its methods block, and are safe for concurrent use. Keys are slash-separated.
 // A read of an absent object returns fs.ErrNotExist, and a read beyond its end io.ErrUnexpectedEOF.
@@ -30,7 +36,7 @@ type Bucket interface {
 	Put(key string, data []byte) error
 	Get(key string) ([]byte, error)
 	GetRange(key string, offset, length uint64) ([]byte, error)
-	// List returns the sorted keys of the objects in a directory, which need not exist.
+	// List returns the sorted keys of the objects and subdirectories in a directory, which need not exist.
 	List(directoryKey string) ([]string, error)
 	Delete(key string) error
 }
@@ -88,6 +94,8 @@ type Service struct {
 
 	// writeError is the result of the latest write to the bucket.
 	writeError error
+	// writeBackoff doubles with each consecutive failed write.
+	writeBackoff time.Duration
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -156,10 +164,17 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	for _, missing := range s.listMissingSegments() {
 		status.MissingSegments += missing.end - missing.first
 	}
-	if s.writeError != nil {
-		status.ObjectStoreError = s.writeError.Error()
+	if err := s.getBucketError(); err != nil {
+		status.ObjectStoreError = err.Error()
 	}
 	return status
+}
+
+func (s *Service) getBucketError() error { return cmp.Or(s.writeError, s.keeper.getReadError()) }
+
+// NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
+func (s *Service) NeedsSeal() bool {
+	return s.config.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.floor.isColdTierReadable
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing.
@@ -169,7 +184,7 @@ func (s *Service) IsComplete() bool {
 
 // listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
 func (s *Service) listMissingSegments() []numberRange {
-	return []numberRange{s.keeper.getUnverified(), {s.sealer.getFirstUnstored(), max(s.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
+	return []numberRange{s.keeper.getUnverified().join(s.keeper.unreadable), {s.sealer.getFirstUnstored(), max(s.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
 }
 
 func (s *Service) sendMessage(peer int, message *pb.ArchiveMessage) {
@@ -183,9 +198,27 @@ func (s *Service) runBucketWrite(write func() error, done func(error)) {
 		if err != nil && s.writeError == nil {
 			s.config.Logger.Error("writing to the object store failed", "error", err)
 		}
-		s.writeError = err
+		if s.writeError, s.writeBackoff = err, min(max(2*s.writeBackoff, retryDelay), maxWriteBackoff); err == nil {
+			s.writeBackoff = 0
+		}
 		done(err)
 	})
+}
+
+// putReadable uploads an object and reads its end back, because a store that accepts writes may refuse reads.
+func putReadable(bucket Bucket, key string, object []byte) error {
+	if err := bucket.Put(key, object); err != nil {
+		return err
+	}
+	offset := len(object) - checksumBytes
+	stored, err := bucket.GetRange(key, uint64(offset), checksumBytes)
+	if err == nil && !bytes.Equal(stored, object[offset:]) {
+		err = fmt.Errorf("%s: %w", key, errCorruptObject)
+	}
+	if err != nil {
+		return fmt.Errorf("%w of the object that it has just accepted: %w", errUnreadable, err)
+	}
+	return nil
 }
 
 // getShardIndex returns the shard that a current validator keeps of data with shardCount shards.

@@ -101,5 +101,7 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 		return
 	}
 	state.nextUpdateAt = c.now + c.config.BlockInterval
-	c.host.Send(peer, wrapCertificates(c.getCertificates(), nonce))
+	message := wrapCertificates(c.getCertificates(), nonce)
+	message.GetUpdate().IsRecovered = c.recovery.isComplete
+	c.host.Send(peer, message)
 }

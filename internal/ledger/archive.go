@@ -12,8 +12,12 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// maxAcknowledgementBytes exceeds a segment record with two tree nodes of every level.
-const maxAcknowledgementBytes = 8 << 10
+const (
+	// maxAcknowledgementBytes exceeds a segment record with two tree nodes of every level.
+	maxAcknowledgementBytes = 8 << 10
+	// minSealIntervalBlocks is the least distance from a snapshot to a requested end of a segment.
+	minSealIntervalBlocks = 32
+)
 
 // archiveState holds the sealed segments and the acknowledgements of the next one. Slices are replaced, never modified.
 type archiveState struct {
@@ -22,6 +26,14 @@ type archiveState struct {
 	acknowledgements map[int]signing.Digest
 	// configurationIndexes are the retained entries that installed a configuration.
 	configurationIndexes []uint64
+	// sealRequests holds the validators that have set requests_seal since the last snapshot, so no snapshot contains it.
+	sealRequests validatorset.Set
+}
+
+// isSealDue reports whether the open segment ends early, and a snapshot follows. Both are otherwise paced by blocks and
+// entries, which a full hot window makes rare.
+func (l *Ledger) isSealDue() bool {
+	return l.archive.sealRequests.Count() > l.log.ByzantineCount && l.header.GetHeight() >= l.checkpoint.GetSnapshotHeight()+minSealIntervalBlocks
 }
 
 // GetCatalog returns the roots of the catalog of sealed segments.
@@ -42,6 +54,9 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 		a.configurationIndexes = append(slices.Clip(a.configurationIndexes), version.GetEntryIndex())
 	}
 	for _, record := range batch.Ballots {
+		if record.IsValid && record.Ballot.GetRequestsSeal() {
+			a.sealRequests.Add(int(record.Ballot.GetValidator()))
+		}
 		encoded := record.Ballot.GetSegment()
 		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes {
 			continue

@@ -165,7 +165,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
 
 	if l.isSnapshotDue() {
-		result.Snapshot = l.buildSnapshot()
+		result.Snapshot, l.archive.sealRequests = l.buildSnapshot(), validatorset.Set{}
 	}
 	l.updateCheckpoint(result.Snapshot)
 	result.Checkpoint, l.result = l.checkpoint, nil
@@ -174,7 +174,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 
 // isSnapshotDue is called at the end of a block, before the checkpoint is updated.
 func (l *Ledger) isSnapshotDue() bool {
-	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil ||
+	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil || l.checkpoint.GetEndsSegment() ||
 		l.frontier.End()/snapshotIntervalEntries != l.checkpoint.GetLogSize()/snapshotIntervalEntries
 }
 
@@ -184,6 +184,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	l.checkpoint = &pb.Checkpoint{
 		Height: l.header.GetHeight(), LogSize: l.frontier.End(), LogRoot: previous.GetLogRoot(),
 		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(), EpochEnd: l.buildEpochEnd(),
+		EndsSegment: l.isSealDue(),
 	}
 	if l.frontier.End() != previous.GetLogSize() {
 		root, err := l.frontier.GetRootHash(nil)

@@ -24,6 +24,10 @@ type Config struct {
 	// NextKeyFile is an optional key that a membership change will give this validator. It is read in each epoch.
 	NextKeyFile   string `toml:"next_key_file,omitempty"`
 	DataDirectory string `toml:"data_directory"`
+	// WatermarkDirectory records how far the log has come. It must outlive DataDirectory; see GetWatermarkDirectory.
+	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
+	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
+	IsReadOnly bool `toml:"-"`
 	// PeerListen and APIListen are the host:port addresses for validators and for clients.
 	PeerListen string `toml:"peer_listen"`
 	APIListen  string `toml:"api_listen"`
@@ -51,7 +55,7 @@ func ReadConfig(path string) (Config, error) {
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.NextKeyFile, &config.DataDirectory} {
+	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.NextKeyFile, &config.DataDirectory, &config.WatermarkDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -61,6 +65,11 @@ func ReadConfig(path string) (Config, error) {
 		config.Agents[index].ResolvePath(filepath.Dir(path))
 	}
 	return config, nil
+}
+
+// GetWatermarkDirectory defaults to a directory beside the key, because no validator starts without that.
+func (c *Config) GetWatermarkDirectory() string {
+	return cmp.Or(c.WatermarkDirectory, filepath.Join(filepath.Dir(c.KeyFile), "watermarks"))
 }
 
 func (c *Config) validate() error {

@@ -29,6 +29,9 @@ import (
 // shutdownTimeout is short because it delays each membership change. Clients retry an abandoned request.
 const shutdownTimeout = 100 * time.Millisecond
 
+// closeTimeout ends a process whose disk hangs. Every acknowledged write is already durable.
+const closeTimeout = 20 * time.Second
+
 // node holds what outlives a session, for one epoch.
 type node struct {
 	config     Config
@@ -106,7 +109,14 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		n.drain(serveCtx)
 	}
 	stopServing()
-	return next, group.Wait()
+	stopped := make(chan error, 1)
+	go func() { stopped <- group.Wait() }()
+	select {
+	case err := <-stopped:
+		return next, err
+	case <-time.After(closeTimeout):
+		return nil, fmt.Errorf("data_directory %s did not close within %s", n.config.DataDirectory, closeTimeout)
+	}
 }
 
 func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monitoring.Monitor, logger *slog.Logger) (*node, error) {

@@ -32,7 +32,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return nil
 		}
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
-		if !hasStarted && !isDiskFailure(err) && !errors.Is(err, replica.ErrLaterEpoch) {
+		if errors.Is(err, replica.ErrRolledBack) || !hasStarted && !isDiskFailure(err) && !errors.Is(err, replica.ErrLaterEpoch) {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
@@ -84,6 +84,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
+		WatermarkBucket: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory()), IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: peerTransport, HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()

@@ -49,6 +49,10 @@ func (a *archiver) start(progress *pb.ArchiveProgress) {
 		a.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
 	}
 	a.service = archive.NewService(config, progress)
+	// A new process remembers no attempt, so a partition of an earlier process needs no delay.
+	if number, isFound := a.config.Store.GetUnsettledPartition(); isFound {
+		a.settlement = &settlement{partitionNumber: number}
+	}
 	a.publishCatalog()
 }
 

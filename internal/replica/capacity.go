@@ -61,6 +61,9 @@ func (in *ingress) checkReadiness() error {
 	if in.isDraining {
 		return errDraining
 	}
+	if err := in.checkWatermark(); err != nil {
+		return err
+	}
 	if in.GetView() == nil || !in.isParticipating() || in.ledgerTimeMs.Load() == 0 {
 		return errCatchingUp
 	}

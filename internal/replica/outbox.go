@@ -137,6 +137,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		Sequence:     sequence,
 		TimestampMs:  o.watcher.getTimestampMs(),
 		ClockBehind:  o.ledger.IsClockBehind(o.config.Scheduler.GetWallClockMs()),
+		RequestsSeal: o.archiver.service.NeedsSeal(),
 		Attempts:     attempts,
 		SignedAction: action,
 		Segment:      segment,

@@ -38,7 +38,11 @@ type Config struct {
 	Store     *storage.Store
 	Recovered *storage.Recovered
 	// Bucket is this validator's own object store.
-	Bucket         archive.Bucket
+	Bucket archive.Bucket
+	// WatermarkBucket, if not nil, is a second location of the watermark, which does not share the fate of Bucket.
+	WatermarkBucket archive.Bucket
+	// IsReadOnly makes the replica sign nothing, and serve the history that it and its peers have, however old.
+	IsReadOnly     bool
 	ArchiveOptions archive.Options
 	Scheduler      runloop.Scheduler
 	Network        runloop.Network
@@ -81,6 +85,7 @@ type Replica struct {
 	history     *historyRepair
 	shardRepair *shardRepair
 	archiver    *archiver
+	watermark   *archive.Watermark
 
 	// tickAt is the time of the earliest scheduled call of tickCore, or 0.
 	tickAt time.Duration
@@ -125,6 +130,7 @@ func Start(config Config) (*Replica, error) {
 		BlockInterval: r.getBlockInterval(), LeaderTimeout: r.getLeaderTimeout(), HasSingleCore: config.HasSingleCore,
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
 	}, r.chain, r.getBase())
+	r.loadWatermark()
 	r.prefetcher.addBlocks(config.Recovered.Blocks)
 	r.core.Restore(config.Recovered.Blocks, config.Recovered.Safety)
 	r.config.Recovered = nil
@@ -211,6 +217,9 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Archive:          r.archiver.service.GetStatus(),
 		Usage:            &pb.ResourceUsage{JudgeCalls: r.voter.judgeCallCount, StoredBytes: r.config.Store.GetStoredBytes()},
 	}
+	if err := r.watermark.GetWriteError(); err != nil && status.Archive.ObjectStoreError == "" {
+		status.Archive.ObjectStoreError = err.Error()
+	}
 	if readinessErr != nil {
 		status.UnreadyCause = readinessErr.Error()
 	}
@@ -255,6 +264,7 @@ func (r *Replica) runMaintenance() {
 	r.history.advance()
 	r.shardRepair.advance()
 	r.archiver.advance()
+	r.stopIfRolledBack()
 	r.tickCore()
 	r.config.Scheduler.RunAfter(maintenanceInterval, r.runMaintenance)
 }

@@ -29,13 +29,16 @@ func (v *View) getLogSize() uint64 {
 // publishView makes the latest certified checkpoint visible, if it changes what readers can get.
 func (r *Replica) publishView() {
 	certificate, current := r.chain.certificate, r.GetView()
-	if certificate == nil || (current == nil && !r.isParticipating()) {
+	if certificate == nil || (current == nil && !r.isParticipating() && !r.config.IsReadOnly) {
 		return
 	}
 	_, hasGap := r.config.Store.GetEntryGap()
 	logSize := certificate.GetHeader().GetCheckpoint().GetLogSize()
 	if current != nil && current.getLogSize() == logSize && current.HasAllEntries == !hasGap {
 		return
+	}
+	if !r.config.IsReadOnly {
+		r.watermark.Raise(certificate.GetHeader().GetCheckpoint().GetHeight())
 	}
 	replaced := make(chan struct{})
 	r.replaceView(&View{Certificate: certificate, Replaced: replaced, HasAllEntries: !hasGap, replaced: replaced})

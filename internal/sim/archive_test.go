@@ -66,7 +66,7 @@ func (n *node) measureDisk() (size int) {
 
 func (n *node) readObjects() map[string]string {
 	objects := map[string]string{}
-	for _, name := range listFiles(n.bucket.files, bucketDirectory) {
+	for _, name := range n.listSegmentObjects() {
 		objects[name] = string(readFile(n.bucket.files, name))
 	}
 	return objects

@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,8 @@ var errBucketDown = errors.New("the object store is down")
 type bucket struct {
 	files  *vfs.MemFS
 	isDown bool
+	// refusesReads leaves writes and listings working.
+	refusesReads bool
 }
 
 // lyingBucket corrupts half of the rows that a Byzantine node serves.
@@ -44,8 +48,8 @@ func (b lyingBucket) GetRange(key string, offset, length uint64) ([]byte, error)
 }
 
 func (n *node) openBucket() archive.Bucket {
-	files := errorfs.Wrap(n.bucket.files, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if n.bucket.isDown {
+	files := errorfs.Wrap(n.bucket.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if n.bucket.isDown || n.bucket.refusesReads && operation.Kind == errorfs.OpOpen {
 			return errBucketDown
 		}
 		return nil
@@ -78,8 +82,13 @@ func (n *node) eraseBucket() {
 	requireNoError(n.bucket.files.RemoveAll(bucketDirectory))
 }
 
+// listSegmentObjects leaves out the watermark, which changes with the log.
+func (n *node) listSegmentObjects() []string {
+	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool { return path.Base(name) == "watermark" })
+}
+
 func (n *node) corruptObject() {
-	if names := listFiles(n.bucket.files, bucketDirectory); len(names) > 0 {
+	if names := n.listSegmentObjects(); len(names) > 0 {
 		name := drawElement(n.simulation, names)
 		n.tracef("%v: corrupt %s", n, name)
 		content := readFile(n.bucket.files, name)

@@ -33,6 +33,8 @@ type committee struct {
 	hasPanels    bool
 	// retention, if not 0, also selects tiny segments and a tiny hot window.
 	retention time.Duration
+	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
+	hasLongSegments bool
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -63,6 +65,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)
+			}
+			if c.hasLongSegments {
+				configuration.Parameters.SnapshotIntervalBlocks, configuration.Parameters.Archive.SegmentBytes = 512, tinyHotBytes/8
 			}
 			for index, validator := range configuration.GetValidators() {
 				if c.lineageCount > 0 {

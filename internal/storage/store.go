@@ -57,22 +57,23 @@ type Store struct {
 	indexIncarnation      uint64
 	removedPartitionCount uint32
 
-	mutex             sync.Mutex // guards the fields below; never held during I/O
-	failure           error
-	height            uint64
-	tree              *compact.Range
-	frontiers         map[uint64][][]byte // by log size, for each size since the latest snapshot
-	blocks            map[signing.Digest]storedBlock
-	safety            []byte // the latest encoded pb.SafetyState; nil if there is none
-	keys              keyBuffer
-	recentRecords     recentRecords
-	keyScratch        indexKey
-	entryGaps         gapSet
-	blockGaps         gapSet
-	unindexedSegments uint32 // the index may lack the shards and rationales of segments below this
-	storedBytes       uint64
-	window            window
-	archived          Position
+	mutex               sync.Mutex // guards the fields below; never held during I/O
+	failure             error
+	height              uint64
+	tree                *compact.Range
+	frontiers           map[uint64][][]byte // by log size, for each size since the latest snapshot
+	blocks              map[signing.Digest]storedBlock
+	safety              []byte // the latest encoded pb.SafetyState; nil if there is none
+	keys                keyBuffer
+	recentRecords       recentRecords
+	keyScratch          indexKey
+	entryGaps           gapSet
+	blockGaps           gapSet
+	unindexedSegments   uint32 // the index may lack the shards and rationales of segments below this
+	storedBytes         uint64
+	window              window
+	archived            Position
+	isEvictionSuspended bool
 }
 
 // runRead runs a blocking operation unless the store is closed, and delays Close until it returns.

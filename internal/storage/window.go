@@ -61,6 +61,13 @@ func (s *Store) SetFloor(floor, archived Position) {
 	s.archived = archived
 }
 
+// SuspendEviction keeps all local data, also below the floor, while isSuspended holds.
+func (s *Store) SuspendEviction(isSuspended bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isEvictionSuspended = isSuspended
+}
+
 // GetFloor returns the history that the store may lack without reporting a gap. It does not block.
 func (s *Store) GetFloor() Position {
 	s.mutex.Lock()
@@ -106,6 +113,8 @@ type WindowUsage struct {
 	UsedBytes, LimitBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
+	// NeedsSeal means that the window is full, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
+	NeedsSeal bool
 	// FirstIndex is the end of the deleted entries.
 	FirstIndex uint64
 }
@@ -118,8 +127,10 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	pinned := slices.IndexFunc(partitions, func(p partition) bool { return !s.isArchived(p) })
 	usage := WindowUsage{
 		UsedBytes: s.storedBytes - partitions[0].FirstByte, LimitBytes: s.hotBytes,
-		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold),
+		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(partitions[0], partitionsPerWindow),
 	}
+	end := partitions[pinned].End
+	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.Floor.Height)
 	if end := s.window.Evicted.End; end != nil {
 		usage.FirstIndex = end.Index
 	}
@@ -150,7 +161,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 		isSafe := w.Floor.contains(*oldest.End) && snapshot.contains(*oldest.End) &&
 			w.Partitions[1].FirstSegment <= captured.ScanStart.getSegment()
 		isDue := s.exceedsWindow(oldest, partitionsPerWindow) || s.isArchived(oldest) && s.exceedsWindow(oldest, evictionThreshold)
-		if !isSafe || !isDue {
+		if s.isEvictionSuspended || !isSafe || !isDue {
 			break
 		}
 		w.Evicted, w.Partitions = oldest, w.Partitions[1:]

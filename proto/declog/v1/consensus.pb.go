@@ -786,9 +786,11 @@ func (x *RecoveryRequest) GetNonce() []byte {
 }
 
 type CertificateUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificates  *CertificateSet        `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Certificates *CertificateSet        `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Nonce        []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender has completed its own start-up recovery.
+	IsRecovered   bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *CertificateUpdate) GetNonce() []byte {
 		return x.Nonce
 	}
 	return nil
+}
+
+func (x *CertificateUpdate) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
 }
 
 // BlockRequest asks for certified blocks in ascending order of height.
@@ -1068,10 +1077,11 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12?\n" +
 	"\x0ecertified_view\x18\x02 \x01(\v2\x18.declog.v1.ConsensusViewR\rcertifiedView\"'\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"h\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\x8b\x01\n" +
 	"\x11CertificateUpdate\x12=\n" +
 	"\fcertificates\x18\x01 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"N\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12!\n" +
+	"\fis_recovered\x18\x03 \x01(\bR\visRecovered\"N\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +

@@ -186,7 +186,9 @@ type Ballot struct {
 	// Bitmap of the awaited validators to which the connection was lost, and from which nothing has arrived since.
 	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
 	// The validator's wall clock is more than 10 s behind its ledger time.
-	ClockBehind   bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	ClockBehind bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
+	RequestsSeal  bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Ballot) GetDisconnectedValidators() []byte {
 func (x *Ballot) GetClockBehind() bool {
 	if x != nil {
 		return x.ClockBehind
+	}
+	return false
+}
+
+func (x *Ballot) GetRequestsSeal() bool {
+	if x != nil {
+		return x.RequestsSeal
 	}
 	return false
 }
@@ -468,7 +477,9 @@ type Checkpoint struct {
 	SnapshotHeight uint64 `protobuf:"varint,4,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	SnapshotDigest []byte `protobuf:"bytes,5,opt,name=snapshot_digest,json=snapshotDigest,proto3" json:"snapshot_digest,omitempty"`
 	// Set if the block at height is the last of its epoch.
-	EpochEnd      *EpochEnd `protobuf:"bytes,6,opt,name=epoch_end,json=epochEnd,proto3" json:"epoch_end,omitempty"`
+	EpochEnd *EpochEnd `protobuf:"bytes,6,opt,name=epoch_end,json=epochEnd,proto3" json:"epoch_end,omitempty"`
+	// The archive's open segment ends with the next block, if that block carries this checkpoint.
+	EndsSegment   bool `protobuf:"varint,7,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +554,13 @@ func (x *Checkpoint) GetEpochEnd() *EpochEnd {
 		return x.EpochEnd
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetEndsSegment() bool {
+	if x != nil {
+		return x.EndsSegment
+	}
+	return false
 }
 
 type EpochEnd struct {
@@ -1578,7 +1596,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x98\x03\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbd\x03\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1593,7 +1611,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\asegment\x18\t \x01(\fR\asegment\x127\n" +
 	"\x17disconnected_validators\x18\n" +
 	" \x01(\fR\x16disconnectedValidators\x12!\n" +
-	"\fclock_behind\x18\v \x01(\bR\vclockBehind\"\xa9\x01\n" +
+	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12#\n" +
+	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
@@ -1604,7 +1623,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\aPayload\x121\n" +
-	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\xde\x01\n" +
+	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\x81\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x19\n" +
@@ -1612,7 +1631,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\blog_root\x18\x03 \x01(\fR\alogRoot\x12'\n" +
 	"\x0fsnapshot_height\x18\x04 \x01(\x04R\x0esnapshotHeight\x12'\n" +
 	"\x0fsnapshot_digest\x18\x05 \x01(\fR\x0esnapshotDigest\x120\n" +
-	"\tepoch_end\x18\x06 \x01(\v2\x13.declog.v1.EpochEndR\bepochEnd\"R\n" +
+	"\tepoch_end\x18\x06 \x01(\v2\x13.declog.v1.EpochEndR\bepochEnd\x12!\n" +
+	"\fends_segment\x18\a \x01(\bR\vendsSegment\"R\n" +
 	"\bEpochEnd\x12\x19\n" +
 	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\fR\x10membershipDigest\"\xfa\x01\n" +

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestUnreadableObjectStoresAreReportedAndStopEviction(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		stopLoad, n := s.startSteadyLoad(archiveLoadInterval), s.nodes[0]
+		s.runFor(12 * time.Second)
+		if status := n.getArchiveStatus(); status.GetSealedSegments() == 0 || status.GetFirstHotIndex() > 0 {
+			s.failf("the status is {%v}, expected sealed segments that are also on the disk", status)
+		}
+		allowReads := applyFault(s.nodes, func(n *node) { n.bucket.refusesReads = true }, func(n *node) { n.bucket.refusesReads = false })
+		s.runFor(80 * time.Second)
+		stopLoad()
+		status := n.getArchiveStatus()
+		if !status.GetHotWindowFull() || status.GetFirstHotIndex() > 0 || status.GetLeastRedundancy() >= 0 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
+			s.failf("the status is {%v}, expected a full window, no eviction, no redundancy and the error", status)
+		}
+		allowReads()
+		n.runUntilRedundancy(2)
+		s.runUntilEvicted(s.nodes)
+		if status := n.getArchiveStatus(); status.GetObjectStoreError() != "" {
+			s.failf("the status is {%v}, expected no error", status)
+		}
+	})
+}
+
+// The segments and snapshots of this cluster are too long for an idle log to end them in time.
+func TestFullWindowEndsTheOpenSegment(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
+		stopLoad, n := s.startSteadyLoad(10*time.Millisecond), s.nodes[0]
+		s.runUntil(time.Minute, pollInterval, func() error {
+			if !n.getArchiveStatus().GetHotWindowFull() {
+				return errors.New("the hot window is not full")
+			}
+			return nil
+		})
+		stopLoad()
+		s.runUntil(30*time.Second, pollInterval, func() error { return n.process.replica.CheckCapacity() })
+	})
+}
