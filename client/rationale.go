@@ -27,25 +27,20 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 	if err != nil {
 		return nil, err
 	}
-	isOwnAttempt := map[string]bool{}
+	isOwnAttempt := map[signing.Digest]bool{}
 	for _, attempt := range decision.Certificate.GetAttempts() {
-		id := signing.HashAttempt(attempt)
-		isOwnAttempt[string(id[:])] = true
+		isOwnAttempt[signing.HashAttempt(attempt)] = true
 	}
 	var references []RationaleReference
-	for _, proof := range decision.Certificate.GetBallots() {
-		body, err := ballot.Decode(proof.GetBallot())
+	for _, encoded := range decision.Certificate.GetBallots() {
+		proof, err := ballot.DecodeProof(encoded)
 		if err != nil {
 			return nil, err
 		}
-		statements, err := ballot.DecodeStatements(body)
-		if err != nil {
-			return nil, err
-		}
-		for index, statement := range statements { // A verified proof has one attempt ID per statement.
+		for _, statement := range slices.Concat(proof.Groups...) {
 			digest, err := signing.DecodeDigest(statement.Vote.GetRationaleDigest())
-			reference := RationaleReference{Index: decision.Index, Validator: int(body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
-			if err == nil && isOwnAttempt[string(proof.GetAttemptIds()[index])] && !slices.Contains(references, reference) {
+			reference := RationaleReference{Index: decision.Index, Validator: int(proof.Body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
+			if err == nil && isOwnAttempt[statement.AttemptID] && !slices.Contains(references, reference) {
 				references = append(references, reference)
 			}
 		}

@@ -3,7 +3,6 @@ package verify
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -109,82 +108,101 @@ func listStatementTexts(statement *ballot.Statement, attempt *pb.Attempt, entry 
 	return texts
 }
 
-// backingBallot is a decoded ballot with the assertions of the entry that it backs.
+// backingBallot is a ballot with only the groups that back assertions of the entry.
 type backingBallot struct {
-	proof *pb.BallotProof
-	body  *pb.Ballot
+	*ballot.Proof
 	// attemptIDs maps each backed assertion to the attempt on which the ballot makes it.
 	attemptIDs map[assertion]signing.Digest
 }
 
 // backing relates the assertions of one entry to ballots. It verifies no signature.
 type backing struct {
-	entry    *pb.Entry
-	attempts map[signing.Digest]*pb.Attempt
+	entry      *pb.Entry
+	assertions []assertion
+	attempts   map[signing.Digest]*pb.Attempt
 	// ballotCounts has each assertion of the entry, with the number of ballots that back it.
 	ballotCounts map[assertion]int
-	ballots      []*backingBallot
+	// missingCounts holds, by validator, the number of assertions without a ballot.
+	missingCounts map[int]int
+	ballots       []*backingBallot
+}
+
+func newBacking(decision *Decision) *backing {
+	b := &backing{
+		entry: decision.Entry, assertions: listEntryAssertions(decision),
+		attempts: map[signing.Digest]*pb.Attempt{}, ballotCounts: map[assertion]int{}, missingCounts: map[int]int{},
+	}
+	for _, required := range b.assertions {
+		b.ballotCounts[required] = 0
+		b.missingCounts[required.validator]++
+	}
+	return b
 }
 
 // matchBallots returns an error unless the certificate's ballots back every assertion of its entry.
 func matchBallots(certificate *pb.Certificate, decision *Decision) (*backing, error) {
-	b := &backing{entry: decision.Entry, attempts: map[signing.Digest]*pb.Attempt{}, ballotCounts: map[assertion]int{}}
+	b := newBacking(decision)
 	for _, attempt := range certificate.GetAttempts() {
 		b.attempts[signing.HashAttempt(attempt)] = attempt
 	}
-	assertions := listEntryAssertions(decision)
-	for _, required := range assertions {
-		b.ballotCounts[required] = 0
-	}
-	for index, proof := range certificate.GetBallots() {
-		if err := b.addBallot(proof); err != nil {
+	for index, encoded := range certificate.GetBallots() {
+		proof, err := ballot.DecodeProof(encoded)
+		if err != nil {
 			return nil, fmt.Errorf("ballot %d: %w", index, err)
 		}
+		b.addBallot(proof)
 	}
-	for _, required := range assertions {
-		if b.ballotCounts[required] == 0 {
-			return nil, fmt.Errorf("no ballot of validator %d backs its %s", required.validator, required.text)
-		}
-	}
-	return b, nil
+	return b, b.checkComplete()
 }
 
-func (b *backing) addBallot(proof *pb.BallotProof) error {
-	body, err := ballot.Decode(proof.GetBallot())
-	if err != nil {
-		return err
-	}
-	statements, err := ballot.DecodeStatements(body)
-	if err != nil {
-		return err
-	}
-	if len(proof.GetAttemptIds()) != len(statements) {
-		return fmt.Errorf("%d attempt IDs accompany %d statements", len(proof.GetAttemptIds()), len(statements))
-	}
-	added := &backingBallot{proof: proof, body: body, attemptIDs: map[assertion]signing.Digest{}}
-	ids := make([]signing.Digest, len(statements))
-	for index := range statements {
-		if ids[index], err = signing.DecodeDigest(proof.GetAttemptIds()[index]); err != nil {
-			return fmt.Errorf("attempt ID %d: %w", index, err)
+func (b *backing) checkComplete() error {
+	for _, required := range b.assertions {
+		if b.ballotCounts[required] == 0 {
+			return fmt.Errorf("no ballot of validator %d backs its %s", required.validator, required.text)
 		}
-		attempt := b.attempts[ids[index]]
-		if attempt == nil {
-			continue // The statement concerns another proposal.
+	}
+	return nil
+}
+
+// listAssertions returns the assertions of the entry that a validator's statement makes.
+func (b *backing) listAssertions(validator int, statement *ballot.Statement) []assertion {
+	attempt := b.attempts[statement.AttemptID]
+	if attempt == nil {
+		return nil // The statement concerns another proposal.
+	}
+	var assertions []assertion
+	for _, text := range listStatementTexts(statement, attempt, b.entry) {
+		if _, isRequired := b.ballotCounts[assertion{validator, text}]; isRequired {
+			assertions = append(assertions, assertion{validator, text})
 		}
-		for _, text := range listStatementTexts(&statements[index], attempt, b.entry) {
-			made := assertion{int(body.GetValidator()), text}
-			_, isRequired := b.ballotCounts[made]
-			if _, isRepeated := added.attemptIDs[made]; isRequired && !isRepeated {
-				added.attemptIDs[made] = ids[index]
-				b.ballotCounts[made]++
+	}
+	return assertions
+}
+
+// addBallot omits from proof each group that adds no assertion to the earlier ones, and ignores a ballot that backs none.
+func (b *backing) addBallot(proof *ballot.Proof) {
+	added := &backingBallot{Proof: proof, attemptIDs: map[assertion]signing.Digest{}}
+	for groupIndex, statements := range proof.Groups {
+		previousCount := len(added.attemptIDs)
+		for index := range statements {
+			for _, made := range b.listAssertions(int(proof.Body.GetValidator()), &statements[index]) {
+				if _, isRepeated := added.attemptIDs[made]; !isRepeated {
+					added.attemptIDs[made] = statements[index].AttemptID
+				}
 			}
 		}
+		if len(added.attemptIDs) == previousCount {
+			proof.Groups[groupIndex] = nil
+		}
 	}
-	if digest := ballot.HashAttemptIDs(ids); !bytes.Equal(digest[:], body.GetAttemptIdsDigest()) {
-		return errors.New("attempt IDs do not match the signed attempt_ids_digest")
+	for made := range added.attemptIDs {
+		if b.ballotCounts[made]++; b.ballotCounts[made] == 1 {
+			b.missingCounts[made.validator]--
+		}
 	}
-	b.ballots = append(b.ballots, added)
-	return nil
+	if len(added.attemptIDs) > 0 {
+		b.ballots = append(b.ballots, added)
+	}
 }
 
 // selectMinimal returns, in canonical order, ballots that back every assertion and of which none is redundant,
@@ -203,14 +221,14 @@ func (b *backing) selectMinimal() ([]*pb.BallotProof, []*pb.Attempt) {
 	}
 	slices.SortFunc(selected, func(x, y *backingBallot) int {
 		return cmp.Or(
-			cmp.Compare(x.body.GetValidator(), y.body.GetValidator()),
-			cmp.Compare(x.body.GetSequence(), y.body.GetSequence()),
-			bytes.Compare(x.proof.GetBallot().GetBody(), y.proof.GetBallot().GetBody()))
+			cmp.Compare(x.Body.GetValidator(), y.Body.GetValidator()),
+			cmp.Compare(x.Body.GetSequence(), y.Body.GetSequence()),
+			bytes.Compare(x.Signed.GetBody(), y.Signed.GetBody()))
 	})
 	var proofs []*pb.BallotProof
 	var ids []signing.Digest
 	for _, kept := range selected {
-		proofs, ids = append(proofs, kept.proof), slices.AppendSeq(ids, maps.Values(kept.attemptIDs))
+		proofs, ids = append(proofs, kept.Encode()), slices.AppendSeq(ids, maps.Values(kept.attemptIDs))
 	}
 	slices.SortFunc(ids, func(x, y signing.Digest) int { return bytes.Compare(x[:], y[:]) })
 	var attempts []*pb.Attempt

@@ -144,10 +144,10 @@ func (b *builder) certifyEntry(entry *pb.Entry) *pb.Certificate {
 	tree.AppendData(signing.Marshal(entry), []byte("later"))
 	proof, err := tree.InclusionProof(testIndex, tree.Size())
 	require.NoError(b.t, err)
-	digest := signing.Hash("unrelated")
+	digest, checkpointHeight := signing.Hash("unrelated"), max(entry.GetDecision().GetFirstHeight()+2, 5)
 	header := &pb.BlockHeader{
-		Version: signing.FormatVersion, Epoch: b.Log.GetEpoch(), Term: 1, Round: 7, Height: 7, ParentId: digest[:], PayloadDigest: digest[:],
-		Checkpoint: &pb.Checkpoint{Height: 5, LogSize: tree.Size(), LogRoot: tree.Hash(), SnapshotDigest: digest[:]},
+		Version: signing.FormatVersion, Epoch: b.Log.GetEpoch(), Term: 1, Round: 7, Height: checkpointHeight + 2, ParentId: digest[:], PayloadDigest: digest[:],
+		Checkpoint: &pb.Checkpoint{Height: checkpointHeight, LogSize: tree.Size(), LogRoot: tree.Hash(), SnapshotDigest: digest[:]},
 	}
 	certificate := &pb.Certificate{
 		Version: signing.FormatVersion, LogId: b.Log.ID[:], Entry: entry, InclusionProof: proof,

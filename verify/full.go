@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
@@ -42,8 +44,9 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	}
 	// Content that proves nothing could be altered or removed unnoticed, so none is allowed.
 	ballots, attempts := backing.selectMinimal()
-	if !slices.Equal(ballots, certificate.GetBallots()) || !slices.Equal(attempts, certificate.GetAttempts()) {
-		return fmt.Errorf("%d ballots and %d attempts are present, expected the %d and %d that back the entry, in canonical order",
+	isSameProof := func(x, y *pb.BallotProof) bool { return proto.Equal(x, y) }
+	if !slices.EqualFunc(ballots, certificate.GetBallots(), isSameProof) || !slices.Equal(attempts, certificate.GetAttempts()) {
+		return fmt.Errorf("%d ballots and %d attempts are present, expected the %d and %d that back the entry, in canonical order and without needless attempt IDs",
 			len(certificate.GetBallots()), len(certificate.GetAttempts()), len(ballots), len(attempts))
 	}
 	if err := verifyBallotSignatures(decision.Configuration.Committee, backing.ballots); err != nil {
@@ -51,10 +54,15 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	}
 	expiries := []int64{decision.Entry.GetDecision().GetSignedProposal().GetExpiresAtMs()}
 	for index, attempt := range attempts {
-		if err := decision.verifyClientSignature(attempt.GetSignedProposal()); err != nil {
+		signed := attempt.GetSignedProposal()
+		if err := decision.CheckProposal(signed.GetProposal()); err != nil {
 			return fmt.Errorf("attempt %d: %w", index, err)
 		}
-		expiries = append(expiries, attempt.GetSignedProposal().GetExpiresAtMs())
+		// An attempt shows which proposal a statement concerns, and the entry has the client's signature of that.
+		// Only the expiry rests on the attempt's own signature.
+		if decision.verifyClientSignature(signed) == nil {
+			expiries = append(expiries, signed.GetExpiresAtMs())
+		}
 	}
 	slices.Sort(expiries)
 	return v.verifyCitations(decision, opened, slices.Compact(expiries))
@@ -64,12 +72,12 @@ func verifyBallotSignatures(committee *signing.Committee, ballots []*backingBall
 	claims := make([]signing.Claim, len(ballots))
 	for index, backing := range ballots {
 		var err error
-		if claims[index], err = ballot.BuildClaim(committee, backing.proof.GetBallot(), backing.body); err != nil {
+		if claims[index], err = ballot.BuildClaim(committee, backing.Signed, backing.Body); err != nil {
 			return fmt.Errorf("ballot %d: %w", index, err)
 		}
 	}
 	if index := slices.Index(committee.Verifier.Verify(claims...), false); index >= 0 {
-		return fmt.Errorf("ballot %d has an invalid signature of validator %d", index, ballots[index].body.GetValidator())
+		return fmt.Errorf("ballot %d has an invalid signature of validator %d", index, ballots[index].Body.GetValidator())
 	}
 	return nil
 }

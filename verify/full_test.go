@@ -40,7 +40,6 @@ func TestBallotMustConcernTheDecidedAttempt(t *testing.T) {
 	for expectedText, edit := range map[string]func(*pb.Attempt){
 		"backs its storage acknowledgement": func(a *pb.Attempt) { a.Encoding.PackedSize++ },
 		"backs its VERDICT_ENDORSE":         func(a *pb.Attempt) { a.PolicyDigest = nil },
-		"signature of client":               func(a *pb.Attempt) { a.SignedProposal.ExpiresAtMs++ },
 		"another proposal": func(a *pb.Attempt) {
 			a.SignedProposal.Proposal.IdempotencyKey = "other"
 			a.SignedProposal = b.SignProposal(a.SignedProposal.Proposal, testTimeMs)
@@ -55,6 +54,22 @@ func TestBallotMustConcernTheDecidedAttempt(t *testing.T) {
 		}
 		require.ErrorContains(t, err, expectedText)
 	}
+}
+
+func TestForgedAttemptDoesNotMakeEvidenceFresh(t *testing.T) {
+	b := newBuilder(t, standard, workload.Valid)
+	buildWithAttempt := func(attempt *pb.Attempt) *pb.Certificate {
+		certificate := b.buildFull()
+		certificate.Attempts, certificate.Ballots[9] = append(certificate.Attempts, attempt), b.signBallot(9, 2, attempt, b.statements[9])
+		require.NoError(t, New(b.Log).PruneCertificate(certificate))
+		return certificate
+	}
+	const yearMs = 365 * 24 * 3_600_000
+	fresh := proto.CloneOf(b.attempt)
+	b.attempt.SignedProposal = b.SignProposal(fresh.SignedProposal.Proposal, testTimeMs+yearMs)
+	b.requireValid(buildWithAttempt(fresh))
+	fresh.SignedProposal.ExpiresAtMs++
+	b.requireInvalid(buildWithAttempt(fresh), "fails the check")
 }
 
 func TestBallotSignatureIsBoundToValidatorAndEpoch(t *testing.T) {

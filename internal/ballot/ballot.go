@@ -18,15 +18,10 @@ const MaxBytes = 256 << 10
 // The caller sets the ballot's validator, sequence, timestamp and attempts.
 func Sign(scope signing.Scope, signer signing.Signer, ballot *pb.Ballot, statements []Statement) *pb.SignedBallot {
 	slices.SortStableFunc(statements, func(a, b Statement) int { return a.Position.Compare(b.Position) })
-	attemptIDs := make([]signing.Digest, len(statements))
-	for index := range statements {
-		attemptIDs[index] = statements[index].AttemptID
-	}
 	ballot.Version = signing.FormatVersion
 	ballot.Statements, ballot.AttemptIdsDigest = nil, nil
 	if len(statements) > 0 {
-		digest := HashAttemptIDs(attemptIDs)
-		ballot.Statements, ballot.AttemptIdsDigest = encodeStatements(statements), digest[:]
+		ballot.Statements, ballot.AttemptIdsDigest = encodeStatements(statements), encodeGroups(statements)
 	}
 	body := signing.Marshal(ballot)
 	return &pb.SignedBallot{Body: body, Signature: signer.Sign(BuildMessage(scope, body))}
@@ -37,7 +32,7 @@ func BuildMessage(scope signing.Scope, body []byte) signing.Digest {
 	return scope.BuildMessage("ballot", body)
 }
 
-// HashAttemptIDs returns the attempt_ids_digest of a ballot whose statements refer to ids, one ID per statement.
+// HashAttemptIDs returns the digest of a Group whose statements refer to ids, one ID per statement.
 func HashAttemptIDs(ids []signing.Digest) signing.Digest {
 	concatenated := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(signing.Digest{}))
 	return signing.Hash("attempt-ids", concatenated)

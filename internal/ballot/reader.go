@@ -58,6 +58,7 @@ type Reader struct {
 	locations []tableLocation
 	records   []Record
 	citations []Citation
+	groups    []Group
 }
 
 // Read decodes the value of Ballot.statements. Any malformed part fails the whole list.
@@ -65,7 +66,7 @@ func (r *Reader) Read(encoded []byte) ([]Record, error) {
 	if len(encoded) > MaxBytes {
 		return nil, fmt.Errorf("statements have %d bytes, limit is %d", len(encoded), MaxBytes)
 	}
-	*r = Reader{encoded: encoded, locations: r.locations[:0], records: r.records[:0], citations: r.citations[:0]}
+	*r = Reader{encoded: encoded, locations: r.locations[:0], records: r.records[:0], citations: r.citations[:0], groups: r.groups}
 	if len(encoded) > 0 {
 		r.readLocations()
 	}
@@ -138,7 +139,7 @@ func (r *Reader) readRecord(record *Record) {
 		record.MissingObligation = r.readUint32()
 	}
 	if flags&flagRationale != 0 {
-		record.rationale = r.readSpan(uint32(len(signing.Digest{})))
+		record.rationale = r.readSpan(uint32(digestBytes))
 	}
 	if flags&flagConfirmations != 0 {
 		record.confirmations = r.readConfirmations()
@@ -250,11 +251,17 @@ func DecodeStatements(ballot *pb.Ballot) ([]Statement, error) {
 	if err != nil {
 		return nil, err
 	}
+	return reader.BuildStatements(records, make([]signing.Digest, len(records))), nil
+}
+
+// BuildStatements returns copies of records that outlive the next Read. attemptIDs has one element per record.
+func (r *Reader) BuildStatements(records []Record, attemptIDs []signing.Digest) []Statement {
 	statements := make([]Statement, len(records))
 	for index := range records {
-		statements[index] = reader.buildStatement(&records[index])
+		statements[index] = r.buildStatement(&records[index])
+		statements[index].AttemptID = attemptIDs[index]
 	}
-	return statements, nil
+	return statements
 }
 
 func (r *Reader) buildStatement(record *Record) Statement {

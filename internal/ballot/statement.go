@@ -48,6 +48,8 @@ type Confirmation struct {
 type Statement struct {
 	Position  Position
 	AttemptID signing.Digest
+	// GroupKey is not encoded. Adjacent statements with an equal key form one Group.
+	GroupKey signing.Digest
 	// Stored acknowledges that the validator's shard is durable.
 	Stored bool
 	// Checked confirms the shard root, the manifest digest, the domain and the signatures of the client and the attestors.
@@ -62,7 +64,7 @@ type Statement struct {
 func (s *Statement) GetMaxSize() int {
 	// Verdict, obligation, item, location index and location length.
 	const maxCitationBytes = 1 + 4*binary.MaxVarintLen32
-	size := maxHeaderBytes
+	size := maxHeaderBytes + maxGroupBytes
 	if s.Vote != nil {
 		size += 2*binary.MaxVarintLen32 + len(s.Vote.GetRationaleDigest())
 	}

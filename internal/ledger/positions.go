@@ -46,6 +46,9 @@ type blockPositions struct {
 	pending []*Attempt
 }
 
+// ResolvesBlock reports whether all positions at height resolve. Otherwise only those of pending attempts do.
+func (l *Ledger) ResolvesBlock(height uint64) bool { return l.positions.blocks[height] != nil }
+
 func newPositionTable() positionTable {
 	return positionTable{blocks: map[uint64]*blockPositions{}, pinned: map[ballot.Position]*Attempt{}}
 }

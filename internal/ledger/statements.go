@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -10,20 +8,25 @@ import (
 // maxCachedProposals is about the number of pending proposals whose state fits in the cache of one core.
 const maxCachedProposals = 512
 
-// applyStatements applies all statements of a validly signed ballot, or none if they are malformed or if their
-// positions do not name the attempts that the validator signed over.
+// applyStatements applies each group of a validly signed ballot whose positions name the attempts that the validator signed over.
 func (l *Ledger) applyStatements(source *pb.Ballot) {
-	records, err := l.reader.Read(source.GetStatements())
-	if err != nil || len(records) == 0 || !l.resolvePositions(records) {
+	records, groups, err := l.reader.ReadGroups(source)
+	if err != nil {
 		return
 	}
-	if digest := ballot.HashAttemptIDs(l.attemptIDs); !bytes.Equal(digest[:], source.GetAttemptIdsDigest()) {
-		return
+	for _, group := range groups {
+		members := records[group.Start:group.End]
+		if len(members) <= ballot.MaxGroupStatements && l.resolvePositions(members) && group.MatchesIDs(l.attemptIDs) {
+			l.applyGroup(int(source.GetValidator()), members)
+		}
 	}
+}
+
+// applyGroup applies the records to l.targets.
+func (l *Ledger) applyGroup(validator int, records []ballot.Record) {
 	if len(l.pending) > maxCachedProposals {
 		l.preloadVotes(records)
 	}
-	validator := int(source.GetValidator())
 	for index, attempt := range l.targets {
 		if attempt != nil {
 			l.applyStatement(validator, &records[index], attempt)

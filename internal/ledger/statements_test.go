@@ -30,8 +30,9 @@ func TestBallotWithInvalidSignatureOnlyOccupiesOffsets(t *testing.T) {
 	h.requireDecision(h.executeBlock(20), committed, 0)
 }
 
-func TestStatementsApplyOnlyIfAllPositionsMatch(t *testing.T) {
+func TestGroupAppliesOnlyIfAllItsPositionsMatch(t *testing.T) {
 	h := newHarness(t)
+	others := []signing.Digest{h.startVoting("a", "a"), h.startVoting("b", "b"), h.startVoting("c", "c"), h.startVoting("d", "d")}
 	id := h.startVoting("key", "network")
 	height := h.positions[id].Height
 	for name, position := range map[string]ballot.Position{
@@ -41,9 +42,13 @@ func TestStatementsApplyOnlyIfAllPositionsMatch(t *testing.T) {
 		"future block":                 {Height: height + 1_000},
 	} {
 		t.Log(name)
+		other := others[0]
+		others = others[1:]
 		h.queueVote(everyone, id, newEndorsement(""))
 		h.queueStatement(everyone, signing.Digest{1}, ballot.Statement{Position: position, Stored: true})
+		h.queueStatement(newSpan(0, 1), other, ballot.Statement{GroupKey: signing.Digest{1}, Vote: newEndorsement("")})
 		h.admitProposal(name, name)
+		requireEqual(t, "verdict in the other group", h.requirePending(other).GetVerdict(0), pb.Verdict_VERDICT_ENDORSE)
 		requireEqual(t, "verdict", h.requirePending(id).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
 		requireEqual(t, "sequence", h.ledger.GetSequence(0), h.height)
 	}

@@ -117,7 +117,7 @@ func (c *chain) decodeAhead(id signing.Digest, block *pb.Block) {
 		log := c.GetGovernance().Log
 		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
 		for offset, attempt := range batch.Attempts {
-			c.voter.handleProposed(attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
+			c.voter.handleProposed(id, attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
 		}
 	}
 }
@@ -175,7 +175,7 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
 	c.governor.handleExecuted(result)
-	c.voter.handleExecuted(result)
+	c.voter.handleExecuted(id, result)
 	c.ingress.handleExecuted(result)
 	if c.config.ObserveEntries != nil && c.GetView() != nil {
 		c.config.ObserveEntries(result.Entries)

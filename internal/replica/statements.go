@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // findPosition returns the position by which a statement can refer to the attempt.
@@ -11,6 +12,26 @@ func (v *voter) findPosition(t *task) (ballot.Position, bool) {
 		return t.admitted.Position, true
 	}
 	return t.proposedAt, t.proposedAt.Height > v.getFinalizedHeight()
+}
+
+// getGroupKey separates the statements whose positions may not resolve from all others.
+func (v *voter) getGroupKey(t *task) signing.Digest {
+	switch {
+	case t.admitted == nil: // The block may be orphaned.
+		return t.proposedIn
+	case !v.ledger.ResolvesBlock(t.admitted.Position.Height): // The attempt may close before the ballot is ordered.
+		return t.id
+	default:
+		return signing.Digest{}
+	}
+}
+
+// setProposingBlock records the block that gives a position to an attempt that was not yet admitted.
+// What was sent for its position in another block is sent again, because that block may be orphaned.
+func (t *task) setProposingBlock(blockID signing.Digest) {
+	if t.admitted == nil && t.proposedIn != blockID {
+		t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0
+	}
 }
 
 // markUnsent queues the task for the next ballot. A task without a position is queued when it gets one.
@@ -36,7 +57,7 @@ func (v *voter) takeStatements(sequence uint64, maxBytes int) []ballot.Statement
 		}
 		isShardDurable := t.shardSyncNumber != 0 && t.shardSyncNumber <= v.syncer.completedCount
 		statement := ballot.Statement{
-			Position: position, AttemptID: t.id, Confirmations: t.confirmations,
+			Position: position, AttemptID: t.id, GroupKey: v.getGroupKey(t), Confirmations: t.confirmations,
 			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked,
 		}
 		if t.vote != t.sent.Vote {

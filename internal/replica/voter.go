@@ -49,8 +49,9 @@ type task struct {
 	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
-	// proposedAt is the attempt's position in an unfinalized block, if its height is above the finalized height.
+	// proposedAt is the attempt's position in the block proposedIn, if its height is above the finalized height.
 	proposedAt ballot.Position
+	proposedIn signing.Digest
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
@@ -162,23 +163,24 @@ func (v *voter) completeCheck(t *task) {
 
 func (v *voter) HandleExpiry(attemptID signing.Digest) { v.removeTask(attemptID) }
 
-func (v *voter) handleProposed(attemptID signing.Digest, position ballot.Position) {
+func (v *voter) handleProposed(blockID, attemptID signing.Digest, position ballot.Position) {
 	t := v.ensureTask(attemptID)
+	t.setProposingBlock(blockID)
 	t.proposedAt = position
 	v.markUnsent(t)
 }
 
-// forgetProposedPositions is called when unfinalized blocks may be orphaned:
-// one wrong position would void all statements of a ballot.
+// forgetProposedPositions is called when unfinalized blocks may be orphaned.
 func (v *voter) forgetProposedPositions() {
 	for _, t := range v.orderedTasks {
 		t.proposedAt = ballot.Position{}
 	}
 }
 
-func (v *voter) handleExecuted(result *ledger.Result) {
+func (v *voter) handleExecuted(blockID signing.Digest, result *ledger.Result) {
 	for _, id := range result.Admitted {
 		if attempt := v.ledger.FindAttempt(id); attempt != nil {
+			v.ensureTask(id).setProposingBlock(blockID)
 			v.adoptAttempt(attempt)
 		}
 	}

@@ -1,0 +1,154 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// firstLookbackBlocks bounds the blocks below the proposal's first height that the first pass reads. It grows only
+	// while an assertion has no ballot, so a faulty validator cannot cause reads far beyond what the ledger resolved.
+	firstLookbackBlocks = 2048
+	lookbackFactor      = 4
+)
+
+// AttachBallots sets the ballots and attempts of a full certificate from the finalized blocks that getBlock returns.
+func (v *Verifier) AttachBallots(certificate *pb.Certificate, getBlock func(height uint64) (*pb.Block, error)) error {
+	decision, err := v.verifyCertifiedEntry(certificate)
+	if err != nil {
+		return err
+	}
+	c := &ballotCollector{backing: newBacking(decision), decision: decision, getBlock: getBlock, attemptIDs: map[uint64][]signing.Digest{}}
+	firstHeight := decision.Entry.GetDecision().GetFirstHeight()
+	for lookback := uint64(firstLookbackBlocks); ; lookback *= lookbackFactor {
+		c.minHeight = max(firstHeight, lookback+1) - lookback
+		for height := firstHeight; height <= decision.Entry.GetHeight(); height++ {
+			if err := c.collectBlock(height); err != nil {
+				return err
+			}
+		}
+		err := c.checkComplete()
+		if err == nil {
+			certificate.Ballots, certificate.Attempts = c.selectMinimal()
+			return nil
+		}
+		if c.searchesAliases && (c.readErr != nil || c.minHeight == 1) {
+			return cmp.Or(c.readErr, err)
+		}
+		c.searchesAliases = true
+	}
+}
+
+// ballotCollector finds, for each assertion of an entry, the first ballot that backs it.
+type ballotCollector struct {
+	*backing
+	decision *Decision
+	getBlock func(height uint64) (*pb.Block, error)
+	// attemptIDs holds, for each block read so far, the IDs of its attempts by offset.
+	attemptIDs map[uint64][]signing.Digest
+	// minHeight is the lowest block whose positions are resolved.
+	minHeight uint64
+	// searchesAliases includes statements that name an attempt by an ignored copy below the proposal's first height.
+	searchesAliases bool
+	// readErr concerns a block below the proposal's first height, which may be needless.
+	readErr error
+	reader  ballot.Reader
+}
+
+// readBallots returns the well-formed ballots of a block, and records the IDs of their attempts.
+func (c *ballotCollector) readBallots(height uint64) ([]*ballot.Proof, error) {
+	c.attemptIDs[height] = nil
+	block, err := c.getBlock(height)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d: %w", height, err)
+	}
+	signedBallots, _ := ballot.DecodePayload(block.GetPayload()) // A malformed payload has no ballots.
+	var proofs []*ballot.Proof
+	for _, signed := range signedBallots {
+		body, attempts, err := ballot.DecodeWithBytes(signed, nil)
+		if err != nil {
+			continue
+		}
+		proofs = append(proofs, &ballot.Proof{Signed: signed, Body: body})
+		for _, encoded := range attempts {
+			c.attemptIDs[height] = append(c.attemptIDs[height], signing.HashEncodedAttempt(encoded.Attempt))
+		}
+	}
+	return proofs, nil
+}
+
+func (c *ballotCollector) collectBlock(height uint64) error {
+	proofs, err := c.readBallots(height)
+	for _, proof := range proofs {
+		if c.missingCounts[int(proof.Body.GetValidator())] > 0 {
+			c.collectBallot(proof, height)
+		}
+		for _, attempt := range proof.Body.GetAttempts() {
+			// The ledger counts no statement on a forged attempt, and its expiry could not justify a citation.
+			signed := attempt.GetSignedProposal()
+			if signed.GetProposal().GetIdempotencyKey() == c.decision.GetProposal().GetIdempotencyKey() && c.decision.verifyClientSignature(signed) == nil {
+				c.attempts[signing.HashAttempt(attempt)] = attempt
+			}
+		}
+	}
+	return err
+}
+
+// collectBallot adds the valid groups of a ballot that back a missing assertion.
+func (c *ballotCollector) collectBallot(proof *ballot.Proof, height uint64) {
+	records, groups, err := c.reader.ReadGroups(proof.Body)
+	if err != nil {
+		return
+	}
+	isNeeded := func(record ballot.Record) bool { return c.isNeeded(int(proof.Body.GetValidator()), record) }
+	for index, group := range groups {
+		members := records[group.Start:group.End]
+		if members[0].Position.Height < c.minHeight || members[len(members)-1].Position.Height >= height || !slices.ContainsFunc(members, isNeeded) {
+			continue
+		}
+		if proof.Groups == nil {
+			if _, err := ballot.Verify(c.decision.Configuration.Committee, proof.Signed); err != nil {
+				return
+			}
+			proof.Groups = make([][]ballot.Statement, len(groups))
+		}
+		if ids := c.resolvePositions(members...); ids != nil && group.MatchesIDs(ids) {
+			proof.Groups[index] = c.reader.BuildStatements(members, ids)
+		}
+	}
+	c.addBallot(proof)
+}
+
+func (c *ballotCollector) isNeeded(validator int, record ballot.Record) bool {
+	if !c.searchesAliases && record.Position.Height < c.entry.GetDecision().GetFirstHeight() {
+		return false
+	}
+	ids := c.resolvePositions(record)
+	if ids == nil || c.attempts[ids[0]] == nil {
+		return false
+	}
+	backed := c.listAssertions(validator, &c.reader.BuildStatements([]ballot.Record{record}, ids)[0])
+	return slices.ContainsFunc(backed, func(required assertion) bool { return c.ballotCounts[required] == 0 })
+}
+
+// resolvePositions returns the attempt ID of each record, or nil if a position names no attempt.
+func (c *ballotCollector) resolvePositions(records ...ballot.Record) []signing.Digest {
+	ids := make([]signing.Digest, len(records))
+	for index, record := range records {
+		if _, isRead := c.attemptIDs[record.Position.Height]; !isRead {
+			_, err := c.readBallots(record.Position.Height)
+			c.readErr = cmp.Or(c.readErr, err)
+		}
+		blockIDs := c.attemptIDs[record.Position.Height]
+		if uint64(record.Position.Offset) >= uint64(len(blockIDs)) {
+			return nil
+		}
+		ids[index] = blockIDs[record.Position.Offset]
+	}
+	return ids
+}
