@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -20,10 +21,15 @@ import (
 
 const searchHedgeDelay = 2 * baseHedgeDelay
 
+// ErrIncompleteSearch follows the last result of a search whose range includes entries that retention has deleted,
+// or begins after the end of the log.
+var ErrIncompleteSearch = errors.New("search is incomplete")
+
 type searchPage struct {
 	source              *endpoint
 	decisions           []*verify.Decision
 	nextIndex, endIndex uint64
+	firstRetainedIndex  uint64
 }
 
 // Search yields, in log order, the entries from firstIndex on that match query. The end of the searched log may be
@@ -39,7 +45,9 @@ func (c *Client) Search(ctx context.Context, query *pb.SearchQuery, firstIndex u
 // searchProposal returns the first result of a query with a proposal ID, or ErrNotFound.
 func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minLedgerTimeMs int64) (*verify.Decision, error) {
 	for decision, err := range c.searchLog(ctx, query, 0, minLedgerTimeMs) {
-		return decision, err
+		if !errors.Is(err, ErrIncompleteSearch) {
+			return decision, err
+		}
 	}
 	return nil, &claimError{kind: ErrNotFound, text: fmt.Sprintf("proposal %x is neither decided nor pending", query.GetProposalId())}
 }
@@ -47,9 +55,13 @@ func (c *Client) searchProposal(ctx context.Context, query *pb.SearchQuery, minL
 // searchLog asks only validators whose ledger time has reached minLedgerTimeMs.
 func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex uint64, minLedgerTimeMs int64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
-		knownLogSize := c.knownLogSize.Load()
+		if err := search.ValidateQuery(query); err != nil {
+			yield(nil, fmt.Errorf("%w: %w", ErrInvalid, err))
+			return
+		}
+		knownLogSize, endIndex, firstRetainedIndex := c.knownLogSize.Load(), uint64(math.MaxUint64), uint64(0)
 		// The end is not sent, because a liar may have inflated it and no other validator could then answer.
-		for nextIndex, endIndex := firstIndex, uint64(math.MaxUint64); nextIndex < endIndex; {
+		for nextIndex := firstIndex; nextIndex < endIndex; {
 			pages, err := c.fetchSearchPages(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs}, knownLogSize)
 			if err != nil {
 				yield(nil, err)
@@ -62,15 +74,22 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 				}
 			}
 			nextIndex, endIndex = merged.nextIndex, min(endIndex, merged.endIndex)
+			firstRetainedIndex = max(firstRetainedIndex, merged.firstRetainedIndex)
+		}
+		if firstRetainedIndex > 0 {
+			yield(nil, fmt.Errorf("%w: retention has deleted the entries below index %d", ErrIncompleteSearch, firstRetainedIndex))
+		} else if firstIndex > endIndex {
+			yield(nil, fmt.Errorf("%w: it starts at index %d, and the log has %d entries", ErrIncompleteSearch, firstIndex, endIndex))
 		}
 	}
 }
 
 // mergeSearchPages returns the union of pages, up to the index that all have examined or beyond which they have no log.
 func mergeSearchPages(pages []searchPage) searchPage {
-	merged := searchPage{nextIndex: math.MaxUint64}
+	merged := searchPage{nextIndex: math.MaxUint64, firstRetainedIndex: math.MaxUint64}
 	for _, page := range pages {
 		merged.decisions, merged.endIndex = append(merged.decisions, page.decisions...), max(merged.endIndex, page.endIndex)
+		merged.firstRetainedIndex = min(merged.firstRetainedIndex, page.firstRetainedIndex)
 		if page.nextIndex < page.endIndex {
 			merged.nextIndex = min(merged.nextIndex, page.nextIndex)
 		}
@@ -122,7 +141,7 @@ func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, reques
 	if err != nil {
 		return searchPage{}, err
 	}
-	page := searchPage{source: target, nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex()}
+	page := searchPage{source: target, nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex(), firstRetainedIndex: response.GetFirstRetainedIndex()}
 	if page.nextIndex < page.endIndex && page.nextIndex <= request.GetFirstIndex() {
 		return page, newVerificationError("next_index is %d, expected more than first_index %d", page.nextIndex, request.GetFirstIndex())
 	}

@@ -25,6 +25,8 @@ func TestSearchChecksEachResult(t *testing.T) {
 	}{
 		"all pages":       {answerHonestly, nil, []uint64{0, 1, 2}, nil},
 		"other resource":  {answerHonestly, &pb.SearchQuery{Resource: "a"}, []uint64{0}, ErrVerification},
+		"empty range":     {answerHonestly, &pb.SearchQuery{FirstTimeMs: 2, EndTimeMs: 2}, nil, ErrInvalid},
+		"deleted entries": {alterResponse(func(r *pb.SearchResponse) { r.FirstRetainedIndex = 1 }), nil, []uint64{0, 1, 2}, ErrIncompleteSearch},
 		"no progress":     {alterResponse(func(r *pb.SearchResponse) { r.NextIndex = 0 }), nil, nil, ErrVerification},
 		"repeated result": {alterResponse(func(r *pb.SearchResponse) { r.Certificates = slices.Repeat(r.Certificates, 2) }), nil, nil, ErrVerification},
 		"altered entry":   {alterResponse(func(r *pb.SearchResponse) { r.Certificates[0].InclusionProof = nil }), nil, nil, ErrVerification},

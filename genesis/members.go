@@ -29,14 +29,17 @@ func (l *Log) FindProposer(proposal *pb.Proposal) (*Client, error) {
 	if !client.HasRole(pb.Role_ROLE_PROPOSER) {
 		return nil, fmt.Errorf("client %q is not a registered proposer", proposal.GetClient())
 	}
-	matchesResource := func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return resource == pattern || (isPrefix && strings.HasPrefix(resource, prefix))
-	}
+	matchesResource := func(pattern string) bool { return MatchResource(pattern, resource) }
 	if len(client.Resources) > 0 && !slices.ContainsFunc(client.Resources, matchesResource) {
 		return nil, fmt.Errorf("resource %q is outside the scope %q of client %q", resource, client.Resources, client.Name)
 	}
 	return client, nil
+}
+
+// MatchResource reports whether pattern, a name or a prefix followed by "*", selects resource.
+func MatchResource(pattern, resource string) bool {
+	prefix, isPrefix := strings.CutSuffix(pattern, "*")
+	return resource == pattern || (isPrefix && strings.HasPrefix(resource, prefix))
 }
 
 // FindAttestorKey returns the key of the attestor with the given name, or nil.

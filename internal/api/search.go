@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"time"
 
@@ -23,11 +22,8 @@ const (
 
 func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	query := cmp.Or(request.GetQuery(), &pb.SearchQuery{})
-	if size := len(query.GetProposalId()); size != 0 && size != sha256.Size {
-		return nil, newError(connect.CodeInvalidArgument, "proposal_id has %d bytes, expected %d", size, sha256.Size)
-	}
-	if _, isKnown := pb.Outcome_name[int32(query.GetOutcome())]; !isKnown {
-		return nil, newError(connect.CodeInvalidArgument, "outcome %d is unknown", query.GetOutcome())
+	if err := search.ValidateQuery(query); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if client := getCaller(ctx).client; !client.HasRole(pb.Role_ROLE_READER) {
 		if query.GetClient() != "" && query.GetClient() != client.Name {
@@ -57,6 +53,11 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		return nil, err
 	}
 	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex}
+	if index := backend.Replica.GetArchive().NewReader().GetFirstRetainedIndex(); index > request.GetFirstIndex() {
+		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() {
+			response.FirstRetainedIndex = index
+		}
+	}
 	for _, index := range result.Indexes {
 		certificate, err := s.buildReceipt(ctx, backend, view, index)
 		if err != nil {

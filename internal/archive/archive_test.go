@@ -93,6 +93,8 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 		{ProposalId: id[:]},
 		{Resource: makeResource(1234)},
 		{Resource: "absent"},
+		{Resource: makeResource(12) + "*"},
+		{Resource: "*", Outcome: pb.Outcome_OUTCOME_REFUSED},
 		{Client: entries[0].GetDecision().GetSignedProposal().GetProposal().GetClient(), Outcome: pb.Outcome_OUTCOME_REFUSED},
 		{FirstTimeMs: entries[500].GetLedgerTimeMs(), EndTimeMs: entries[900].GetLedgerTimeMs()},
 		{FirstTimeMs: entries[len(entries)-1].GetLedgerTimeMs() + 1},

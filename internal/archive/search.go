@@ -73,10 +73,15 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 	return s.SearchResult, firstErr
 }
 
+// GetFirstRetainedIndex returns the lowest index that retention has kept.
+func (r *Reader) GetFirstRetainedIndex() uint64 {
+	_, index := r.catalog.getFirstRetained()
+	return index
+}
+
 // newSearcher ends the search at the next correction of ledger time, so that the times of its entries do not decrease.
 func (r *Reader) newSearcher(query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int) *searcher {
-	_, firstRetainedIndex := r.catalog.getFirstRetained()
-	firstIndex = min(max(firstIndex, firstRetainedIndex), endIndex)
+	firstIndex = min(max(firstIndex, r.GetFirstRetainedIndex()), endIndex)
 	for _, index := range *r.service.correctionIndexes.Load() {
 		if index > firstIndex {
 			endIndex = min(endIndex, index)

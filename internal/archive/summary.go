@@ -13,6 +13,7 @@ import (
 const (
 	entryEpochField, entryHeightField, entryTimeField, entryDecisionField = 3, 4, 5, 6
 	decisionProposalField, decisionOutcomeField, decisionEncodingField    = 1, 2, 9
+	decisionWaivedLineageField                                            = 14
 	encodingRootField, encodingSizeField                                  = 1, 2
 	signedProposalField                                                   = 1
 	proposalClientField, proposalChangeField                              = 2, 4
@@ -42,9 +43,10 @@ func summarizeEntry(encoded wire.View) (entrySummary, error) {
 	}
 	proposal := decision.GetBytes(decisionProposalField).GetBytes(signedProposalField)
 	id := signing.HashEncodedProposal(proposal)
-	summary.searchKeys = search.ListQueryKeys(&pb.SearchQuery{
+	summary.searchKeys = search.ListFieldKeys(&pb.SearchQuery{
 		ProposalId: id[:], Resource: string(proposal.GetBytes(proposalChangeField).GetBytes(changeResourceField)),
 		Client: string(proposal.GetBytes(proposalClientField)), Outcome: pb.Outcome(decision.GetVarint(decisionOutcomeField)),
+		Waived: len(decision.GetBytes(decisionWaivedLineageField)) > 0,
 	})
 	return summary, nil
 }

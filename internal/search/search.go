@@ -6,15 +6,23 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// ListQueryKeys returns the keys of the query's fields other than the time range. Archived filters hold such keys.
-func ListQueryKeys(query *pb.SearchQuery) [][]byte {
-	const maxKeyCount, fixedValueBytes = 5, 1 + 8
+// ListQueryKeys returns the keys of the query's fields other than the time range and a resource prefix.
+// Archived filters hold such keys.
+func ListQueryKeys(query *pb.SearchQuery) [][]byte { return listKeys(query, false) }
+
+// ListFieldKeys returns the keys of an entry that has the given fields. Its resource is a name, even if it ends in "*".
+func ListFieldKeys(fields *pb.SearchQuery) [][]byte { return listKeys(fields, true) }
+
+func listKeys(query *pb.SearchQuery, isEntry bool) [][]byte {
+	const maxKeyCount, fixedValueBytes = 6, 1 + 8 + 1
 	keys := make([][]byte, 0, maxKeyCount)
 	joined := make([]byte, 0, maxKeyCount+fixedValueBytes+len(query.GetProposalId())+len(query.GetResource())+len(query.GetClient()))
 	addKey := func(tag byte, value []byte) {
@@ -24,7 +32,9 @@ func ListQueryKeys(query *pb.SearchQuery) [][]byte {
 		}
 	}
 	addKey('p', query.GetProposalId())
-	addKey('r', []byte(query.GetResource()))
+	if !strings.HasSuffix(query.GetResource(), "*") || isEntry {
+		addKey('r', []byte(query.GetResource()))
+	}
 	addKey('c', []byte(query.GetClient()))
 	if query.GetOutcome() != pb.Outcome_OUTCOME_UNSPECIFIED {
 		addKey('o', []byte{byte(query.GetOutcome())})
@@ -32,26 +42,37 @@ func ListQueryKeys(query *pb.SearchQuery) [][]byte {
 	if query != nil && query.ResolutionOf != nil {
 		addKey('e', binary.BigEndian.AppendUint64(nil, query.GetResolutionOf()))
 	}
+	if query.GetWaived() && (!isEntry || query.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED) {
+		addKey('w', []byte{1})
+	}
 	return keys
 }
 
 // ListEntryKeys returns every key by which entry is found. A resolution has the resource and client of its proposal.
 func ListEntryKeys(entry *pb.Entry) [][]byte {
 	resolution := entry.GetGovernance().GetAction().GetResolution()
-	proposal := cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), resolution.GetProposal())
+	proposal := getProposal(entry)
 	id, _ := signing.IdentifyEntry(entry)
 	query := &pb.SearchQuery{
 		ProposalId: id[:], Resource: proposal.GetChange().GetResource(), Client: proposal.GetClient(), Outcome: verify.GetOutcome(entry),
+		Waived: entry.GetDecision().GetWaivedLineage() != "",
 	}
 	if resolution != nil {
 		query.ResolutionOf = &resolution.EscalationIndex
 	}
-	return ListQueryKeys(query)
+	return ListFieldKeys(query)
+}
+
+func getProposal(entry *pb.Entry) *pb.Proposal {
+	return cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
 }
 
 // Matches reports whether query selects entry.
 func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 	if timeMs := entry.GetLedgerTimeMs(); timeMs < query.GetFirstTimeMs() || query.GetEndTimeMs() != 0 && timeMs >= query.GetEndTimeMs() {
+		return false
+	}
+	if pattern, change := query.GetResource(), getProposal(entry).GetChange(); pattern != "" && (change == nil || !genesis.MatchResource(pattern, change.GetResource())) {
 		return false
 	}
 	entryKeys := ListEntryKeys(entry)

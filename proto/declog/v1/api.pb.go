@@ -765,10 +765,12 @@ type SearchResponse struct {
 	// In ascending order of index.
 	Certificates []*Certificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The first_index of the next request. The search is complete once it reaches end_index.
-	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	EndIndex      uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	EndIndex  uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// If not 0, retention has deleted the entries below this index, and some of them may have matched.
+	FirstRetainedIndex uint64 `protobuf:"varint,4,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -818,6 +820,13 @@ func (x *SearchResponse) GetNextIndex() uint64 {
 func (x *SearchResponse) GetEndIndex() uint64 {
 	if x != nil {
 		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetFirstRetainedIndex() uint64 {
+	if x != nil {
+		return x.FirstRetainedIndex
 	}
 	return 0
 }
@@ -1736,12 +1745,13 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"firstIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x1b\n" +
 	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12+\n" +
-	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\x88\x01\n" +
+	"\x12min_ledger_time_ms\x18\x05 \x01(\x03R\x0fminLedgerTimeMs\"\xba\x01\n" +
 	"\x0eSearchResponse\x12:\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x16.declog.v1.CertificateR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x1b\n" +
-	"\tend_index\x18\x03 \x01(\x04R\bendIndex\"l\n" +
+	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x120\n" +
+	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\"l\n" +
 	"\x12GetEvidenceRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +

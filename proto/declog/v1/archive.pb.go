@@ -1258,10 +1258,11 @@ func (x *ArchiveStatus) GetHotWindowFull() bool {
 type SearchQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A proposal ID or an action ID.
-	ProposalId []byte  `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
-	Resource   string  `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
-	Client     string  `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
-	Outcome    Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=declog.v1.Outcome" json:"outcome,omitempty"`
+	ProposalId []byte `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	// A name, or a prefix followed by "*".
+	Resource string  `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	Client   string  `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	Outcome  Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=declog.v1.Outcome" json:"outcome,omitempty"`
 	// Half-open range of ledger time.
 	FirstTimeMs int64 `protobuf:"varint,5,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
 	EndTimeMs   int64 `protobuf:"varint,6,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
