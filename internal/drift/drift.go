@@ -56,10 +56,7 @@ type Test struct {
 
 // NewTest returns the test of e and of each e_l, without any evidence.
 func NewTest(rule *policy.Rule) *Test {
-	t := &Test{rule: rule}
-	for _, count := range rule.Profile.GetWrongEndorsements().GetCounts() {
-		t.calibrationCount += count
-	}
+	t := &Test{rule: rule, calibrationCount: countCases(rule.Profile.GetWrongEndorsements())}
 	committee := policy.Lineage{Weight: rule.TotalWeight, ByzantineWeight: rule.ByzantineWeight}
 	for index, lineage := range rule.Lineages {
 		committee.Members = committee.Members.Union(lineage.Members)
@@ -67,6 +64,13 @@ func NewTest(rule *policy.Rule) *Test {
 	}
 	t.addTails(committee, rule.Profile.GetWrongEndorsements(), rule.FaultDomainWeight)
 	return t
+}
+
+func countCases(histogram *pb.Histogram) (caseCount uint64) {
+	for _, count := range histogram.GetCounts() {
+		caseCount += count
+	}
+	return caseCount
 }
 
 // addTails starts at the highest budget that the group can exceed beyond its Byzantine weight, and descends to floor.

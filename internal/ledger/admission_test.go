@@ -74,7 +74,7 @@ func TestIdempotencyKeyIsDecidedOnce(t *testing.T) {
 
 	h.queueVote(everyone, id, newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), committed, 0)
-	h.executeBlock(119_999)
+	h.advanceSteadily(119_999)
 	for _, resource := range []string{"network", "other"} {
 		retry := h.newAttempt(newProposal("key", resource), 60_000)
 		require.ErrorIs(t, h.checkAdmission(retry), ErrDuplicateKey)
@@ -230,9 +230,9 @@ func TestAttemptsPerChangeAreLimited(t *testing.T) {
 	h.queueVote(firstLineage, dissented, newRejection("/hold"))
 	h.queueVote(everyone, dissented, newEndorsement(""))
 	h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
-	h.executeBlock(3_599_000)
+	h.advanceSteadily(3_599_000)
 	requireLimit("within the cooldown")
-	h.executeBlock(1_000)
+	h.advanceSteadily(1_000)
 	requireEqual(t, "NeedsVotes after the cooldown", h.requirePending(h.admitProposal("later", "network")).NeedsVotes(), true)
 }
 

@@ -16,6 +16,8 @@ const bucketTargetBytes = 256 << 10
 type bucket struct {
 	data                 []byte
 	openedAtMs, usedAtMs int64
+	// usedAtSteadyMs is set in the duplicate window only.
+	usedAtSteadyMs int64
 
 	digest       signing.Digest
 	hashedLength int
@@ -23,7 +25,7 @@ type bucket struct {
 
 // acceptsRecord reports whether a table's newest bucket takes the next record. If not, it seals the bucket.
 func (b *bucket) acceptsRecord(nowMs, spanMs int64) bool {
-	if nowMs-b.openedAtMs < spanMs && len(b.data) < bucketTargetBytes {
+	if nowMs-b.openedAtMs < spanMs && b.openedAtMs-nowMs < spanMs && len(b.data) < bucketTargetBytes {
 		return true
 	}
 	b.data = slices.Clone(b.data) // Releases the spare capacity.
@@ -103,25 +105,18 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 
 func (w *digestWindow) prune(nowMs int64) {
 	for len(w.buckets) > 0 && nowMs-w.buckets[0].usedAtMs >= w.durationMs {
-		w.removeOldestBucket()
+		w.removeBucket(0)
 	}
 }
 
-func (w *digestWindow) removeOldestBucket() *bucket {
-	oldest := w.buckets[0]
-	for record := range slices.Chunk(oldest.data, len(shortDigest{})) {
+func (w *digestWindow) removeBucket(index int) *bucket {
+	removed := w.buckets[index]
+	for record := range slices.Chunk(removed.data, len(shortDigest{})) {
 		w.shards[record[0]].removeKey(shortDigest(record))
 	}
-	w.byteCount -= len(oldest.data)
-	w.buckets = slices.Delete(w.buckets, 0, 1)
-	return oldest
-}
-
-// limitBucketTimes restarts the window of the records that were added after nowMs.
-func limitBucketTimes(buckets []*bucket, nowMs int64) {
-	for _, b := range buckets {
-		b.openedAtMs, b.usedAtMs = min(b.openedAtMs, nowMs), min(b.usedAtMs, nowMs)
-	}
+	w.byteCount -= len(removed.data)
+	w.buckets = slices.Delete(w.buckets, index, index+1)
+	return removed
 }
 
 func (w *digestWindow) restoreBucket(b bucket) error {

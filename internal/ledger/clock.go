@@ -101,8 +101,8 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	l.cancelRenewals(reports)
 	l.updateResponsive()
-	l.decidedKeys.prune(l.timeMs)
-	l.cooldown.prune(l.timeMs)
+	l.pruneKeys()
+	l.cooldown.prune(l.getMonotonicTimeMs())
 	l.resolutions.prune(l.getMinTimeMs())
 	if l.throttle.isDecayDue(l.steadyMs) {
 		l.authenticateOlderThan(0)

@@ -17,6 +17,7 @@ const (
 
 // cooldown counts the recent dissents on each change. Under a flood it keeps only a fingerprint of each older record,
 // which takes a sixteenth of the memory. A count can then be too high, but never too low.
+// Its times are those of getMonotonicTimeMs, so a jump of ledger time ends no cooldown.
 type cooldown struct {
 	exact digestWindow
 	// summaries holds the fingerprints, oldest bucket first. Each bucket is sorted and immutable.
@@ -47,7 +48,7 @@ func (c *cooldown) summarizeOldest() {
 	var fingerprints []uint32
 	summary := &bucket{}
 	for c.exact.byteCount > maxExactCooldownBytes*3/4 {
-		oldest := c.exact.removeOldestBucket()
+		oldest := c.exact.removeBucket(0)
 		for record := range slices.Chunk(oldest.data, len(shortDigest{})) {
 			fingerprints = append(fingerprints, binary.BigEndian.Uint32(record))
 		}
@@ -59,6 +60,13 @@ func (c *cooldown) summarizeOldest() {
 		summary.data = binary.BigEndian.AppendUint32(summary.data, fingerprint)
 	}
 	c.summaries = append(c.summaries, summary)
+}
+
+// limitTimes converts the records of a version 1 snapshot, which are dated in ledger time and so can lie after nowMs.
+func (c *cooldown) limitTimes(nowMs int64) {
+	for _, b := range slices.Concat(c.exact.buckets, c.summaries) {
+		b.openedAtMs, b.usedAtMs = min(b.openedAtMs, nowMs), min(b.usedAtMs, nowMs)
+	}
 }
 
 func (c *cooldown) restoreSummary(b bucket) error {

@@ -25,6 +25,6 @@ func TestFloodOfDissentsEndsNoCooldown(t *testing.T) {
 	requireEqual(t, "NeedsVotes of the refused change", h.requirePending(limited).NeedsVotes(), false)
 	requireEqual(t, "NeedsVotes of another change", h.requirePending(other).NeedsVotes(), true)
 
-	h.executeBlock(h.Log.Parameters.GetCooldownMs())
+	h.advanceSteadily(h.Log.Parameters.GetCooldownMs())
 	requireEqual(t, "NeedsVotes after the cooldown", h.requirePending(h.admitProposal("fifth", "network")).NeedsVotes(), true)
 }

@@ -7,15 +7,21 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// minJumpMs is the smallest step of ledger time that a correction can undo. After a smaller error, ledger time
-// stands still until the clocks reach it.
-const minJumpMs = 10_000
+const (
+	// minJumpMs is the smallest error of ledger time that a correction undoes. After a smaller one, ledger time
+	// stands still until the clocks reach it.
+	minJumpMs = 10_000
+	// maxSteadyErrorMs is how much of the steady clock's progress corrections can undo in all. Many clocks that run fast move it too.
+	maxSteadyErrorMs = 24 * 60 * 60 * 1000
+)
 
-// timeHistory lets ledger time return from a jump. The ledger cannot tell an outage from more than t clocks that
-// are ahead, so it follows each jump, and undoes it if a quorum of clocks is later far behind.
+// timeHistory lets ledger time return from an error. The ledger cannot tell an outage from more than t clocks that
+// are ahead, so it follows them, and returns if a quorum of clocks is later far behind.
 type timeHistory struct {
-	// jumpedMs is the sum of the jumps that have not been undone.
+	// jumpedMs is the progress of ledger time that the steady clock has not followed, minus the corrections.
 	jumpedMs int64
+	// forgottenUntilMs bounds the signature expiries of the keys that the duplicate window has forgotten since the last correction.
+	forgottenUntilMs int64
 	// firstAdmissionMs is the ledger time of the first admission since the last jump or correction, or 0.
 	firstAdmissionMs int64
 	// expiryRanges has an element for each earlier period with an admission to which ledger time can return.
@@ -34,22 +40,54 @@ type expiryRange struct {
 // ListCorrectionIndexes returns, in ascending order, the only indexes at which an entry can be older than its predecessor.
 func (l *Ledger) ListCorrectionIndexes() []uint64 { return l.history.correctionIndexes }
 
-// getMinTimeMs returns the ledger time without its jumps, below which no correction goes. It never decreases.
-func (l *Ledger) getMinTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
+// getMonotonicTimeMs returns ledger time without its jumps and corrections. It advances with the steady clock.
+func (l *Ledger) getMonotonicTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
+
+// getMinTimeMs returns the ledger time below which no correction goes. It never decreases.
+func (l *Ledger) getMinTimeMs() int64 {
+	return l.getMonotonicTimeMs() - min(l.steadyMs, maxSteadyErrorMs)
+}
+
+// rememberKey adds a decided proposal to the duplicate window, until all its signatures have expired.
+// After a correction, that can take longer than their maximum lifetime.
+func (l *Ledger) rememberKey(p *proposal) {
+	keys, timeMs := &l.decidedKeys, l.timeMs
+	for _, attempt := range p.attempts {
+		timeMs = max(timeMs, attempt.Header.GetSignedProposal().GetExpiresAtMs()-keys.durationMs)
+	}
+	keys.addDigest(p.keyID, timeMs)
+	keys.buckets[len(keys.buckets)-1].usedAtSteadyMs = l.steadyMs
+}
+
+// pruneKeys forgets the keys whose window has passed by ledger time and by the steady clock. Wrong clocks alone
+// thus make it forget none, and their correction need not revoke the expiries with which clients sign.
+func (l *Ledger) pruneKeys() {
+	keys := &l.decidedKeys
+	for index := 0; index < len(keys.buckets) && l.steadyMs-keys.buckets[index].usedAtSteadyMs >= keys.durationMs; {
+		if untilMs := keys.buckets[index].usedAtMs + keys.durationMs; untilMs <= l.timeMs {
+			l.history.forgottenUntilMs = max(l.history.forgottenUntilMs, untilMs)
+			keys.removeBucket(index)
+		} else {
+			index++
+		}
+	}
+}
 
 // moveTime sets ledger time from the validators' latest timestamps, and returns the step of the steady clock.
 func (l *Ledger) moveTime() (stepMs int64) {
 	selectedMs, trailingMs := l.selectTimestamps()
 	if selectedMs <= l.timeMs {
-		if l.history.jumpedMs > 0 && l.IsClockBehind(selectedMs) && l.hasQuorumBehind() {
+		if l.IsClockBehind(l.getMinTimeMs()) && l.IsClockBehind(selectedMs) && l.hasQuorumBehind() {
 			l.correctTime(max(selectedMs, l.getMinTimeMs()))
 		}
 		return 0
 	}
 	distanceMs := selectedMs - l.timeMs
 	stepMs = l.takeSteadyStep(distanceMs, trailingMs)
-	if distanceMs >= minJumpMs && l.timeMs != 0 {
+	if distanceMs >= minJumpMs {
 		l.closeExpiryRange()
+	}
+	if l.timeMs != 0 {
 		l.history.jumpedMs += distanceMs - stepMs
 	}
 	l.timeMs = selectedMs
@@ -75,16 +113,27 @@ func (l *Ledger) hasQuorumBehind() bool {
 func (l *Ledger) correctTime(targetMs int64) {
 	h, distanceMs := &l.history, l.timeMs-targetMs
 	l.closeExpiryRange()
-	for index := range h.expiryRanges {
-		h.expiryRanges[index].isRevoked = true
-	}
+	h.revokeForgottenExpiries()
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
 	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)
 	for index := range l.validators {
 		l.validators[index].orderedAtMs -= distanceMs
 	}
-	limitBucketTimes(slices.Concat(l.decidedKeys.buckets, l.cooldown.exact.buckets, l.cooldown.summaries), targetMs)
+}
+
+// revokeForgottenExpiries splits each range that is not revoked at forgottenUntilMs, and revokes the earlier part.
+func (h *timeHistory) revokeForgottenExpiries() {
+	for index, r := range h.expiryRanges {
+		if r.isRevoked || r.firstMs > h.forgottenUntilMs {
+			continue
+		}
+		h.expiryRanges[index] = expiryRange{firstMs: r.firstMs, lastMs: min(r.lastMs, h.forgottenUntilMs), isRevoked: true}
+		if r.lastMs > h.forgottenUntilMs {
+			h.expiryRanges = append(h.expiryRanges, expiryRange{firstMs: h.forgottenUntilMs + 1, lastMs: r.lastMs})
+		}
+	}
+	h.forgottenUntilMs = 0
 }
 
 func (l *Ledger) closeExpiryRange() {
@@ -110,7 +159,7 @@ func (h *timeHistory) checkExpiry(expiresAtMs int64) error {
 }
 
 func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
-	state := &pb.SnapshotTimeHistory{JumpedMs: h.jumpedMs, FirstAdmissionMs: h.firstAdmissionMs, CorrectionIndexes: h.correctionIndexes}
+	state := &pb.SnapshotTimeHistory{JumpedMs: h.jumpedMs, ForgottenUntilMs: h.forgottenUntilMs, FirstAdmissionMs: h.firstAdmissionMs, CorrectionIndexes: h.correctionIndexes}
 	for _, r := range h.expiryRanges {
 		state.ExpiryRanges = append(state.ExpiryRanges, &pb.SnapshotExpiryRange{FirstMs: r.firstMs, LastMs: r.lastMs, Revoked: r.isRevoked})
 	}
@@ -118,7 +167,7 @@ func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
 }
 
 func restoreTimeHistory(state *pb.SnapshotTimeHistory) timeHistory {
-	h := timeHistory{jumpedMs: state.GetJumpedMs(), firstAdmissionMs: state.GetFirstAdmissionMs(), correctionIndexes: state.GetCorrectionIndexes()}
+	h := timeHistory{jumpedMs: state.GetJumpedMs(), forgottenUntilMs: state.GetForgottenUntilMs(), firstAdmissionMs: state.GetFirstAdmissionMs(), correctionIndexes: state.GetCorrectionIndexes()}
 	for _, r := range state.GetExpiryRanges() {
 		h.expiryRanges = append(h.expiryRanges, expiryRange{firstMs: r.GetFirstMs(), lastMs: r.GetLastMs(), isRevoked: r.GetRevoked()})
 	}

@@ -19,6 +19,17 @@ func (h *harness) commitAttempt(attempt *pb.Attempt) {
 	h.requireDecision(h.executeBlock(0), committed, 0)
 }
 
+// advanceSteadily has the effect of runFor on ledger time and the steady clock, in two blocks.
+func (h *harness) advanceSteadily(durationMs int64) {
+	h.t.Helper()
+	endMs := h.ledger.steadyMs + durationMs
+	h.executeBlock(durationMs)
+	for _, l := range []*Ledger{h.ledger, h.restored} {
+		l.history.jumpedMs, l.steadyMs = l.history.jumpedMs-(endMs-l.steadyMs), endMs
+	}
+	h.executeBlock(0)
+}
+
 // executeWithClockError executes a block in which the clocks of the first wrongCount validators are off by errorMs.
 func (h *harness) executeWithClockError(wrongCount int, errorMs int64) {
 	h.t.Helper()
@@ -37,9 +48,33 @@ func TestLedgerTimeReturnsFromAJump(t *testing.T) {
 	h.executeBlock(1_000)
 	requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), h.nowMs)
 	requireEqual(t, "responsive set", h.ledger.GetResponsive(), everyone)
-	h.requireIgnored(0, before, ErrExpired)
-	h.executeBlock(60_000)
+	h.requireIgnored(0, before, ErrDuplicateKey)
 	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
+}
+
+func TestCorrectionRevokesTheExpiriesOfForgottenKeys(t *testing.T) {
+	h := newHarness(t)
+	before := h.newAttempt(newProposal("before", "a"), 60_000)
+	h.commitAttempt(before)
+	h.advanceSteadily(180_000) // All clocks run fast, so the steady clock follows them.
+	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 0)
+	h.executeBlock(-170_000)
+	requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), startTimeMs+10_000)
+	h.requireIgnored(0, before, ErrExpired)
+	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 115_000))
+}
+
+func TestPostdatedSignatureThatIsPendingAtACorrectionDecidesOnce(t *testing.T) {
+	h := newHarness(t)
+	h.executeBlock(dayMs)
+	postdated := h.newAttempt(newProposal("postdated", "a"), 60_000)
+	id := h.admitAttempt(0, postdated)
+	h.executeBlock(1_000 - dayMs)
+	h.queueEvidence(id)
+	h.queueVote(everyone, id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+	h.advanceSteadily(dayMs)
+	h.requireIgnored(0, postdated, ErrDuplicateKey)
 }
 
 func TestSignatureFromDuringAJumpDecidesOnce(t *testing.T) {
@@ -51,10 +86,12 @@ func TestSignatureFromDuringAJumpDecidesOnce(t *testing.T) {
 	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
 	requireEqual(t, "correction index", h.ledger.ListCorrectionIndexes()[0], 1)
 
-	h.executeBlock(dayMs - 1_000)
-	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 0)
-	h.requireIgnored(0, postdated, ErrExpired)
+	h.advanceSteadily(dayMs - 1_000)
+	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 1)
+	h.requireIgnored(0, postdated, ErrDuplicateKey)
 	h.executeBlock(120_000)
+	requireEqual(t, "remembered keys after the expiry", h.ledger.decidedKeys.countKeys(), 0)
+	h.requireIgnored(0, postdated, ErrExpired)
 	h.commitAttempt(h.newAttempt(newProposal("later", "c"), 60_000))
 }
 
@@ -70,7 +107,7 @@ func TestCorrectionRepeatsNoResolution(t *testing.T) {
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 }
 
-func TestCorrectionNeedsAQuorumAndUndoesOnlyJumps(t *testing.T) {
+func TestCorrectionNeedsAQuorumAndStopsAtTheStartOfTheLog(t *testing.T) {
 	h := newHarness(t)
 	h.online = newSpan(0, 43)
 	h.executeBlock(dayMs)
@@ -78,7 +115,7 @@ func TestCorrectionNeedsAQuorumAndUndoesOnlyJumps(t *testing.T) {
 	h.executeWithClockError(42, -yearMs)
 	requireEqual(t, "ledger time with 42 clocks behind", h.ledger.GetTimeMs(), h.nowMs)
 	h.executeWithClockError(43, -yearMs)
-	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs+maxClockStepMs)
+	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs-maxClockStepMs)
 }
 
 // After an outage, a faulty leader orders 17 new ballots, and only then those that it received before the outage.

@@ -130,7 +130,10 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered v
 // decideProposal appends the proposal's entry to the log.
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
 	l.appendDecision(p, result)
-	l.decidedKeys.addDigest(p.keyID, l.timeMs)
+	l.rememberKey(p)
+	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {
+		l.observeRefusal(p)
+	}
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
 		l.throttle.addCounts(p, 0, 1)
 	}

@@ -9,13 +9,13 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/drift"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // monitor is the drift test of one profile of the configuration in force.
 type monitor struct {
-	domain *genesis.Domain
-	test   *drift.Test
+	domain    *genesis.Domain
+	test      *drift.Test
+	deviation *drift.DeviationTest
 	// firstIndex is the size of the log at the reset. Labels on earlier entries do not count.
 	firstIndex  uint64
 	isSuspended bool
@@ -25,7 +25,7 @@ type monitor struct {
 func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
 	var statuses []*pb.DriftStatus
 	for _, m := range l.monitors {
-		statuses = append(statuses, &pb.DriftStatus{Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended})
+		statuses = append(statuses, &pb.DriftStatus{Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended, DeviatingLineages: m.deviation.ListDeviating()})
 	}
 	return statuses
 }
@@ -46,12 +46,20 @@ func (l *Ledger) updateMonitors() {
 		}
 		m, isSuspended := l.findMonitor(source.Rule.Digest[:]), l.GetGovernance().FindSuspension(source.Name) != nil
 		if m == nil || m.isSuspended && !isSuspended {
-			m = &monitor{domain: source, test: drift.NewTest(source.Rule), firstIndex: l.frontier.End()}
+			m = &monitor{domain: source, test: drift.NewTest(source.Rule), deviation: drift.NewDeviationTest(source.Rule), firstIndex: l.frontier.End()}
 		}
 		m.isSuspended = isSuspended
 		monitors = append(monitors, m)
 	}
 	l.monitors = monitors
+}
+
+// observeRefusal takes a refused proposal as harmful, so that a lineage that flips is reported without any canary.
+// Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
+func (l *Ledger) observeRefusal(p *proposal) {
+	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
+		m.deviation.ObserveCase(p.votes.endorsedBy, p.votes.rejectedBy)
+	}
 }
 
 // observeHarmful adds an entry that is known to be harmful to its profile's test, and suspends the domain if that fails.
@@ -61,8 +69,15 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	if m == nil || m.isSuspended || entry.GetIndex() < m.firstIndex || decision.GetVotes() == nil {
 		return
 	}
-	endorsers, err := validatorset.Decode(decision.GetVotes().GetEndorsedBy(), len(l.validators))
-	if err != nil || !m.test.ObserveCase(endorsers) {
+	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
+	endorsers, rejecters := bitmaps.decodeSet(decision.GetVotes().GetEndorsedBy()), bitmaps.decodeSet(decision.GetVotes().GetRejectedBy())
+	if bitmaps.err != nil {
+		return
+	}
+	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
+		m.deviation.ObserveCase(endorsers, rejecters)
+	}
+	if !m.test.ObserveCase(endorsers) {
 		return
 	}
 	next, err := l.GetGovernance().Suspend(m.domain.Name, l.frontier.End())
@@ -80,6 +95,7 @@ func (l *Ledger) buildMonitorStates() []*pb.DriftMonitorState {
 	for _, m := range l.monitors {
 		states = append(states, &pb.DriftMonitorState{
 			ProfileDigest: m.domain.Rule.Digest[:], FirstIndex: m.firstIndex, Suspended: m.isSuspended, Test: m.test.BuildState(),
+			DeviationScores: m.deviation.Scores.BuildState(),
 		})
 	}
 	return states
@@ -92,6 +108,7 @@ func (l *Ledger) restoreMonitors(states []*pb.DriftMonitorState) error {
 	for _, state := range states {
 		if m := l.findMonitor(state.GetProfileDigest()); m != nil {
 			m.firstIndex, m.isSuspended = state.GetFirstIndex(), state.GetSuspended()
+			m.deviation.Scores = drift.RestoreScores(state.GetDeviationScores())
 			if err := m.test.RestoreState(state.GetTest()); err != nil {
 				return fmt.Errorf("domain %q: %w", m.domain.Name, err)
 			}

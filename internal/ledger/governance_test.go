@@ -248,9 +248,7 @@ func TestEscalationIsResolvedAtMostOnce(t *testing.T) {
 	require.ErrorIs(t, err, governance.ErrFutureEntry)
 	h.applyAction(denial)
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
-	h.ledger.timeMs += governance.ResolutionWindowMs - 1 // A jump would not count toward the window.
-	h.restored.timeMs = h.ledger.timeMs
-	h.executeBlock(governance.ResolutionWindowMs - 1)
+	h.advanceSteadily(governance.ResolutionWindowMs + maxSteadyErrorMs - 1)
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 	// When the ledger forgets the resolution, the escalation is too old for another.
 	h.executeBlock(1)

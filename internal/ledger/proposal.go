@@ -165,7 +165,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		}
 	}
 	if isPenalized {
-		l.cooldown.exact.addDigest(p.changeID, l.timeMs)
+		l.cooldown.exact.addDigest(p.changeID, l.getMonotonicTimeMs())
 	}
 }
 

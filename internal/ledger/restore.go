@@ -150,13 +150,14 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
 	} {
 		for _, message := range table.messages {
-			buckets[0].openedAtMs, buckets[0].usedAtMs = message.GetOpenedAtMs(), message.GetUsedAtMs()
+			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()
 			if err := table.restoreBucket(buckets[0]); err != nil {
 				return err
 			}
 			buckets = buckets[1:]
 		}
 	}
+	l.cooldown.limitTimes(l.getMonotonicTimeMs())
 	return nil
 }
 

@@ -59,7 +59,7 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	state := l.buildState()
 	var buckets []*bucket
 	addBucket := func(messages *[]*pb.SnapshotBucket, b *bucket) {
-		*messages = append(*messages, &pb.SnapshotBucket{OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs})
+		*messages = append(*messages, &pb.SnapshotBucket{OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs, UsedAtSteadyClockMs: b.usedAtSteadyMs})
 		buckets = append(buckets, b)
 	}
 	for _, b := range l.decidedKeys.buckets {

@@ -322,7 +322,7 @@ func (x *SnapshotState) GetProposals() []*SnapshotProposal {
 // SnapshotTimeHistory holds what a correction of ledger time needs.
 type SnapshotTimeHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sum of the jumps that have not been undone.
+	// The progress of ledger time that the steady clock has not followed, minus the corrections.
 	JumpedMs int64 `protobuf:"varint,1,opt,name=jumped_ms,json=jumpedMs,proto3" json:"jumped_ms,omitempty"`
 	// Ledger time of the first admission since the last jump or correction, or 0.
 	FirstAdmissionMs int64                  `protobuf:"varint,2,opt,name=first_admission_ms,json=firstAdmissionMs,proto3" json:"first_admission_ms,omitempty"`
