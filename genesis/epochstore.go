@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -58,21 +59,8 @@ func (s *EpochStore) getPath(epoch uint64) string {
 }
 
 func (s *EpochStore) writeProof(path string, proof *pb.EpochProof) error {
-	content, err := textfile.FormatMessage(proof)
-	if err != nil {
+	if err := durable.CreateDirectory(s.directory, 0o755); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(s.directory, 0o755); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(s.directory, "*.tmp")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return textfile.WriteMessage(path, proof, 0o644)
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -17,7 +16,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
@@ -31,12 +32,13 @@ type auditCommand struct {
 	firstIndex, lastIndex uint64
 	parallelism           int
 	statePath             string
+	receiptPaths          []string
 }
 
 func newAuditCommand(app *application) *cobra.Command {
 	a := &auditCommand{application: app}
 	command := &cobra.Command{
-		Use:   "audit --config C [--from N] [--to N] [--state FILE]",
+		Use:   "audit --config C [--from N] [--to N] [--state FILE] [--receipt FILE]...",
 		Short: "Verify the full certificate of every entry in a range",
 		Long: `Check that the entries form one gap-free log, and for each that its ballots' signatures, its evidence and every
 justification verify from genesis. Exit 0 only if all do. With --state, a second run tries the failures again and continues.`,
@@ -49,6 +51,7 @@ justification verify from genesis. Exit 0 only if all do. With --state, a second
 	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
 	flags.Uint64Var(&a.lastIndex, "to", 0, "last `INDEX` (default: the end of the log)")
 	flags.IntVar(&a.parallelism, "parallel", 8, "`NUMBER` of certificates in flight")
+	flags.StringArrayVar(&a.receiptPaths, "receipt", nil, "first check that the log continues the history of the saved certificate in `FILE`")
 	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
 	return command
 }
@@ -69,6 +72,11 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return err
 	}
 	defer cluster.Close()
+	for _, path := range a.receiptPaths {
+		if err := a.checkReceipt(command.Context(), cluster, path); err != nil {
+			return fmt.Errorf("--receipt %s: %w", path, err)
+		}
+	}
 	if !command.Flags().Changed("from") {
 		a.firstIndex = a.skipPrunedEntries(command.Context(), cluster, 0)
 	}
@@ -87,6 +95,22 @@ func (a *auditCommand) runAudit(command *cobra.Command) error {
 		return fmt.Errorf("%d entries did not verify", len(progress.Failures))
 	case hasEnd && progress.NextIndex < endIndex, progress.NextIndex == progress.FirstIndex && progress.FirstIndex > 0:
 		return fmt.Errorf("the log has no entry with index %d", progress.NextIndex)
+	}
+	return nil
+}
+
+func (a *auditCommand) checkReceipt(ctx context.Context, cluster *client.Client, path string) error {
+	receipt, err := verify.ReadCertificateFile(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.cluster.timeout)
+	defer cancel()
+	if err := cluster.CheckHistory(ctx, receipt); err != nil {
+		return err
+	}
+	if !a.jsonOutput {
+		a.printText("the log continues the %d entries that %s covers", receipt.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(), escapeText(path))
 	}
 	return nil
 }
@@ -144,12 +168,12 @@ func (a *auditCommand) saveProgress(progress *audit.Progress) error {
 	}
 	content, err := json.MarshalIndent(progress, "", "  ")
 	if err == nil {
-		err = os.WriteFile(a.statePath+".tmp", append(content, '\n'), 0o644)
+		err = durable.WriteFile(a.statePath, append(content, '\n'), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("--state: %w", err)
 	}
-	return os.Rename(a.statePath+".tmp", a.statePath)
+	return nil
 }
 
 func (a *auditCommand) printProgress(progress *audit.Progress) error {

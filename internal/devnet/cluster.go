@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -153,11 +153,7 @@ func (c *Cluster) writeClusterFile() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(c.deployment.Directory, clusterFile)
-	if err := os.WriteFile(path+".tmp", append(content, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return durable.WriteFile(filepath.Join(c.deployment.Directory, clusterFile), append(content, '\n'), 0o644)
 }
 
 func (c *Cluster) getProcess(validator int) *process {

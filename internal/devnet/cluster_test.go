@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +32,7 @@ func TestMain(m *testing.M) {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	config, err := node.ReadConfig(os.Args[3])
 	if err == nil {
+		config.IsReadOnly = slices.Contains(os.Args, "--read-only")
 		err = node.Run(ctx, config, vfs.Default, slog.Default())
 	}
 	stop()

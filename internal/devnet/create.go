@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/identity"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
@@ -206,11 +207,7 @@ func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, con
 	if err := genesis.WriteFile(d.getNodePath(name, genesisFile), d.Log.Genesis); err != nil {
 		return err
 	}
-	path := d.getNodePath(name, nodeConfigFile)
-	if err := tomlfile.Write(path+".tmp", config); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return tomlfile.Write(d.getNodePath(name, nodeConfigFile), config)
 }
 
 func (d *Deployment) writeClientFiles(keys *secrets) error {
@@ -238,7 +235,7 @@ func (d *Deployment) writeClientFiles(keys *secrets) error {
 }
 
 func writeKey(path string, key signing.PrivateKey) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return signing.WriteKeyFile(path, key)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -31,9 +32,23 @@ func checkDisk(config node.Config, parameters *pb.Parameters) []Result {
 		return []Result{newResult("disk", StatusFail, "%v", err)}
 	}
 	return []Result{
+		checkWatermarkDirectory(config),
 		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
 		checkSync(config.DataDirectory, time.Duration(parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
 	}
+}
+
+func checkWatermarkDirectory(config node.Config) Result {
+	const name = "watermark"
+	directory := config.GetWatermarkDirectory()
+	if relative, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
+		return newResult(name, StatusFail, "watermark_directory %s is in data_directory, so it would be lost with it", directory)
+	}
+	probePath := filepath.Join(directory, "preflight")
+	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
+		return newResult(name, StatusFail, "watermark_directory: %v", err)
+	}
+	return newResult(name, StatusPass, "%s is writable", directory)
 }
 
 // checkSpace counts the data that is already in directory toward the hot window.

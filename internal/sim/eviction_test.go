@@ -7,6 +7,15 @@ import (
 	"time"
 )
 
+func (n *node) runUntilWindowIsFull() {
+	n.runUntil(time.Minute, pollInterval, func() error {
+		if !n.getArchiveStatus().GetHotWindowFull() {
+			return errors.New("the hot window is not full")
+		}
+		return nil
+	})
+}
+
 func TestUnreadableObjectStoresAreReportedAndStopEviction(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
@@ -16,10 +25,11 @@ func TestUnreadableObjectStoresAreReportedAndStopEviction(t *testing.T) {
 			s.failf("the status is {%v}, expected sealed segments that are also on the disk", status)
 		}
 		allowReads := applyFault(s.nodes, func(n *node) { n.bucket.refusesReads = true }, func(n *node) { n.bucket.refusesReads = false })
-		s.runFor(80 * time.Second)
+		n.runUntilWindowIsFull()
 		stopLoad()
+		s.runFor(time.Minute) // Idle blocks overfill the window.
 		status := n.getArchiveStatus()
-		if !status.GetHotWindowFull() || status.GetFirstHotIndex() > 0 || status.GetLeastRedundancy() >= 0 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
+		if status.GetHotBytes() <= tinyHotBytes || status.GetFirstHotIndex() > 0 || status.GetLeastRedundancy() >= 0 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
 			s.failf("the status is {%v}, expected a full window, no eviction, no redundancy and the error", status)
 		}
 		allowReads()
@@ -36,12 +46,7 @@ func TestFullWindowEndsTheOpenSegment(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
 		stopLoad, n := s.startSteadyLoad(10*time.Millisecond), s.nodes[0]
-		s.runUntil(time.Minute, pollInterval, func() error {
-			if !n.getArchiveStatus().GetHotWindowFull() {
-				return errors.New("the hot window is not full")
-			}
-			return nil
-		})
+		n.runUntilWindowIsFull()
 		stopLoad()
 		s.runUntil(30*time.Second, pollInterval, func() error { return n.process.replica.CheckCapacity() })
 	})

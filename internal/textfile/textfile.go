@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/durable"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -52,7 +53,7 @@ func WriteMessage(path string, message proto.Message, permissions os.FileMode) e
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, permissions)
+	return durable.WriteFile(path, content, permissions)
 }
 
 // FormatMessage returns a message in the protobuf JSON mapping, with the field names of the schema.

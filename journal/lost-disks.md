@@ -1,0 +1,43 @@
+# Lost disks, unreadable archives and full windows
+
+## A second history
+
+With all data directories erased, or all restored from a copy, a cluster began again under the same log ID. Two receipts for index 0
+verified, and a rationale object was overwritten. Start-up recovery asks a quorum, and a quorum that has forgotten looks like a new log.
+
+| Option | Why not, or why |
+|---|---|
+| Continue from the archive | It lacks the unsealed tail, for which clients hold receipts. Continuing gives those indexes to other entries, which is the fork |
+| Refuse if the archive has segments | Misses a log without a sealed segment, a copy younger than the last seal, and the default archive inside the data directory |
+| An explicit step that creates the log | Catches erased disks but no restored ones, and an operator who sees a refusal repeats the step |
+| A synchronous write to the object store before each receipt | Exact, but adds an object store's latency and outages to every commit |
+| **A watermark, written in the background beside the key and in the object store** | No validator starts without its key, so that location outlives the data. It costs at most four small synced writes a second, off the loop, and none while idle |
+
+The check is on the certified height that recovery merges, not on the replica's own disk. Within the fault model a quorum has synced the certificate of every finalized
+block, so it never delays a start. Beyond it, the same wait lets old copies catch up from one current validator.
+
+An unreadable object store was the hard case. Going on without it would keep restarts independent of the store, but whole machines restored while it is down would fork.
+Waiting always would stop rolling restarts during its outage. So a validator waits unless more than `t` peers have passed the check.
+
+A refused backup would be useless, so `--read-only` serves it. That is off by default, because a validator that is merely behind must catch up before it answers.
+Reading segments that are later than the backup was left out: their receipts need tree nodes of the lost tail.
+
+## Reads that fail with 403
+
+The keeper knew two results of a read, intact and lost, and ignored the rest. Now any other error counts the objects as missing. Three parts were needed:
+
+- Reading each upload back stops sealing, but not the deletion of what was sealed before the fault.
+- A validator's own failed probe stops its eviction, but only until the window is overfull, when it relies on the others.
+- So eviction also needs reports of `t+1+f` holders. A quorum was the first idea; with 21 validators down, one more rebuild would then have stopped admission.
+
+The read-back at first made a failed disk rebuild its objects 15 times in 10 minutes instead of 4. An object that cannot be read back is now left to the sweep, which only reads.
+
+## A full window on an idle log
+
+Snapshots and segments were paced by blocks, and a full window makes blocks rare: 4,096 idle blocks take 13.6 minutes. Ending segments by time would need one per 30 s,
+or 2,880 a day instead of 105, and a search reads each one's filters. Instead, validators with a full window ask in their ballots, and more than `f` requests end the segment and cause a snapshot.
+
+## A full disk
+
+Pebble creates a log file even with its log disabled. `Open` flushes an empty memtable for it, and retries a failed flush without end. Deleting the empty files first removes the flush.
+The test fails every write from the n-th on, for each n; before the fix it hung.
