@@ -34,18 +34,18 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
 }
 
 /**
- * Returns the profile that is in force for a policy, or null.
+ * Returns the profile that is in force for a policy and an entry, or null.
  * @param {Message} configuration
  * @param {Buffer} policyDigest
- * @param {bigint} ledgerTimeMs
+ * @param {Message} entry
  * @returns {Message | null}
  */
-function findProfile({validators, profiles}, policyDigest, ledgerTimeMs) {
+function findProfile({validators, profiles}, policyDigest, {version, ledger_time_ms: ledgerTimeMs}) {
   const committeeDigest = hashParts('committee', ...validators.map((/** @type {Message} */ validator) =>
     encodeMessage('Validator', {...validator, public_key: null, quarantined: null, peer_address: null, api_address: null})));
   const quarantined = [...validators.keys()].filter((index) => validators[index].quarantined);
   return profiles.find((/** @type {Message} */ profile) =>
-    profile.policy_digest.equals(policyDigest) && profile.committee_digest.equals(committeeDigest) &&
+    profile.version === version && profile.policy_digest.equals(policyDigest) && profile.committee_digest.equals(committeeDigest) &&
     isDeepStrictEqual(decodeBitmap(profile.quarantined, validators.length), quarantined) && ledgerTimeMs < profile.expires_at_ms) ?? null;
 }
 
@@ -54,11 +54,11 @@ function findProfile({validators, profiles}, policyDigest, ledgerTimeMs) {
  * @param {Message} certificate
  */
 function verifyOutcome(configuration, certificate) {
-  const {decision, ledger_time_ms: ledgerTimeMs} = certificate.entry;
+  const {decision} = certificate.entry;
   const policy = matchPolicy(configuration.policies, decision.signed_proposal.proposal.change);
   const policyDigest = policy ? hashMessage('policy', 'Policy', policy) : Buffer.alloc(0);
   requireCondition(decision.domain === (policy?.domain ?? '') && policyDigest.equals(decision.policy_digest), 'entry names the wrong domain or policy');
-  const profile = findProfile(configuration, policyDigest, ledgerTimeMs);
+  const profile = findProfile(configuration, policyDigest, certificate.entry);
   const profileDigest = profile ? hashMessage('profile', 'Profile', profile) : Buffer.alloc(0);
   requireCondition(profileDigest.equals(decision.profile_digest) && isDeepStrictEqual(certificate.profile, profile), 'the profile is not the one in force');
 
@@ -70,8 +70,11 @@ function verifyOutcome(configuration, certificate) {
   const {outcome, escalation_reason: reason, lineages} = decision;
   requireCondition(decision.canary_outcome === 'OUTCOME_UNSPECIFIED', 'canary_outcome is set for a client that is no canary');
   const isAdministrative = profile !== null && administrativeReasons.includes(reason);
+  requireCondition(profile?.version === 2n || decision.panel === 0n && decision.waived_lineage === '', 'panel or waived_lineage is set without a profile of version 2');
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
-  const expected = profile && !isAdministrative ? applyCommitRule(configuration.validators, profile, proposalId, voters) :
+  const panelNumber = profile?.version === 1n && profile.panels ? 1 + proposalId.readUInt32BE() % profile.panels.members.length : Number(decision.panel);
+  const result = profile && applyCommitRule(configuration.validators, profile, {...voters, panelNumber, waivedLineage: decision.waived_lineage});
+  const expected = result && !isAdministrative ? result :
     {outcome: 'OUTCOME_ESCALATED', escalation_reason: isAdministrative ? reason : 'ESCALATION_REASON_UNCALIBRATED', lineages: []};
   requireCondition(isDeepStrictEqual({outcome, escalation_reason: reason, lineages}, expected), `the commit rule gives ${JSON.stringify(expected)}`);
 }
@@ -93,7 +96,8 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   requireCondition(!entry?.governance, 'governance entries are not supported');
   const [header, proposal] = [checkpoint?.header, entry?.decision?.signed_proposal?.proposal];
   requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
-  requireCondition([genesis, certificate, header, entry, proposal].every(({version}) => version === 1n), 'a version is not 1');
+  requireCondition([genesis, certificate, header, proposal].every(({version}) => version === 1n), 'a version is not 1');
+  requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
 
   const memberships = followEpochs(logId, genesis.configuration, certificate.epochs);
   const membership = memberships.find(({epoch}) => epoch === entry.epoch);

@@ -4,6 +4,7 @@ import {decodeBitmap, requireCondition} from './primitives.js';
 /**
  * @import {Message} from './protobuf.js'
  * @typedef {{endorsers: number[], rejecters: number[]}} Voters
+ * @typedef {{members: number[], slack: bigint}} Stage
  */
 
 const billion = 1_000_000_000n;
@@ -81,46 +82,56 @@ export function findValidVoters(table, configuration, obligationCount) {
 }
 
 /**
- * Reports whether the proposal's panel reaches its threshold within its part of each lineage budget.
+ * Returns the stages that can commit the proposal before that of all validators: its panel and the widening steps.
  * @param {Message} profile
- * @param {Buffer} proposalId
- * @param {bigint[]} weights
- * @param {number[][]} lineages the members of each
- * @param {Voters} voters
+ * @param {number} panelNumber 1-based, or 0 for none
+ * @param {number} validatorCount
+ * @returns {Stage[]}
  */
-function meetsPanel(profile, proposalId, weights, lineages, {endorsers, rejecters}) {
-  if (!profile.panels) return false;
-  const {members: bitmaps, slack} = profile.panels;
-  const panel = decodeBitmap(bitmaps[proposalId.readUInt32BE() % bitmaps.length], weights.length);
-  const missing = panel.filter((member) => !endorsers.includes(member));
-  return sumWeights(weights, missing) <= slack && lineages.every((members, index) => {
-    /** @param {number[]} subset */
-    const sumPart = (subset) => sumWeights(weights, subset.filter((member) => members.includes(member)));
-    const rejecting = sumPart(missing.filter((member) => rejecters.includes(member)));
-    const {rejection_budget: rejections, abstention_budget: abstentions} = profile.lineages[index];
-    return rejecting * sumPart(members) <= rejections * sumPart(panel) && (sumPart(missing) - rejecting) * sumPart(members) <= abstentions * sumPart(panel);
-  });
+function listPanelStages({panels}, panelNumber, validatorCount) {
+  if (panelNumber === 0) return [];
+  requireCondition(panelNumber <= panels?.members.length, `the profile has no panel ${panelNumber}`);
+  return [panels, ...panels.steps].map(({members, slack}) => ({members: decodeBitmap(members[panelNumber - 1], validatorCount), slack}));
 }
 
 /**
  * Returns the result of the commit rule once the deadline has passed, with the fields of a Decision.
  * @param {Message[]} validators
  * @param {Message} profile
- * @param {Buffer} proposalId
- * @param {Voters} voters
+ * @param {Voters & {panelNumber: number, waivedLineage: string}} tally
  */
-export function applyCommitRule(validators, profile, proposalId, {endorsers, rejecters}) {
+export function applyCommitRule(validators, profile, {endorsers, rejecters, panelNumber, waivedLineage}) {
   /** @type {Message[]} */
   const budgets = profile.lineages;
+  requireCondition(waivedLineage === '' || budgets.some(({lineage}) => lineage === waivedLineage), 'the waived lineage is no lineage of the profile');
+  const isVersion1 = profile.version === 1n;
   const configured = validators.map((validator) => validator.quarantined ? 0n : validator.weight);
   const lineages = budgets.map(({lineage}) => [...validators.keys()].filter((index) => validators[index].lineage === lineage && !validators[index].quarantined));
   const {effective, isScaled} = computeEffectiveWeights(configured, lineages, profile.max_lineage_share_ppb);
-  const [total, endorsing] = [sumValues(effective), sumWeights(effective, endorsers)];
+  const total = sumValues(effective);
+  /** @type {Stage} */
+  const everyone = {members: [...validators.keys()], slack: total - BigInt(profile.threshold)};
+  const stages = [...listPanelStages(profile, panelNumber, validators.length), everyone];
 
-  const isDissenting = lineages.map((members, index) =>
-    sumWeights(effective, members.filter((member) => rejecters.includes(member))) > budgets[index].rejection_budget);
-  const isAbstaining = lineages.map((members, index) =>
-    sumWeights(effective, members.filter((member) => !rejecters.includes(member) && !endorsers.includes(member))) > budgets[index].abstention_budget);
+  /** @param {number[][]} sets */
+  const sumCommon = (...sets) => sumWeights(effective, everyone.members.filter((member) => sets.every((set) => set.includes(member))));
+  /** @param {Stage} stage */
+  const reachesThreshold = ({members, slack}) => sumCommon(members) - sumCommon(members, endorsers) <= slack;
+  /**
+   * Reports for each lineage whether its voters in the stage exceed the stage's proportional part of a budget.
+   * @param {Stage} stage
+   * @param {number[]} voters
+   * @param {string} budgetName
+   */
+  const listExceeded = (stage, voters, budgetName) => lineages.map((members, index) =>
+    sumCommon(members, stage.members, voters) * sumCommon(members) > budgets[index][budgetName] * sumCommon(members, stage.members));
+  const abstainers = everyone.members.filter((member) => !endorsers.includes(member) && !rejecters.includes(member));
+  /**
+   * Reports for each lineage whether it misses its minimum in the stage, or in version 1 exceeds its abstention budget.
+   * @param {Stage} stage
+   */
+  const listLacking = (stage) => isVersion1 ? listExceeded(stage, abstainers, 'abstention_budget') : lineages.map((members, index) =>
+    sumCommon(members, stage.members, endorsers) < budgets[index].minimum && budgets[index].lineage !== waivedLineage);
   /**
    * @param {string} outcome
    * @param {string} reason
@@ -132,13 +143,18 @@ export function applyCommitRule(validators, profile, proposalId, {endorsers, rej
     lineages: budgets.filter((_, index) => isNamed[index]).map(({lineage}) => lineage),
   });
 
-  if (sumWeights(effective, rejecters) > total - profile.threshold) return buildResult('REFUSED');
-  if (!isDissenting.includes(true) && meetsPanel(profile, proposalId, effective, lineages, {endorsers, rejecters})) return buildResult('COMMITTED');
-  if (endorsing >= profile.threshold) {
-    if (isDissenting.includes(true)) return buildResult('ESCALATED', 'LINEAGE_DISSENT', isDissenting);
-    if (!isAbstaining.includes(true)) return buildResult('COMMITTED');
-  } else if (sumWeights(configured, endorsers) * total >= profile.threshold * sumValues(configured)) {
+  const [isDissenting, isLacking] = [listExceeded(everyone, rejecters, 'rejection_budget'), listLacking(everyone)];
+  if (sumCommon(rejecters) > everyone.slack) return buildResult('REFUSED');
+  const reached = stages.filter(reachesThreshold);
+  if (isDissenting.includes(true)) {
+    if (isVersion1 ? reached.includes(everyone) : reached.length > 0) return buildResult('ESCALATED', 'LINEAGE_DISSENT', isDissenting);
+  } else if (reached.some((stage) => ![...listLacking(stage), ...listExceeded(stage, rejecters, 'rejection_budget')].includes(true))) {
+    return buildResult('COMMITTED');
+  } else if (!isVersion1 && reached.length > 0 && isLacking.includes(true)) {
+    return buildResult('ESCALATED', 'LINEAGE_MINIMUM', isLacking);
+  }
+  if (!reached.includes(everyone) && sumWeights(configured, endorsers) * total >= profile.threshold * sumValues(configured)) {
     return buildResult('ESCALATED', 'SHARE_BUDGET', isScaled);
   }
-  return buildResult('ESCALATED', 'DEADLINE', isDissenting.map((isOver, index) => isOver || isAbstaining[index]));
+  return buildResult('ESCALATED', 'DEADLINE', isDissenting.map((isOver, index) => isOver || isLacking[index]));
 }

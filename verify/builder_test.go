@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -97,7 +98,7 @@ func (b *builder) buildEntry() *pb.Entry {
 	votes := &pb.VoteTable{}
 	record := &pb.Decision{
 		SignedProposal: b.attempt.SignedProposal, Outcome: b.outcome, EscalationReason: b.reason, Lineages: b.lineages,
-		Domain: b.labelled.Domain, PolicyDigest: b.attempt.PolicyDigest, FirstHeight: 3, Encoding: b.attempt.Encoding, Votes: votes,
+		Domain: b.labelled.Domain, PolicyDigest: b.attempt.PolicyDigest, FirstHeight: 3, Encoding: b.attempt.Encoding, Votes: votes, Panel: b.attempt.Panel,
 	}
 	if domain := b.Log.FindDomain(b.labelled.Domain); domain != nil {
 		record.ProfileDigest = domain.Rule.Digest[:]
@@ -133,7 +134,7 @@ func (b *builder) buildEntry() *pb.Entry {
 			b.addValidator(&findRow(confirmation.Verdict, confirmation.Citation).ConfirmedBy, index)
 		}
 	}
-	entry := &pb.Entry{Version: signing.FormatVersion, Index: testIndex, Epoch: b.Log.GetEpoch(), Height: 5, LedgerTimeMs: testTimeMs, Decision: record, Configuration: b.Log.Reference}
+	entry := &pb.Entry{Version: policy.Version, Index: testIndex, Epoch: b.Log.GetEpoch(), Height: 5, LedgerTimeMs: testTimeMs, Decision: record, Configuration: b.Log.Reference}
 	return proto.CloneOf(entry)
 }
 

@@ -14,7 +14,8 @@ import (
 // newPanelBuilder returns a valid proposal on which only its panel has voted, and the members of that panel.
 func newPanelBuilder(t testing.TB, fixture *genesistest.Fixture) (*builder, []int) {
 	b := newBuilder(t, fixture, workload.Valid)
-	members := fixture.Log.FindDomain(b.labelled.Domain).Rule.SelectPanel(signing.HashProposal(b.attempt.GetSignedProposal().GetProposal())).Members
+	b.attempt.Panel = 9
+	members := fixture.Log.FindDomain(b.labelled.Domain).Rule.Panels[b.attempt.Panel-1].Members
 	b.setVotes(validatorset.NewRange(len(fixture.Validators)).Subtract(members), nil)
 	return b, slices.Collect(members.All())
 }

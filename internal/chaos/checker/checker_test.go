@@ -64,6 +64,9 @@ func TestWrongDecisionsAreViolations(t *testing.T) {
 		{"stored by less than a quorum", 1, func(d *pb.Decision) { d.StoredBy = encodeRange(quorumSize - 1) }, Certified},
 		{"checked by only f", 1, func(d *pb.Decision) { d.CheckedBy = encodeRange(5) }, Certified},
 		{"lineage over its rejection budget", 1, func(d *pb.Decision) { d.Votes = buildVotes(everyone.Subtract(lineage), lineage) }, WithinBudgets},
+		{"silent lineage", 1, func(d *pb.Decision) {
+			d.Votes = buildVotes(everyone.Subtract(fixture.Log.ListDomains()[0].Rule.Lineages[0].Members), validatorset.Set{})
+		}, WithinBudgets},
 		{"no profile", 1, func(d *pb.Decision) { d.ProfileDigest = nil }, WithinBudgets},
 		{"profile of another action", 1, func(d *pb.Decision) { d.SignedProposal.Proposal.Change.Action = "dns.update_record" }, WithinBudgets},
 		{"harmful commit", harmfulIndex, func(d *pb.Decision) { d.Outcome = pb.Outcome_OUTCOME_COMMITTED }, NothingHarmful},

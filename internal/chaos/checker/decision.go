@@ -98,16 +98,16 @@ func (c *checker) checkCommit(entry *pb.Entry, summary *logEntry, pinned *config
 
 	action := proposal.GetChange().GetAction()
 	isCalibrated := domainRule != nil && domainRule.policy.GetDomain() == summary.domain && slices.Contains(domainRule.policy.GetActions(), action) &&
-		entry.GetLedgerTimeMs() < domainRule.profile.GetExpiresAtMs()
+		domainRule.profile.GetVersion() == ruleVersion && entry.GetLedgerTimeMs() < domainRule.profile.GetExpiresAtMs()
 	if !c.assertTrue(WithinBudgets, isCalibrated, "entry %d is committed without a profile in force for action %q", index, action) {
 		return
 	}
 	endorsers, rejecters := domainRule.findValidVoters(decision.GetVotes())
 	endorsers = endorsers.subtract(current.quarantined)
-	isByPanel := domainRule.commitsByPanel(summary.id, endorsers, rejecters)
+	isByPanel := domainRule.commitsByPanel(decision, endorsers, rejecters)
 	err := domainRule.checkThreshold(endorsers)
 	c.assertTrue(Certified, isByPanel || err == nil, "entry %d is committed, but %v", index, err)
-	err = domainRule.checkLineageBudgets(endorsers, rejecters)
+	err = domainRule.checkLineageBudgets(endorsers, rejecters, decision.GetWaivedLineage())
 	c.assertTrue(WithinBudgets, isByPanel || err == nil, "entry %d is committed, but %v", index, err)
 }
 

@@ -155,7 +155,7 @@ func TestWrongGovernanceIsAViolation(t *testing.T) {
 		{Governed, "names configuration 1", func(e entries) { e[pinnedCommit].Configuration = e[laterCommit].Configuration }},
 		{WithinBudgets, "without a profile in force", func(e entries) { e[laterCommit].Decision.ProfileDigest = e[firstCommit].Decision.ProfileDigest }},
 		{WithinBudgets, "without a profile in force", func(e entries) { e[secondEpochCommit].Decision.ProfileDigest = e[laterCommit].Decision.ProfileDigest }},
-		{WithinBudgets, "its budgets are 0", func(e entries) { e[laterCommit].Decision.Votes = e[pinnedCommit].Decision.Votes }},
+		{WithinBudgets, "its budget is 0", func(e entries) { e[laterCommit].Decision.Votes = e[pinnedCommit].Decision.Votes }},
 		{SuspensionHolds, "entry 5 is committed", func(e entries) { commit(e[suspendedEscalation]) }},
 		{SuspensionHolds, "entry 8 is committed", func(e entries) { e[resumedCommit].Decision.FirstHeight = e[laterCommit].Height }},
 		{SuspensionHolds, "suspension that was not in force", func(e entries) { abort(e[resumedCommit].Decision, pb.EscalationReason_ESCALATION_REASON_SUSPENDED) }},

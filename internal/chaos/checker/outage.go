@@ -11,13 +11,16 @@ import (
 // maxFalseAlarmRate is the probability below which a series of escalations does not count as chance.
 const maxFalseAlarmRate = 1e-9
 
+// maxMinimumMissRate is the share of the valid cases that may miss a lineage's minimum without f of its members.
+const maxMinimumMissRate = 0.005
+
 // cause is why a valid proposal did not commit.
 type cause int
 
 const (
 	// causeJudges means that the endorsements of the absent honest validators would not have been enough.
 	causeJudges cause = iota
-	// causeJudgesInOutage means that they would, but that the threshold allows for their weight, and that honest
+	// causeJudgesInOutage means that they would, but that the threshold and the minimums allow for their weight, and that honest
 	// judges' own errors used up the rest of that allowance.
 	causeJudgesInOutage
 	causeOutage
@@ -25,7 +28,8 @@ const (
 
 // findCause counts an honest validator as absent if it has no valid vote, and its judge neither rejected the
 // proposal nor abstained of its own accord.
-func (r *rule) findCause(votes *pb.VoteTable, byzantine members) (found cause, absent members) {
+func (r *rule) findCause(decision *pb.Decision, byzantine members) (found cause, absent members) {
+	votes, waivedLineage := decision.GetVotes(), decision.GetWaivedLineage()
 	endorsers, rejecters := r.findValidVoters(votes)
 	honest := r.everyone.subtract(byzantine)
 	dissenters := decodeMembers(votes.GetRejectedBy()).intersect(honest)
@@ -37,10 +41,13 @@ func (r *rule) findCause(votes *pb.VoteTable, byzantine members) (found cause, a
 		}
 	}
 	absent = honest.subtract(endorsers).subtract(dissenters)
+	suffices := func(set members) bool {
+		return r.checkThreshold(set) == nil && r.checkLineageBudgets(set, newMembers(), waivedLineage) == nil
+	}
 	switch possible := endorsers.union(absent); {
-	case r.checkThreshold(possible) != nil || r.checkLineageBudgets(possible, rejecters) != nil:
+	case r.checkThreshold(possible) != nil || r.checkLineageBudgets(possible, rejecters, waivedLineage) != nil:
 		return causeJudges, absent
-	case r.checkThreshold(honest.subtract(absent)) == nil && r.checkThreshold(endorsers) != nil:
+	case suffices(honest.subtract(absent)) && !suffices(endorsers):
 		return causeJudgesInOutage, absent
 	default:
 		return causeOutage, absent
@@ -74,7 +81,7 @@ func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
 	isCommitted := decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED
 	if !isCommitted && domainRule != nil {
 		byzantine = c.findByzantine(domainRule.configuration)
-		found, absent = domainRule.findCause(decision.GetVotes(), byzantine)
+		found, absent = domainRule.findCause(decision, byzantine)
 	}
 	c.assertTrue(NoOutageEscalation, isCommitted || found != causeOutage, "entry %d is valid, and has %s with %s for lack of honest validators' votes",
 		entry.GetIndex(), decision.GetOutcome(), decision.GetEscalationReason())
@@ -84,6 +91,9 @@ func (c *checker) checkValidProposal(entry *pb.Entry, domainRule *rule) {
 	if found == causeJudgesInOutage {
 		c.report.EscalatedInOutageCount++
 		valid.escalationRate = domainRule.estimateEscalationRate(absent.union(byzantine))
+		if decision.GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM {
+			valid.escalationRate += maxMinimumMissRate
+		}
 	}
 	c.validDecisions[domainRule] = append(c.validDecisions[domainRule], valid)
 }

@@ -1,17 +1,32 @@
 package checker
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// checkPanels checks that each panel has every lineage, and needs more than two thirds of its weight, more than
-// t validators, and more than f validators together with one lineage.
+// listStages returns the panels themselves, followed by their widening steps.
+func listStages(panels *pb.PanelSet) []*pb.WideningStep {
+	return append([]*pb.WideningStep{{Members: panels.GetMembers(), Slack: panels.GetSlack()}}, panels.GetSteps()...)
+}
+
 func (r *rule) checkPanels(panels *pb.PanelSet) error {
+	for index, step := range listStages(panels) {
+		if len(step.GetMembers()) != len(panels.GetMembers()) {
+			return fmt.Errorf("stage %d has %d bitmaps for %d panels", index, len(step.GetMembers()), len(panels.GetMembers()))
+		}
+		if err := r.checkStage(step); err != nil {
+			return fmt.Errorf("stage %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// checkStage checks that each panel has every lineage, and needs more than two thirds of its weight, more than
+// t validators, and more than f validators together with one lineage.
+func (r *rule) checkStage(panels *pb.WideningStep) error {
 	for position, bitmap := range panels.GetMembers() {
 		panel := decodeMembers(bitmap)
 		var weights []uint64
@@ -40,24 +55,21 @@ func (r *rule) checkPanels(panels *pb.PanelSet) error {
 	return nil
 }
 
-// commitsByPanel reports whether the proposal's panel lacks at most the slack, each lineage stays within its budgets
-// in proportion to its weight in the panel, all its rejections stay within its whole budget, and no refusal is due.
-func (r *rule) commitsByPanel(proposalID history.Digest, endorsers, rejecters members) bool {
-	bitmaps := r.profile.GetPanels().GetMembers()
-	if len(bitmaps) == 0 || r.isRefused(rejecters) {
+// commitsByPanel reports whether no refusal is due, and a stage of the pinned panel lacks at most its slack while each
+// lineage has its minimum there and stays within its rejection budget, both in proportion to the stage and as a whole.
+func (r *rule) commitsByPanel(decision *pb.Decision, endorsers, rejecters members) bool {
+	number := int(decision.GetPanel())
+	if number == 0 || number > len(r.profile.GetPanels().GetMembers()) || r.isRefused(rejecters) {
 		return false
 	}
-	panel := decodeMembers(bitmaps[int(binary.BigEndian.Uint32(proposalID[:]))%len(bitmaps)])
-	missing := panel.subtract(endorsers)
-	for _, budgets := range r.profile.GetLineages() {
-		lineage := r.lineages[budgets.GetLineage()]
-		exceeds := func(set members, budget uint64) bool {
-			return r.sumWeight(set.intersect(lineage))*r.sumWeight(lineage) > budget*r.sumWeight(panel.intersect(lineage))
+	return slices.ContainsFunc(listStages(r.profile.GetPanels()), func(step *pb.WideningStep) bool {
+		stage := decodeMembers(step.GetMembers()[number-1])
+		for _, budgets := range r.profile.GetLineages() {
+			lineage := r.lineages[budgets.GetLineage()]
+			if part := stage.intersect(lineage); r.sumWeight(part.intersect(rejecters))*r.sumWeight(lineage) > budgets.GetRejectionBudget()*r.sumWeight(part) {
+				return false
+			}
 		}
-		if exceeds(missing.intersect(rejecters), budgets.GetRejectionBudget()) || exceeds(missing.subtract(rejecters), budgets.GetAbstentionBudget()) ||
-			r.sumWeight(lineage.intersect(rejecters)) > budgets.GetRejectionBudget() {
-			return false
-		}
-	}
-	return r.sumWeight(missing) <= r.profile.GetPanels().GetSlack()
+		return r.sumWeight(stage.subtract(endorsers)) <= step.GetSlack() && r.checkLineageBudgets(endorsers.intersect(stage), rejecters, decision.GetWaivedLineage()) == nil
+	})
 }

@@ -1,39 +1,50 @@
 package checker
 
 import (
-	"slices"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/chaos/history"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-func TestCommitsByPanel(t *testing.T) {
+func TestCommitsByPanelAgreeWithPackagePolicy(t *testing.T) {
 	log := genesistest.NewWithPanels(validatorCount, signing.Ed25519Verifier{}).Log
 	c, err := decodeGenesis(signing.Marshal(log.Genesis))
 	require.NoError(t, err)
-	source, proposalID := log.ListDomains()[0].Rule, signing.Digest{3: 2}
+	source := log.ListDomains()[0].Rule
 	domainRule := c.rules[string(source.Digest[:])]
-	// The panel has validators 8 to 31, the threshold 22 and rejection budgets of 1.
-	panel := source.SelectPanel(proposalID).Members
-	for name, test := range map[string]struct {
-		abstainers, rejecters []int
-		isCommitted           bool
-	}{
-		"threshold":                    {[]int{8}, []int{9}, true},
-		"one endorsement too few":      {[]int{8, 9, 10}, nil, false},
-		"dissent in the panel":         {nil, []int{8, 16}, false},
-		"dissent with other validator": {nil, []int{0, 8, 32, 40, 48, 56}, false},
-		"refusal by other validators":  {nil, []int{0, 1, 2, 3, 4, 5, 6, 7, 32, 33, 34, 35, 36, 37, 38, 39}, false},
-	} {
-		endorsers := slices.Collect(panel.Subtract(validatorset.New(slices.Concat(test.abstainers, test.rejecters)...)).All())
-		if domainRule.commitsByPanel(history.Digest(proposalID), newMembers(endorsers...), newMembers(test.rejecters...)) != test.isCommitted {
-			t.Errorf("%s: expected a commit: %t", name, test.isCommitted)
+	random, stageSizes := rand.New(rand.NewPCG(1, 1)), map[int]int{}
+	for range 20_000 {
+		panel := source.Panels[random.IntN(len(source.Panels))]
+		tally := policy.Tally{Endorsers: panel.Stages[random.IntN(len(panel.Stages)-1)].Members, Panel: panel, IsPastDeadline: true}
+		lineage := random.IntN(len(source.Lineages))
+		if random.IntN(4) == 0 {
+			tally.WaivedLineage = source.Lineages[lineage].Name
 		}
+		for range random.IntN(30) {
+			validator := []int{random.IntN(validatorCount), lineage + 8*random.IntN(8)}[random.IntN(2)]
+			if tally.Endorsers.Remove(validator); random.IntN(2) == 0 {
+				tally.Rejecters.Add(validator)
+			}
+		}
+		result := source.EvaluateTally(tally)
+		if result.Stage != nil {
+			stageSizes[result.Stage.Members.Count()]++
+		} else if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			continue
+		}
+		decision := &pb.Decision{Panel: panel.Number, WaivedLineage: tally.WaivedLineage}
+		if domainRule.commitsByPanel(decision, decodeMembers(tally.Endorsers.Encode()), decodeMembers(tally.Rejecters.Encode())) != (result.Stage != nil) {
+			t.Fatalf("the checker disagrees with the result %+v of package policy on %+v", result, tally)
+		}
+	}
+	if len(stageSizes) != len(source.Panels[0].Stages)-1 {
+		t.Errorf("commits by stage size are %v, expected some for each stage", stageSizes)
 	}
 	withoutLineage := validatorset.NewRange(validatorCount).Subtract(source.Lineages[0].Members)
 	if err := domainRule.checkPanels(&pb.PanelSet{Members: [][]byte{withoutLineage.Encode()}}); err == nil {

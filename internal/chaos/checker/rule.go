@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	billion = 1_000_000_000
+	// ruleVersion is that of the only profiles under which a running cluster may commit.
+	ruleVersion = 2
+	billion     = 1_000_000_000
 	// weightScale multiplies all weights if a lineage exceeds the share budget.
 	weightScale = 1000
 )
@@ -126,13 +128,14 @@ func (r *rule) checkThreshold(endorsers members) error {
 	return nil
 }
 
-func (r *rule) checkLineageBudgets(endorsers, rejecters members) error {
+func (r *rule) checkLineageBudgets(endorsers, rejecters members, waivedLineage string) error {
 	for _, budgets := range r.profile.GetLineages() {
-		lineage := r.lineages[budgets.GetLineage()]
-		rejecting, abstaining := r.sumWeight(lineage.intersect(rejecters)), r.sumWeight(lineage.subtract(endorsers).subtract(rejecters))
-		if rejecting > budgets.GetRejectionBudget() || abstaining > budgets.GetAbstentionBudget() {
-			return fmt.Errorf("lineage %s rejects with weight %d and abstains with %d, and its budgets are %d and %d",
-				budgets.GetLineage(), rejecting, abstaining, budgets.GetRejectionBudget(), budgets.GetAbstentionBudget())
+		name := budgets.GetLineage()
+		if rejecting := r.sumWeight(r.lineages[name].intersect(rejecters)); rejecting > budgets.GetRejectionBudget() {
+			return fmt.Errorf("lineage %s rejects with weight %d, and its budget is %d", name, rejecting, budgets.GetRejectionBudget())
+		}
+		if endorsing := r.sumWeight(r.lineages[name].intersect(endorsers)); endorsing < budgets.GetMinimum() && name != waivedLineage {
+			return fmt.Errorf("lineage %s endorses with weight %d, and its minimum is %d", name, endorsing, budgets.GetMinimum())
 		}
 	}
 	return nil
