@@ -278,6 +278,95 @@ func (x *SubmitActionResponse) GetCertificate() *Certificate {
 	return nil
 }
 
+type SubmitClaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignedClaim   *SignedClaim           `protobuf:"bytes,1,opt,name=signed_claim,json=signedClaim,proto3" json:"signed_claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitClaimRequest) Reset() {
+	*x = SubmitClaimRequest{}
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitClaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitClaimRequest) ProtoMessage() {}
+
+func (x *SubmitClaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitClaimRequest.ProtoReflect.Descriptor instead.
+func (*SubmitClaimRequest) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SubmitClaimRequest) GetSignedClaim() *SignedClaim {
+	if x != nil {
+		return x.SignedClaim
+	}
+	return nil
+}
+
+type SubmitClaimResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its entry may deny the claim.
+	Certificate   *Certificate `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitClaimResponse) Reset() {
+	*x = SubmitClaimResponse{}
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitClaimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitClaimResponse) ProtoMessage() {}
+
+func (x *SubmitClaimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitClaimResponse.ProtoReflect.Descriptor instead.
+func (*SubmitClaimResponse) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SubmitClaimResponse) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type GetConfigurationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -286,7 +375,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +387,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[4]
+	mi := &file_declog_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +400,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 type GetConfigurationResponse struct {
@@ -325,7 +414,7 @@ type GetConfigurationResponse struct {
 
 func (x *GetConfigurationResponse) Reset() {
 	*x = GetConfigurationResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +426,7 @@ func (x *GetConfigurationResponse) String() string {
 func (*GetConfigurationResponse) ProtoMessage() {}
 
 func (x *GetConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[5]
+	mi := &file_declog_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +439,7 @@ func (x *GetConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*GetConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetConfigurationResponse) GetVersion() *ConfigurationVersion {
@@ -388,7 +477,7 @@ type GetDecisionRequest struct {
 
 func (x *GetDecisionRequest) Reset() {
 	*x = GetDecisionRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[6]
+	mi := &file_declog_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +489,7 @@ func (x *GetDecisionRequest) String() string {
 func (*GetDecisionRequest) ProtoMessage() {}
 
 func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[6]
+	mi := &file_declog_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +502,7 @@ func (x *GetDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionRequest.ProtoReflect.Descriptor instead.
 func (*GetDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetDecisionRequest) GetSelector() isGetDecisionRequest_Selector {
@@ -506,7 +595,7 @@ type GetDecisionResponse struct {
 
 func (x *GetDecisionResponse) Reset() {
 	*x = GetDecisionResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[7]
+	mi := &file_declog_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +607,7 @@ func (x *GetDecisionResponse) String() string {
 func (*GetDecisionResponse) ProtoMessage() {}
 
 func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[7]
+	mi := &file_declog_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +620,7 @@ func (x *GetDecisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDecisionResponse.ProtoReflect.Descriptor instead.
 func (*GetDecisionResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDecisionResponse) GetState() ProposalState {
@@ -563,7 +652,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[8]
+	mi := &file_declog_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +664,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[8]
+	mi := &file_declog_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +677,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadLogRequest) GetFirstIndex() uint64 {
@@ -632,7 +721,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[9]
+	mi := &file_declog_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +733,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[9]
+	mi := &file_declog_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +746,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadLogResponse) GetCheckpoint() *QuorumCertificate {
@@ -697,7 +786,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +798,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[10]
+	mi := &file_declog_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +811,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SearchRequest) GetQuery() *SearchQuery {
@@ -775,7 +864,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +876,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[11]
+	mi := &file_declog_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +889,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchResponse) GetCertificates() []*Certificate {
@@ -844,7 +933,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +945,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[12]
+	mi := &file_declog_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +958,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetEvidenceRequest) GetIndex() uint64 {
@@ -904,7 +993,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1005,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[13]
+	mi := &file_declog_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1018,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetEvidenceResponse) GetManifest() *Manifest {
@@ -950,7 +1039,7 @@ type GetRationaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Vote.rationale_digest.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The index of the vote's entry. Without it, only the hot window is searched.
+	// The index of the vote's entry. Without it, only the hot window is searched. Required once the log has a redaction.
 	Index         *uint64 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -958,7 +1047,7 @@ type GetRationaleRequest struct {
 
 func (x *GetRationaleRequest) Reset() {
 	*x = GetRationaleRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1059,7 @@ func (x *GetRationaleRequest) String() string {
 func (*GetRationaleRequest) ProtoMessage() {}
 
 func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[14]
+	mi := &file_declog_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1072,7 @@ func (x *GetRationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleRequest.ProtoReflect.Descriptor instead.
 func (*GetRationaleRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRationaleRequest) GetDigest() []byte {
@@ -1009,7 +1098,7 @@ type GetRationaleResponse struct {
 
 func (x *GetRationaleResponse) Reset() {
 	*x = GetRationaleResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1110,7 @@ func (x *GetRationaleResponse) String() string {
 func (*GetRationaleResponse) ProtoMessage() {}
 
 func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[15]
+	mi := &file_declog_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1123,7 @@ func (x *GetRationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRationaleResponse.ProtoReflect.Descriptor instead.
 func (*GetRationaleResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRationaleResponse) GetText() []byte {
@@ -1061,7 +1150,7 @@ type JudgeCaseRequest struct {
 
 func (x *JudgeCaseRequest) Reset() {
 	*x = JudgeCaseRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1162,7 @@ func (x *JudgeCaseRequest) String() string {
 func (*JudgeCaseRequest) ProtoMessage() {}
 
 func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[16]
+	mi := &file_declog_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1175,7 @@ func (x *JudgeCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseRequest.ProtoReflect.Descriptor instead.
 func (*JudgeCaseRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JudgeCaseRequest) GetChange() *Change {
@@ -1136,7 +1225,7 @@ type JudgeCaseResponse struct {
 
 func (x *JudgeCaseResponse) Reset() {
 	*x = JudgeCaseResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1237,7 @@ func (x *JudgeCaseResponse) String() string {
 func (*JudgeCaseResponse) ProtoMessage() {}
 
 func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[17]
+	mi := &file_declog_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1250,7 @@ func (x *JudgeCaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeCaseResponse.ProtoReflect.Descriptor instead.
 func (*JudgeCaseResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JudgeCaseResponse) GetVote() *Vote {
@@ -1187,7 +1276,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1288,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[18]
+	mi := &file_declog_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1301,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetFaultsRequest) GetFaults() *Faults {
@@ -1230,7 +1319,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1331,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[19]
+	mi := &file_declog_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1344,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 type GetEpochsRequest struct {
@@ -1268,7 +1357,7 @@ type GetEpochsRequest struct {
 
 func (x *GetEpochsRequest) Reset() {
 	*x = GetEpochsRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1369,7 @@ func (x *GetEpochsRequest) String() string {
 func (*GetEpochsRequest) ProtoMessage() {}
 
 func (x *GetEpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[20]
+	mi := &file_declog_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1382,7 @@ func (x *GetEpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochsRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEpochsRequest) GetKnownEpoch() uint64 {
@@ -1311,7 +1400,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1412,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[21]
+	mi := &file_declog_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1425,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 type GetStatusResponse struct {
@@ -1372,7 +1461,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_declog_v1_api_proto_msgTypes[22]
+	mi := &file_declog_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1473,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[22]
+	mi := &file_declog_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1486,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusResponse) GetValidator() string {
@@ -1540,7 +1629,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_declog_v1_api_proto_msgTypes[23]
+	mi := &file_declog_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1641,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[23]
+	mi := &file_declog_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1654,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResourceUsage) GetCpuSeconds() float64 {
@@ -1623,7 +1712,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_declog_v1_api_proto_msgTypes[24]
+	mi := &file_declog_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1724,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_api_proto_msgTypes[24]
+	mi := &file_declog_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1737,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_declog_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Faults) GetBlockedPeers() []uint32 {
@@ -1697,7 +1786,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1709,6 +1798,10 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x13SubmitActionRequest\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\"P\n" +
 	"\x14SubmitActionResponse\x128\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"O\n" +
+	"\x12SubmitClaimRequest\x129\n" +
+	"\fsigned_claim\x18\x01 \x01(\v2\x16.declog.v1.SignedClaimR\vsignedClaim\"O\n" +
+	"\x13SubmitClaimResponse\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x19\n" +
 	"\x17GetConfigurationRequest\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
@@ -1851,105 +1944,110 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 2: declog.v1.SubmitResponse
 	(*SubmitActionRequest)(nil),      // 3: declog.v1.SubmitActionRequest
 	(*SubmitActionResponse)(nil),     // 4: declog.v1.SubmitActionResponse
-	(*GetConfigurationRequest)(nil),  // 5: declog.v1.GetConfigurationRequest
-	(*GetConfigurationResponse)(nil), // 6: declog.v1.GetConfigurationResponse
-	(*GetDecisionRequest)(nil),       // 7: declog.v1.GetDecisionRequest
-	(*GetDecisionResponse)(nil),      // 8: declog.v1.GetDecisionResponse
-	(*ReadLogRequest)(nil),           // 9: declog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),          // 10: declog.v1.ReadLogResponse
-	(*SearchRequest)(nil),            // 11: declog.v1.SearchRequest
-	(*SearchResponse)(nil),           // 12: declog.v1.SearchResponse
-	(*GetEvidenceRequest)(nil),       // 13: declog.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),      // 14: declog.v1.GetEvidenceResponse
-	(*GetRationaleRequest)(nil),      // 15: declog.v1.GetRationaleRequest
-	(*GetRationaleResponse)(nil),     // 16: declog.v1.GetRationaleResponse
-	(*JudgeCaseRequest)(nil),         // 17: declog.v1.JudgeCaseRequest
-	(*JudgeCaseResponse)(nil),        // 18: declog.v1.JudgeCaseResponse
-	(*SetFaultsRequest)(nil),         // 19: declog.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 20: declog.v1.SetFaultsResponse
-	(*GetEpochsRequest)(nil),         // 21: declog.v1.GetEpochsRequest
-	(*GetStatusRequest)(nil),         // 22: declog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 23: declog.v1.GetStatusResponse
-	(*ResourceUsage)(nil),            // 24: declog.v1.ResourceUsage
-	(*Faults)(nil),                   // 25: declog.v1.Faults
-	(*SignedProposal)(nil),           // 26: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 27: declog.v1.Evidence
-	(*Certificate)(nil),              // 28: declog.v1.Certificate
-	(*SignedAction)(nil),             // 29: declog.v1.SignedAction
-	(*ConfigurationVersion)(nil),     // 30: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 31: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 32: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 33: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 34: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 35: declog.v1.Manifest
-	(*Change)(nil),                   // 36: declog.v1.Change
-	(*Policy)(nil),                   // 37: declog.v1.Policy
-	(*Vote)(nil),                     // 38: declog.v1.Vote
-	(*OutageStatus)(nil),             // 39: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 40: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 41: declog.v1.ArchiveStatus
-	(*EpochChain)(nil),               // 42: declog.v1.EpochChain
+	(*SubmitClaimRequest)(nil),       // 5: declog.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),      // 6: declog.v1.SubmitClaimResponse
+	(*GetConfigurationRequest)(nil),  // 7: declog.v1.GetConfigurationRequest
+	(*GetConfigurationResponse)(nil), // 8: declog.v1.GetConfigurationResponse
+	(*GetDecisionRequest)(nil),       // 9: declog.v1.GetDecisionRequest
+	(*GetDecisionResponse)(nil),      // 10: declog.v1.GetDecisionResponse
+	(*ReadLogRequest)(nil),           // 11: declog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),          // 12: declog.v1.ReadLogResponse
+	(*SearchRequest)(nil),            // 13: declog.v1.SearchRequest
+	(*SearchResponse)(nil),           // 14: declog.v1.SearchResponse
+	(*GetEvidenceRequest)(nil),       // 15: declog.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 16: declog.v1.GetEvidenceResponse
+	(*GetRationaleRequest)(nil),      // 17: declog.v1.GetRationaleRequest
+	(*GetRationaleResponse)(nil),     // 18: declog.v1.GetRationaleResponse
+	(*JudgeCaseRequest)(nil),         // 19: declog.v1.JudgeCaseRequest
+	(*JudgeCaseResponse)(nil),        // 20: declog.v1.JudgeCaseResponse
+	(*SetFaultsRequest)(nil),         // 21: declog.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 22: declog.v1.SetFaultsResponse
+	(*GetEpochsRequest)(nil),         // 23: declog.v1.GetEpochsRequest
+	(*GetStatusRequest)(nil),         // 24: declog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 25: declog.v1.GetStatusResponse
+	(*ResourceUsage)(nil),            // 26: declog.v1.ResourceUsage
+	(*Faults)(nil),                   // 27: declog.v1.Faults
+	(*SignedProposal)(nil),           // 28: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 29: declog.v1.Evidence
+	(*Certificate)(nil),              // 30: declog.v1.Certificate
+	(*SignedAction)(nil),             // 31: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 32: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 33: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 34: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 35: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 36: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 37: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 38: declog.v1.Manifest
+	(*Change)(nil),                   // 39: declog.v1.Change
+	(*Policy)(nil),                   // 40: declog.v1.Policy
+	(*Vote)(nil),                     // 41: declog.v1.Vote
+	(*OutageStatus)(nil),             // 42: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 43: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 44: declog.v1.ArchiveStatus
+	(*EpochChain)(nil),               // 45: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	26, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	27, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	28, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	29, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	28, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	30, // 5: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	31, // 6: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	0,  // 7: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	28, // 8: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	32, // 9: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	33, // 10: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	34, // 11: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	28, // 12: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	35, // 13: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	36, // 14: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	27, // 15: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	37, // 16: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	38, // 17: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	25, // 18: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	24, // 19: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	39, // 20: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	40, // 21: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	41, // 22: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	1,  // 23: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	7,  // 24: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	9,  // 25: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	11, // 26: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	13, // 27: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	15, // 28: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 29: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 30: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	22, // 31: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	17, // 32: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	21, // 33: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	19, // 34: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 35: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	8,  // 36: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	10, // 37: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	12, // 38: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	14, // 39: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	16, // 40: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 41: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 42: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	23, // 43: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	18, // 44: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	42, // 45: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	20, // 46: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	35, // [35:47] is the sub-list for method output_type
-	23, // [23:35] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	29, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	30, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	31, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	30, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	32, // 5: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	30, // 6: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	33, // 7: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	34, // 8: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	0,  // 9: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	30, // 10: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 11: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	36, // 12: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	37, // 13: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	30, // 14: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	38, // 15: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	39, // 16: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	29, // 17: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	40, // 18: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	41, // 19: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	27, // 20: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	26, // 21: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	42, // 22: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	43, // 23: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	44, // 24: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	1,  // 25: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 26: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 27: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 28: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	15, // 29: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 30: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 31: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	7,  // 32: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 33: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 34: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 35: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 36: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 37: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 38: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 39: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 40: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	16, // 41: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 42: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 43: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	8,  // 44: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 45: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 46: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	45, // 47: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 48: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	37, // [37:49] is the sub-list for method output_type
+	25, // [25:37] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -1958,6 +2056,7 @@ func file_declog_v1_api_proto_init() {
 		return
 	}
 	file_declog_v1_archive_proto_init()
+	file_declog_v1_claim_proto_init()
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
@@ -1965,19 +2064,19 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()
 	file_declog_v1_proposal_proto_init()
-	file_declog_v1_api_proto_msgTypes[6].OneofWrappers = []any{
+	file_declog_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*GetDecisionRequest_Index)(nil),
 		(*GetDecisionRequest_ProposalId)(nil),
 		(*GetDecisionRequest_ResolutionOf)(nil),
 	}
-	file_declog_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
+	file_declog_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ type Action struct {
 	//	*Action_Outage
 	//	*Action_Waiver
 	//	*Action_Label
+	//	*Action_Redaction
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -145,6 +146,15 @@ func (x *Action) GetLabel() *AuditLabel {
 	return nil
 }
 
+func (x *Action) GetRedaction() *Redaction {
+	if x != nil {
+		if x, ok := x.Body.(*Action_Redaction); ok {
+			return x.Redaction
+		}
+	}
+	return nil
+}
+
 type isAction_Body interface {
 	isAction_Body()
 }
@@ -174,6 +184,10 @@ type Action_Label struct {
 	Label *AuditLabel `protobuf:"bytes,40,opt,name=label,proto3,oneof"`
 }
 
+type Action_Redaction struct {
+	Redaction *Redaction `protobuf:"bytes,41,opt,name=redaction,proto3,oneof"`
+}
+
 func (*Action_Change) isAction_Body() {}
 
 func (*Action_Suspension) isAction_Body() {}
@@ -185,6 +199,8 @@ func (*Action_Outage) isAction_Body() {}
 func (*Action_Waiver) isAction_Body() {}
 
 func (*Action_Label) isAction_Body() {}
+
+func (*Action_Redaction) isAction_Body() {}
 
 // ConfigurationChange installs the next configuration. It needs the operators' threshold.
 type ConfigurationChange struct {
@@ -1829,7 +1845,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\"\xf7\x02\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\xad\x03\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -1842,7 +1858,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"resolution\x12+\n" +
 	"\x06outage\x18\x1e \x01(\v2\x11.declog.v1.OutageH\x00R\x06outage\x12+\n" +
 	"\x06waiver\x18\x1f \x01(\v2\x11.declog.v1.WaiverH\x00R\x06waiver\x12-\n" +
-	"\x05label\x18( \x01(\v2\x15.declog.v1.AuditLabelH\x00R\x05labelB\x06\n" +
+	"\x05label\x18( \x01(\v2\x15.declog.v1.AuditLabelH\x00R\x05label\x124\n" +
+	"\tredaction\x18) \x01(\v2\x14.declog.v1.RedactionH\x00R\tredactionB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x13ConfigurationChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
@@ -2018,18 +2035,19 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*LeafProof)(nil),              // 22: declog.v1.LeafProof
 	(*Outage)(nil),                 // 23: declog.v1.Outage
 	(*Waiver)(nil),                 // 24: declog.v1.Waiver
-	(*Policy)(nil),                 // 25: declog.v1.Policy
-	(*Profile)(nil),                // 26: declog.v1.Profile
-	(*Client)(nil),                 // 27: declog.v1.Client
-	(*Attestor)(nil),               // 28: declog.v1.Attestor
-	(*LegalHold)(nil),              // 29: declog.v1.LegalHold
-	(*Operator)(nil),               // 30: declog.v1.Operator
-	(*Validator)(nil),              // 31: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 32: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 33: declog.v1.Proposal
-	(*Configuration)(nil),          // 34: declog.v1.Configuration
-	(*Membership)(nil),             // 35: declog.v1.Membership
-	(*OperatorSet)(nil),            // 36: declog.v1.OperatorSet
+	(*Redaction)(nil),              // 25: declog.v1.Redaction
+	(*Policy)(nil),                 // 26: declog.v1.Policy
+	(*Profile)(nil),                // 27: declog.v1.Profile
+	(*Client)(nil),                 // 28: declog.v1.Client
+	(*Attestor)(nil),               // 29: declog.v1.Attestor
+	(*LegalHold)(nil),              // 30: declog.v1.LegalHold
+	(*Operator)(nil),               // 31: declog.v1.Operator
+	(*Validator)(nil),              // 32: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 33: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 34: declog.v1.Proposal
+	(*Configuration)(nil),          // 35: declog.v1.Configuration
+	(*Membership)(nil),             // 36: declog.v1.Membership
+	(*OperatorSet)(nil),            // 37: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2038,46 +2056,47 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	23, // 3: declog.v1.Action.outage:type_name -> declog.v1.Outage
 	24, // 4: declog.v1.Action.waiver:type_name -> declog.v1.Waiver
 	10, // 5: declog.v1.Action.label:type_name -> declog.v1.AuditLabel
-	2,  // 6: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
-	25, // 7: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
-	26, // 8: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
-	27, // 9: declog.v1.Operation.register_client:type_name -> declog.v1.Client
-	7,  // 10: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
-	28, // 11: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
-	8,  // 12: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
-	11, // 13: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
-	3,  // 14: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
-	5,  // 15: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
-	29, // 16: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	4,  // 17: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	30, // 18: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 19: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	31, // 20: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	32, // 21: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	33, // 22: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 23: declog.v1.Governance.action:type_name -> declog.v1.Action
-	13, // 24: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 25: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	34, // 26: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	16, // 27: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	35, // 28: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	36, // 29: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	13, // 30: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 31: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	20, // 32: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	18, // 33: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	16, // 34: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	27, // 35: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	22, // 36: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	19, // 37: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	22, // 38: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	25, // 39: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	28, // 40: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 6: declog.v1.Action.redaction:type_name -> declog.v1.Redaction
+	2,  // 7: declog.v1.ConfigurationChange.operations:type_name -> declog.v1.Operation
+	26, // 8: declog.v1.Operation.set_policy:type_name -> declog.v1.Policy
+	27, // 9: declog.v1.Operation.install_profile:type_name -> declog.v1.Profile
+	28, // 10: declog.v1.Operation.register_client:type_name -> declog.v1.Client
+	7,  // 11: declog.v1.Operation.scope_client:type_name -> declog.v1.ClientScope
+	29, // 12: declog.v1.Operation.register_attestor:type_name -> declog.v1.Attestor
+	8,  // 13: declog.v1.Operation.set_judge_version:type_name -> declog.v1.JudgeVersion
+	11, // 14: declog.v1.Operation.resume:type_name -> declog.v1.SuspensionRecord
+	3,  // 15: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
+	5,  // 16: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
+	30, // 17: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
+	4,  // 18: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	31, // 19: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 20: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	32, // 21: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	33, // 22: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	34, // 23: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 24: declog.v1.Governance.action:type_name -> declog.v1.Action
+	13, // 25: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 26: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	35, // 27: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	16, // 28: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	36, // 29: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	37, // 30: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	13, // 31: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 32: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	20, // 33: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	18, // 34: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	16, // 35: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	28, // 36: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	22, // 37: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	19, // 38: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	22, // 39: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	26, // 40: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	29, // 41: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2089,6 +2108,7 @@ func file_declog_v1_governance_proto_init() {
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_redaction_proto_init()
 	file_declog_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Change)(nil),
 		(*Action_Suspension)(nil),
@@ -2096,6 +2116,7 @@ func file_declog_v1_governance_proto_init() {
 		(*Action_Outage)(nil),
 		(*Action_Waiver)(nil),
 		(*Action_Label)(nil),
+		(*Action_Redaction)(nil),
 	}
 	file_declog_v1_governance_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_SetPolicy)(nil),

@@ -36,6 +36,14 @@ const (
 	Outcome_OUTCOME_LABELLED          Outcome = 40
 	// The outcome of every Decision on a proposal of a client with ROLE_CANARY.
 	Outcome_OUTCOME_CANARY Outcome = 41
+	// The outcomes of claim entries.
+	Outcome_OUTCOME_CLAIMED         Outcome = 60
+	Outcome_OUTCOME_ALREADY_CLAIMED Outcome = 61
+	Outcome_OUTCOME_CLAIM_DENIED    Outcome = 62
+	Outcome_OUTCOME_APPLIED         Outcome = 63
+	Outcome_OUTCOME_FAILED          Outcome = 64
+	// The outcome of the governance entry of a redaction.
+	Outcome_OUTCOME_REDACTED Outcome = 65
 )
 
 // Enum value maps for Outcome.
@@ -51,6 +59,12 @@ var (
 		7:  "OUTCOME_RESOLVED_DENIED",
 		40: "OUTCOME_LABELLED",
 		41: "OUTCOME_CANARY",
+		60: "OUTCOME_CLAIMED",
+		61: "OUTCOME_ALREADY_CLAIMED",
+		62: "OUTCOME_CLAIM_DENIED",
+		63: "OUTCOME_APPLIED",
+		64: "OUTCOME_FAILED",
+		65: "OUTCOME_REDACTED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":       0,
@@ -63,6 +77,12 @@ var (
 		"OUTCOME_RESOLVED_DENIED":   7,
 		"OUTCOME_LABELLED":          40,
 		"OUTCOME_CANARY":            41,
+		"OUTCOME_CLAIMED":           60,
+		"OUTCOME_ALREADY_CLAIMED":   61,
+		"OUTCOME_CLAIM_DENIED":      62,
+		"OUTCOME_APPLIED":           63,
+		"OUTCOME_FAILED":            64,
+		"OUTCOME_REDACTED":          65,
 	}
 )
 
@@ -188,7 +208,9 @@ type Ballot struct {
 	// The validator's wall clock is more than 10 s behind its ledger time.
 	ClockBehind bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
 	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
-	RequestsSeal  bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
+	RequestsSeal bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
+	// Encoded SignedClaim messages.
+	Claims        [][]byte `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +327,13 @@ func (x *Ballot) GetRequestsSeal() bool {
 		return x.RequestsSeal
 	}
 	return false
+}
+
+func (x *Ballot) GetClaims() [][]byte {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
 }
 
 // SignedAction is a governance action as it is submitted.
@@ -950,12 +979,13 @@ type Entry struct {
 	// Height of the block whose execution appended the entry.
 	Height       uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	LedgerTimeMs int64  `protobuf:"varint,5,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
-	// Exactly one of decision and governance is set.
+	// Exactly one of decision, governance and claim is set.
 	Decision   *Decision   `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
 	Governance *Governance `protobuf:"bytes,7,opt,name=governance,proto3" json:"governance,omitempty"`
 	// The configuration that the decision pinned, or whose operators signed the suspension or the resolution.
 	// Absent for genesis, and in a configuration change, whose approvals suffice.
 	Configuration *ConfigurationReference `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Claim         *ClaimRecord            `protobuf:"bytes,40,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1072,13 @@ func (x *Entry) GetGovernance() *Governance {
 func (x *Entry) GetConfiguration() *ConfigurationReference {
 	if x != nil {
 		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Entry) GetClaim() *ClaimRecord {
+	if x != nil {
+		return x.Claim
 	}
 	return nil
 }
@@ -1596,7 +1633,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xbd\x03\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xd5\x03\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1612,7 +1649,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x17disconnected_validators\x18\n" +
 	" \x01(\fR\x16disconnectedValidators\x12!\n" +
 	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12#\n" +
-	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\"\xa9\x01\n" +
+	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
+	"\x06claims\x18( \x03(\fR\x06claims\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
@@ -1665,7 +1703,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x05Block\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12K\n" +
 	"\x12parent_certificate\x18\x02 \x01(\v2\x1c.declog.v1.QuorumCertificateR\x11parentCertificate\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xbc\x02\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xea\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1676,7 +1714,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"governance\x18\a \x01(\v2\x15.declog.v1.GovernanceR\n" +
 	"governance\x12G\n" +
-	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\"\xfa\x04\n" +
+	"\rconfiguration\x18\b \x01(\v2!.declog.v1.ConfigurationReferenceR\rconfiguration\x12,\n" +
+	"\x05claim\x18( \x01(\v2\x16.declog.v1.ClaimRecordR\x05claim\"\xfa\x04\n" +
 	"\bDecision\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12H\n" +
@@ -1731,7 +1770,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\xfa\x01\n" +
+	"attemptIds*\x85\x03\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1742,7 +1781,13 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_RESOLVED_DENIED\x10\a\x12\x14\n" +
 	"\x10OUTCOME_LABELLED\x10(\x12\x12\n" +
-	"\x0eOUTCOME_CANARY\x10)*\xf3\x02\n" +
+	"\x0eOUTCOME_CANARY\x10)\x12\x13\n" +
+	"\x0fOUTCOME_CLAIMED\x10<\x12\x1b\n" +
+	"\x17OUTCOME_ALREADY_CLAIMED\x10=\x12\x18\n" +
+	"\x14OUTCOME_CLAIM_DENIED\x10>\x12\x13\n" +
+	"\x0fOUTCOME_APPLIED\x10?\x12\x12\n" +
+	"\x0eOUTCOME_FAILED\x10@\x12\x14\n" +
+	"\x10OUTCOME_REDACTED\x10A*\xf3\x02\n" +
 	"\x10EscalationReason\x12!\n" +
 	"\x1dESCALATION_REASON_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eESCALATION_REASON_UNCALIBRATED\x10\x01\x12%\n" +
@@ -1798,14 +1843,15 @@ var file_declog_v1_log_proto_goTypes = []any{
 	(*Membership)(nil),             // 23: declog.v1.Membership
 	(*Governance)(nil),             // 24: declog.v1.Governance
 	(*ConfigurationReference)(nil), // 25: declog.v1.ConfigurationReference
-	(*SignedProposal)(nil),         // 26: declog.v1.SignedProposal
-	(*Encoding)(nil),               // 27: declog.v1.Encoding
-	(AbstentionReason)(0),          // 28: declog.v1.AbstentionReason
-	(Verdict)(0),                   // 29: declog.v1.Verdict
-	(*Citation)(nil),               // 30: declog.v1.Citation
-	(*Profile)(nil),                // 31: declog.v1.Profile
-	(*Evidence)(nil),               // 32: declog.v1.Evidence
-	(*ConfigurationExcerpt)(nil),   // 33: declog.v1.ConfigurationExcerpt
+	(*ClaimRecord)(nil),            // 26: declog.v1.ClaimRecord
+	(*SignedProposal)(nil),         // 27: declog.v1.SignedProposal
+	(*Encoding)(nil),               // 28: declog.v1.Encoding
+	(AbstentionReason)(0),          // 29: declog.v1.AbstentionReason
+	(Verdict)(0),                   // 30: declog.v1.Verdict
+	(*Citation)(nil),               // 31: declog.v1.Citation
+	(*Profile)(nil),                // 32: declog.v1.Profile
+	(*Evidence)(nil),               // 33: declog.v1.Evidence
+	(*ConfigurationExcerpt)(nil),   // 34: declog.v1.ConfigurationExcerpt
 }
 var file_declog_v1_log_proto_depIdxs = []int32{
 	20, // 0: declog.v1.Ballot.attempts:type_name -> declog.v1.Attempt
@@ -1824,31 +1870,32 @@ var file_declog_v1_log_proto_depIdxs = []int32{
 	14, // 13: declog.v1.Entry.decision:type_name -> declog.v1.Decision
 	24, // 14: declog.v1.Entry.governance:type_name -> declog.v1.Governance
 	25, // 15: declog.v1.Entry.configuration:type_name -> declog.v1.ConfigurationReference
-	26, // 16: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
-	0,  // 17: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
-	1,  // 18: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
-	27, // 19: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
-	15, // 20: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
-	0,  // 21: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
-	16, // 22: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
-	17, // 23: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
-	28, // 24: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
-	29, // 25: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
-	30, // 26: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
-	13, // 27: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
-	9,  // 28: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
-	31, // 29: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
-	32, // 30: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
-	19, // 31: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
-	20, // 32: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
-	33, // 33: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
-	10, // 34: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
-	4,  // 35: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 16: declog.v1.Entry.claim:type_name -> declog.v1.ClaimRecord
+	27, // 17: declog.v1.Decision.signed_proposal:type_name -> declog.v1.SignedProposal
+	0,  // 18: declog.v1.Decision.outcome:type_name -> declog.v1.Outcome
+	1,  // 19: declog.v1.Decision.escalation_reason:type_name -> declog.v1.EscalationReason
+	28, // 20: declog.v1.Decision.encoding:type_name -> declog.v1.Encoding
+	15, // 21: declog.v1.Decision.votes:type_name -> declog.v1.VoteTable
+	0,  // 22: declog.v1.Decision.canary_outcome:type_name -> declog.v1.Outcome
+	16, // 23: declog.v1.VoteTable.abstentions:type_name -> declog.v1.AbstentionRow
+	17, // 24: declog.v1.VoteTable.citations:type_name -> declog.v1.CitationRow
+	29, // 25: declog.v1.AbstentionRow.reason:type_name -> declog.v1.AbstentionReason
+	30, // 26: declog.v1.CitationRow.verdict:type_name -> declog.v1.Verdict
+	31, // 27: declog.v1.CitationRow.citation:type_name -> declog.v1.Citation
+	13, // 28: declog.v1.Certificate.entry:type_name -> declog.v1.Entry
+	9,  // 29: declog.v1.Certificate.checkpoint:type_name -> declog.v1.QuorumCertificate
+	32, // 30: declog.v1.Certificate.profile:type_name -> declog.v1.Profile
+	33, // 31: declog.v1.Certificate.evidence:type_name -> declog.v1.Evidence
+	19, // 32: declog.v1.Certificate.ballots:type_name -> declog.v1.BallotProof
+	20, // 33: declog.v1.Certificate.attempts:type_name -> declog.v1.Attempt
+	34, // 34: declog.v1.Certificate.configuration:type_name -> declog.v1.ConfigurationExcerpt
+	10, // 35: declog.v1.Certificate.epochs:type_name -> declog.v1.EpochProof
+	4,  // 36: declog.v1.BallotProof.ballot:type_name -> declog.v1.SignedBallot
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_log_proto_init() }
@@ -1856,6 +1903,7 @@ func file_declog_v1_log_proto_init() {
 	if File_declog_v1_log_proto != nil {
 		return
 	}
+	file_declog_v1_claim_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_proposal_proto_init()
