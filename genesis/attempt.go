@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -33,4 +34,13 @@ func (d *Domain) GetPolicyDigest() []byte {
 		return nil
 	}
 	return d.Policy.Digest[:]
+}
+
+// FindPanel returns the panel with the given number. It returns nil, which asks all validators, if the Domain is nil or has no such panel.
+func (d *Domain) FindPanel(number uint32) *policy.Panel {
+	if d == nil || d.Rule == nil {
+		return nil
+	}
+	panel, _ := d.Rule.GetPanel(number)
+	return panel
 }

@@ -43,9 +43,7 @@ func IsChecker(log *genesis.Log, panel *policy.Panel, attempt *pb.Attempt, valid
 func (s *Service) setAttempt(r *record, attempt *pb.Attempt, proposalID signing.Digest) {
 	r.attempt, r.encoding, r.proposalID = attempt, attempt.GetEncoding(), proposalID
 	if log := s.config.FindConfiguration(attempt.GetConfigurationSequence()); log != nil {
-		if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil {
-			r.panel = domain.Rule.SelectPanel(proposalID)
-		}
+		r.panel = log.FindDomainByPolicy(attempt.GetPolicyDigest()).FindPanel(attempt.GetPanel())
 	}
 	r.needsCheck = r.needsCheck || IsChecker(s.config.Log, r.panel, attempt, s.config.Self)
 }

@@ -132,8 +132,13 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if p != nil && p.configuration != l.current && p.available != nil {
 		return fmt.Errorf("%w: proposal %s is available under configuration %d", ErrTooManyPending, p.id, p.configuration.Sequence)
 	}
+	panelNumber, isPinned := l.FindPinnedPanel(candidate.keyID)
+	if !isPinned {
+		panelNumber = ordered.Attempt.GetPanel()
+	}
 	if p != nil && (l.isStale(p) || p.configuration != l.current) {
-		l.removeProposal(p, p.votes.hasDissent())
+		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
+		l.removeProposal(p, l.isStale(p) && p.needsVotes() || p.votes.hasDissent())
 		p = nil
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)
@@ -146,6 +151,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 			return err
 		}
 		p = l.createProposal(candidate, ordered, position)
+		p.panel = candidate.domain.FindPanel(panelNumber)
 	} else if signed.GetExpiresAtMs() < p.signed.GetExpiresAtMs() {
 		p.signed, p.encodedSigned = signed, ordered.encoded.SignedProposal
 	}

@@ -138,6 +138,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {
 		return nil, fmt.Errorf("policy_digest %.32x is not that of any domain", attempt.GetPolicyDigest())
 	}
+	if number := attempt.GetPanel(); domain.FindPanel(number).GetNumber() != number {
+		return nil, fmt.Errorf("panel is %d, but the domain's profile has no such panel", number)
+	}
 	return domain, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -63,8 +64,9 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		for index := range attemptsPerBlock {
 			name := fmt.Sprintf("%08d-%02d", c.height, index)
 			proposal := newProposal("request-"+name, "network/"+name)
+			c.panelNumber = 1 + random.Uint32N(policy.MaxPanels)
 			ids = append(ids, c.queueAttempt(random.IntN(validatorCount), c.newAttempt(proposal, 60_000)))
-			panels = append(panels, fixture.Log.FindDomain("firewall").Rule.SelectPanel(signing.HashProposal(proposal)).Members)
+			panels = append(panels, fixture.Log.FindDomain("firewall").FindPanel(c.panelNumber).Members)
 		}
 		if due := scheduled[c.height+1]; due != nil {
 			c.statements = due[:]

@@ -1,9 +1,5 @@
 package ledger
 
-import (
-	"github.com/pilgrim-cloud/declog/policy"
-)
-
 // decideCanaries decides each domain's canaries once their votes are in, and in order of admission.
 // An earlier decision would hide endorsements from the drift test, and an order that depends on the votes
 // would let Byzantine validators present the worst cases in a row.
@@ -28,11 +24,11 @@ func (l *Ledger) hasEnoughVotes(p *proposal) bool {
 }
 
 func (l *Ledger) decideCanary(p *proposal) {
-	tally := policy.Tally{IsPastDeadline: true, Panel: p.panel, IsWidened: p.isWidened}
-	tally.Endorsers, tally.Rejecters = p.votes.findValidVoters()
+	tally := l.buildTally(p)
+	tally.IsPastDeadline = true
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0
-	l.decideProposal(p, p.domain.Rule.Evaluate(tally))
+	l.decideProposal(p, p.domain.Rule.EvaluateTally(tally))
 	if !isRepeated {
 		l.observeHarmful(l.result.Entries[len(l.result.Entries)-1].Entry)
 	}

@@ -23,7 +23,7 @@ type clocks struct {
 	// evidenceMs advances with steadyMs while an ordering quorum is responsive.
 	evidenceMs int64
 	// responsive is judged by timeMs and awaited by steadyMs. They differ after an outage: awaited then keeps the
-	// validators whose next ballot is not ordered yet, so that rule 4 still waits for their votes.
+	// validators whose next ballot is not ordered yet, so that a commit still waits for a lineage without a minimum.
 	responsive, awaited validatorset.Set
 	// isDegraded is set if hasResponsiveSupport is false for any domain.
 	isDegraded bool
@@ -31,14 +31,10 @@ type clocks struct {
 
 // validatorClock describes a validator's ordered ballot with the highest sequence.
 type validatorClock struct {
-	sequence    uint64
-	timestampMs int64
-	isBehind    bool
-	orderedAtMs int64
-	// orderedAtSteadyMs is the start of the window in which the validator is awaited. It can lie ahead of steadyMs.
-	orderedAtSteadyMs int64
-	// renewedAtSteadyMs is the start of the window that the latest term granted, or 0.
-	renewedAtSteadyMs int64
+	sequence                       uint64
+	timestampMs                    int64
+	isBehind                       bool
+	orderedAtMs, orderedAtSteadyMs int64
 }
 
 // domain holds the clock and the timers of one domain's available proposals.
@@ -79,14 +75,12 @@ func (l *Ledger) hasResponsiveQuorum() bool {
 // advanceTime applies the timestamps of a block's ballots.
 func (l *Ledger) advanceTime(batch *Batch) {
 	var heard validatorset.Set
-	var reports disconnectionReports
 	for _, record := range batch.Ballots {
 		if validator := int(record.Ballot.GetValidator()); record.IsValid && record.Ballot.GetSequence() > l.validators[validator].sequence {
 			l.validators[validator].sequence = record.Ballot.GetSequence()
 			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
 			l.validators[validator].isBehind = record.Ballot.GetClockBehind()
 			heard.Add(validator)
-			reports.addBallot(record.Ballot, len(l.validators))
 		}
 	}
 	if heard.IsEmpty() {
@@ -96,10 +90,8 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	stepMs := l.moveTime()
 	l.steadyMs += stepMs
 	for validator := range heard.All() {
-		l.validators[validator].orderedAtMs = l.timeMs
-		l.restartWindow(&l.validators[validator])
+		l.validators[validator].orderedAtMs, l.validators[validator].orderedAtSteadyMs = l.timeMs, l.steadyMs
 	}
-	l.cancelRenewals(reports)
 	l.updateResponsive()
 	l.pruneKeys()
 	l.cooldown.prune(l.getMonotonicTimeMs())
@@ -131,7 +123,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 // isVoteClockRunning allows for F of the responsive weight to send heartbeats without voting, or to be silent to stop the clock.
 func (l *Ledger) isVoteClockRunning(d *domain) bool {
 	rule := d.Rule
-	return rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
+	return len(l.listAwaitedLineages(d)) == 0 && rule.SumWeight(l.responsive) >= min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)
 }
 
 // selectTimestamps returns the (t+1)-th largest latest timestamp, which t validators can neither raise nor stop,
@@ -166,7 +158,7 @@ func (l *Ledger) updateResponsive() {
 			l.responsive.Add(index)
 		}
 		// At genesis every validator is awaited, so that the first decisions also hear a lineage that starts late.
-		if l.steadyMs-max(validator.orderedAtSteadyMs, validator.renewedAtSteadyMs) <= windowMs {
+		if l.steadyMs-validator.orderedAtSteadyMs <= windowMs {
 			l.awaited.Add(index)
 		}
 	}

@@ -93,3 +93,16 @@ func TestCheckAdmissionNeedsResponsiveThreshold(t *testing.T) {
 	h.ledger = New(h.Log)
 	require.ErrorIs(t, h.checkAdmission(attempt), ErrUnresponsive)
 }
+
+// With 17 new ballots after an outage, five faulty validators can select any ledger time within the outage.
+func TestFaultyValidatorsCannotReplayAnOutage(t *testing.T) {
+	h := newHarness(t)
+	outageStartMs := h.nowMs
+	h.online, h.nowMs = newSpan(5, 22), outageStartMs+30_000
+	for timestampMs := outageStartMs; timestampMs < h.nowMs; timestampMs += maxClockStepMs {
+		h.executeWithClockError(5, timestampMs-h.nowMs)
+	}
+	h.online = everyone.Subtract(firstLineage)
+	h.executeBlock(0)
+	requireEqual(t, "awaited set", h.ledger.awaited, everyone)
+}

@@ -55,32 +55,40 @@ func (l *Ledger) evaluateProposal(p *proposal) {
 		l.decideProposal(p, policy.Result{Outcome: pb.Outcome_OUTCOME_ESCALATED, Reason: p.abortReason})
 	case p.isCanary:
 		// A panel has too few members of each lineage for the drift test. decideCanaries takes over.
-		if p.isInFirstStage() {
-			l.widenProposal(p)
+		if p.canWiden() {
+			l.widenProposal(p, len(p.panel.Stages)-1)
 		}
 	default:
 		l.evaluateVotes(p)
 	}
 }
 
-func (l *Ledger) evaluateVotes(p *proposal) {
-	var unanswered validatorset.Set
-	endorsers, rejecters := p.votes.findValidVoters()
-	l.updateStage(p, endorsers)
-	tally := policy.Tally{Endorsers: endorsers, Rejecters: rejecters, IsPastDeadline: l.isPastDeadline(p), Panel: p.panel, IsWidened: p.isWidened}
+// buildTally returns the state of the vote on an available proposal. While its domain waits for a lineage,
+// the absence of a vote decides nothing.
+func (l *Ledger) buildTally(p *proposal) policy.Tally {
+	tally, answered := policy.Tally{Panel: p.panel, WaivedLineage: l.findWaivedLineage(p.domain)}, p.votes.getAnswered()
+	tally.Endorsers, tally.Rejecters = p.votes.findValidVoters()
 	if !l.isPastJudgeTimeout(p) {
-		unanswered = l.awaited.Subtract(p.votes.getAnswered())
-		tally.Outstanding = unanswered.Union(p.votes.rejectedBy.Subtract(tally.Rejecters))
+		tally.Outstanding = l.awaited.Subtract(answered).Union(p.votes.rejectedBy.Subtract(tally.Rejecters))
 	}
-	if result := p.domain.Rule.Evaluate(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+	if len(l.listAwaitedLineages(p.domain)) == 0 {
+		tally.Abstainers = answered.Subtract(p.votes.endorsedBy).Subtract(tally.Rejecters).Subtract(tally.Outstanding)
+		tally.IsPastDeadline = l.isPastDeadline(p)
+	}
+	return tally
+}
+
+func (l *Ledger) evaluateVotes(p *proposal) {
+	tally := l.buildTally(p)
+	if result := p.domain.Rule.EvaluateTally(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
-			l.result.Panels.recordCommit(p, endorsers)
+			l.result.Panels.recordCommit(p, tally.Endorsers)
 		}
 		l.decideProposal(p, result)
 		return
 	}
-	p.votes.irrelevantCount = l.countIrrelevantEndorsements(p)
-	if !l.needsConfirmation(p, tally, unanswered) {
+	p.votes.irrelevantCount = min(l.updateStage(p, tally), p.countEndorsementsBelowThreshold())
+	if !l.needsConfirmation(p, tally) {
 		p.confirmAtMs = 0
 		p.confirmTimer.remove()
 		return
@@ -88,7 +96,7 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	if p.confirmAtMs == 0 {
 		p.confirmTimer.moveTo(&l.blocked, p)
 		// A panel has too few votes to come for them to be worth the delay.
-		if !unanswered.IsEmpty() && !p.isInFirstStage() {
+		if !tally.Outstanding.Subtract(p.votes.rejectedBy).IsEmpty() && !p.canWiden() {
 			p.confirmAtMs = l.steadyMs + confirmationDelayMs
 		}
 	}
@@ -98,33 +106,34 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	}
 }
 
-// countIrrelevantEndorsements returns how many endorsements an evaluated proposal can take before they could
-// decide it, make confirmations necessary or change its stage. Any other change causes an evaluation.
-func (l *Ledger) countIrrelevantEndorsements(p *proposal) int {
+// countEndorsementsBelowThreshold returns how many further endorsements reach the threshold of no stage,
+// and so neither decide the proposal nor make confirmations necessary.
+func (p *proposal) countEndorsementsBelowThreshold() int {
 	threshold := p.domain.Rule.Threshold
-	if p.panel != nil {
-		threshold = min(threshold, p.panel.Threshold)
+	for _, stage := range p.domain.Rule.ListStages(p.panel) {
+		threshold = min(threshold, stage.Threshold)
 	}
-	count := int((threshold-1)/p.domain.maxWeight) - p.votes.endorsedBy.Count()
-	if p.isInFirstStage() {
-		count = min(count, l.countEndorsementsWithinStage(p))
-	}
-	return count
+	return int((threshold-1)/p.domain.maxWeight) - p.votes.endorsedBy.Count()
 }
 
 // needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.
-func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally, unanswered validatorset.Set) bool {
+func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally) bool {
 	rule, endorsedBy, rejectedBy := p.domain.Rule, p.votes.endorsedBy, p.votes.rejectedBy
 	if tally.Endorsers == endorsedBy && tally.Rejecters == rejectedBy {
 		return false
 	}
-	confirmed := policy.Tally{Endorsers: endorsedBy, Rejecters: rejectedBy, Outstanding: unanswered, Panel: p.panel, IsWidened: p.isWidened}
-	if rule.Evaluate(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+	confirmed := tally
+	confirmed.Endorsers = endorsedBy
+	if rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 		return true
 	}
-	// Rejections that rule out a commit must be valid before the judge timeout stops the wait for them.
-	others := validatorset.NewRange(len(l.validators)).Subtract(rejectedBy)
-	return tally.Rejecters != rejectedBy && rule.Evaluate(policy.Tally{Endorsers: others, Rejecters: rejectedBy}).Outcome != pb.Outcome_OUTCOME_COMMITTED
+	confirmed.Rejecters, confirmed.Outstanding = rejectedBy, tally.Outstanding.Subtract(rejectedBy)
+	if rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		return true
+	}
+	// Rejections that rule out a commit count only if they are valid before the endorsements suffice.
+	confirmed.Endorsers, confirmed.Outstanding = validatorset.NewRange(len(l.validators)).Subtract(rejectedBy), validatorset.Set{}
+	return tally.Rejecters != rejectedBy && rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_COMMITTED
 }
 
 // decideProposal appends the proposal's entry to the log.

@@ -146,53 +146,6 @@ func TestMalformedVotesAndUnknownConfirmationsAreIgnored(t *testing.T) {
 	requireEqual(t, "citation count", len(h.requirePending(id).proposal.votes.citations), 0)
 }
 
-func TestSlowLineageIsHeard(t *testing.T) {
-	for name, test := range map[string]struct {
-		finish  func(h *harness, id signing.Digest) *Result
-		outcome pb.Outcome
-		reason  pb.EscalationReason
-	}{
-		"rejects": {func(h *harness, id signing.Digest) *Result {
-			h.queueVote(firstLineage, id, newRejection("/hold"))
-			return h.executeBlock(0)
-		}, escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT},
-		"is uncertain": {func(h *harness, id signing.Digest) *Result {
-			h.queueVote(firstLineage, id, newAbstention(uncertain))
-			return h.executeBlock(0)
-		}, committed, 0},
-		"fails its justification check": {func(h *harness, id signing.Digest) *Result {
-			h.queueVote(firstLineage, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-			return h.executeBlock(0)
-		}, committed, 0},
-		"times out": {func(h *harness, id signing.Digest) *Result {
-			h.queueVote(firstLineage, id, newAbstention(judgeTimeout))
-			h.runFor(4_999)
-			return h.runFor(1)
-		}, committed, 0},
-		"becomes unresponsive": {func(h *harness, _ signing.Digest) *Result {
-			h.online = everyone.Subtract(firstLineage)
-			h.runFor(3_000)
-			return h.runFor(1)
-		}, committed, 0},
-		"is late after an outage": {func(h *harness, id signing.Digest) *Result {
-			h.online = everyone.Subtract(firstLineage)
-			h.executeBlock(60_000)
-			h.online = everyone
-			h.queueVote(firstLineage, id, newRejection("/hold"))
-			return h.executeBlock(20)
-		}, escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			id := h.startVoting("key", "network")
-			h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
-			h.runFor(5_000)
-			h.requirePending(id)
-			h.requireDecision(test.finish(h, id), test.outcome, test.reason)
-		})
-	}
-}
-
 func TestConfirmationIsRequestedOnlyWhenItBlocks(t *testing.T) {
 	h := newHarness(t)
 	id := h.startVoting("key", "network")
@@ -215,7 +168,7 @@ func TestConfirmationIsRequestedOnlyWhenItBlocks(t *testing.T) {
 	h.requireDecision(h.executeBlock(20), committed, 0)
 }
 
-func TestUnconfirmedRejectionsDelayCommit(t *testing.T) {
+func TestUnconfirmedRejectionsOfALineageBlockTheCommit(t *testing.T) {
 	for _, isConfirmed := range []bool{true, false} {
 		h := newHarness(t)
 		id := h.startVoting("key", "network")
@@ -226,7 +179,7 @@ func TestUnconfirmedRejectionsDelayCommit(t *testing.T) {
 			h.queueConfirmations(newSpan(1, 6), id)
 			h.requireDecision(h.executeBlock(20), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 		} else {
-			h.requireDecision(h.runFor(10_000), committed, 0)
+			h.requireDecision(h.runFor(10_000), escalated, lineageMinimum)
 		}
 	}
 }

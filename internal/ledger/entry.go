@@ -48,7 +48,7 @@ func (l *Ledger) appendDecision(p *proposal, result policy.Result) {
 }
 
 func (l *Ledger) completeEntry(entry *pb.Entry) {
-	entry.Version, entry.Index, entry.Epoch = signing.FormatVersion, l.frontier.End(), l.log.Committee.Epoch
+	entry.Version, entry.Index, entry.Epoch = policy.Version, l.frontier.End(), l.log.Committee.Epoch
 	entry.Height, entry.LedgerTimeMs = l.header.GetHeight(), l.timeMs
 }
 
@@ -91,7 +91,7 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	}
 	decision.ProfileDigest = p.domain.Rule.Digest[:]
 	if p.needsVotes() {
-		decision.Votes = &messages.votes
+		decision.Votes, decision.Panel, decision.WaivedLineage = &messages.votes, p.panel.GetNumber(), l.findWaivedLineage(p.domain)
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)
 		for _, row := range p.votes.abstentions {
 			decision.Votes.Abstentions = append(decision.Votes.Abstentions,
@@ -126,6 +126,8 @@ func writeDecisionEntry(w *wire.Writer, entry *pb.Entry, p *proposal) {
 	if decision.GetVotes() != nil {
 		p.votes.writeMessage(w, 12)
 	}
+	w.WriteUint64(13, uint64(decision.GetPanel()))
+	w.WriteString(14, decision.GetWaivedLineage())
 	w.WriteUint64(40, uint64(decision.GetCanaryOutcome()))
 	w.EndMessage(start)
 

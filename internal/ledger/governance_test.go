@@ -215,7 +215,8 @@ func TestQuarantinedValidatorsNeitherCountNorConfirm(t *testing.T) {
 	h.executeBlock(0)
 	requireEqual(t, "verdict from before the quarantine", h.requirePending(pending).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
 	h.queueVote(everyone, pending, newEndorsement(""))
-	endorsedBy := h.requireDecision(h.executeBlock(0), committed, 0).GetVotes().GetEndorsedBy()
+	// The proposal keeps the profile of its admission, and with it the lineage's minimum.
+	endorsedBy := h.requireDecision(h.executeBlock(0), escalated, lineageMinimum).GetVotes().GetEndorsedBy()
 	requireEqual(t, "endorsers", string(endorsedBy), string(everyone.Subtract(firstLineage).Encode()))
 
 	id := h.startVoting("later", "b")

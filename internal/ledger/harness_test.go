@@ -20,7 +20,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49 and each rejection budget is 5.
+// The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 2 and each rejection budget is 5.
 const (
 	validatorCount = 64
 	startTimeMs    = 1_800_000_000_000
@@ -45,16 +45,16 @@ func newSpan(first, end int) validatorset.Set {
 type chain struct {
 	*genesistest.Fixture
 	// current is the configuration under which newAttempt prepares attempts.
-	current      *genesis.Log
-	term, height uint64
-	nowMs        int64
+	current *genesis.Log
+	height  uint64
+	nowMs   int64
+	// panelNumber is the panel that newAttempt chooses, if the profile has it.
+	panelNumber uint32
 	// ledgerTimeMs is what the validators have seen when they sign.
 	ledgerTimeMs int64
 	online       validatorset.Set
 	attempts     [][]*pb.Attempt
 	statements   [][]ballot.Statement
-	// disconnected holds, by validator, the bitmap that its ballots report.
-	disconnected map[int][]byte
 	// extraBallots go first in the next block.
 	extraBallots []*pb.SignedBallot
 	// positions holds each attempt's latest position.
@@ -64,7 +64,7 @@ type chain struct {
 func newChain(fixture *genesistest.Fixture) *chain {
 	size := len(fixture.Validators)
 	return &chain{
-		Fixture: fixture, current: fixture.Log, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
+		Fixture: fixture, current: fixture.Log, panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
 		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
 	}
 }
@@ -81,7 +81,8 @@ func newProposal(key, resource string) *pb.Proposal {
 func (c *chain) newAttempt(proposal *pb.Proposal, lifetimeMs int64) *pb.Attempt {
 	attempt := &pb.Attempt{SignedProposal: c.SignProposal(proposal, c.nowMs+lifetimeMs), Encoding: &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 50_000}}
 	if change, err := genesis.ValidateProposal(proposal); err == nil {
-		attempt.PolicyDigest = c.current.MatchDomain(change).GetPolicyDigest()
+		domain := c.current.MatchDomain(change)
+		attempt.PolicyDigest, attempt.Panel = domain.GetPolicyDigest(), domain.FindPanel(c.panelNumber).GetNumber()
 	}
 	attempt.ConfigurationSequence = c.current.Sequence
 	return attempt
@@ -113,7 +114,7 @@ func (c *chain) queueVote(validators validatorset.Set, id signing.Digest, vote *
 // signBallot consumes what is queued for the validator.
 func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *pb.SignedBallot {
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
-	body.DisconnectedValidators, body.ClockBehind = c.disconnected[validator], timestampMs < c.ledgerTimeMs-minJumpMs
+	body.ClockBehind = timestampMs < c.ledgerTimeMs-minJumpMs
 	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
 	c.attempts[validator], c.statements[validator] = nil, nil
 	return signed
@@ -130,7 +131,7 @@ func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
 	for offset, attempt := range DecodeBatch(payload).Attempts {
 		c.positions[attempt.ID] = ballot.Position{Height: c.height, Offset: uint32(offset)}
 	}
-	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Term: c.term, Height: c.height}, payload
+	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Height: c.height}, payload
 }
 
 func newEndorsement(location string) *pb.Vote {

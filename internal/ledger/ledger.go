@@ -91,7 +91,7 @@ type Result struct {
 	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
 	NeedConfirmation []signing.Digest
 	RejectedActions  []RejectedAction
-	// Widened lists available attempts that the validators outside their panels must now judge.
+	// Widened lists available attempts that further validators must now judge.
 	Widened []signing.Digest
 	Panels  PanelActivity
 	// Snapshot is set if the block made one.
@@ -138,9 +138,6 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
 	}
 	batch.VerifySignatures(l.log)
-	if header.GetTerm() != l.header.GetTerm() {
-		l.extendWindows()
-	}
 	result := &Result{}
 	l.header, l.result = header, result
 

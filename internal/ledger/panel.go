@@ -1,7 +1,11 @@
 package ledger
 
 import (
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -15,11 +19,11 @@ const (
 
 // stage says which validators are asked to judge a proposal.
 type stage struct {
-	// panel is nil if the domain's profile has no panels.
+	// panel is that of the first ordered attempt. It is nil if all validators are asked from the start.
 	panel *policy.Panel
-	// isWidened is set once the validators outside the panel are asked too.
-	isWidened bool
-	// widenAtMs is the steady clock's time at which the panel is late, or 0 if none is scheduled.
+	// stageIndex is the index in panel.Stages of the validators that are asked.
+	stageIndex int
+	// widenAtMs is the steady clock's time at which they are late, or 0 if none is scheduled.
 	widenAtMs  int64
 	widenTimer link
 }
@@ -33,7 +37,7 @@ type PanelActivity struct {
 	Missing []validatorset.Set
 }
 
-func (s *stage) isInFirstStage() bool { return s.panel != nil && !s.isWidened }
+func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
 
 func (s *stage) cancelWidening() {
 	s.widenAtMs = 0
@@ -45,30 +49,75 @@ func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
 // IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
 func (a *Attempt) IsAskedOf(validator int) bool {
-	return !a.proposal.isInFirstStage() || a.proposal.panel.Members.Contains(validator)
+	p := a.proposal
+	return p.panel == nil || p.panel.Stages[p.stageIndex].Members.Contains(validator)
 }
 
-// updateStage widens an available proposal if its panel can no longer decide it, or is late.
-func (l *Ledger) updateStage(p *proposal, validEndorsers validatorset.Set) {
-	if !p.isInFirstStage() {
-		return
+// FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.
+func (l *Ledger) FindPinnedPanel(keyID signing.Digest) (number uint32, isPinned bool) {
+	if p := l.proposals[keyID]; p != nil && l.hasAuthenticAttempts(p) {
+		return p.panel.GetNumber(), true
 	}
-	rule, votes := p.domain.Rule, &p.votes
-	if rule.MeetsPanel(p.panel, validEndorsers, votes.rejectedBy) {
-		// At most a slow lineage is still to be heard, for which all validators together would wait too.
-		p.cancelWidening()
-		return
+	return 0, false
+}
+
+// GetWaivedLineage returns the lineage whose minimum does not apply in a domain of the configuration in force, or "".
+func (l *Ledger) GetWaivedLineage(source *genesis.Domain) string {
+	return l.findWaivedLineage(l.current.findDomain(source))
+}
+
+// updateStage widens an undecided proposal if the validators that are asked can no longer decide it, or are late.
+// It returns how many further endorsements would give it nothing to do.
+func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount int) {
+	rule, votes, voters := p.domain.Rule, &p.votes, p.votes.getVoters()
+	valid := policy.Tally{Endorsers: tally.Endorsers, Rejecters: votes.rejectedBy, WaivedLineage: tally.WaivedLineage}
+	expected := valid
+	expected.Endorsers, expected.Outstanding = votes.endorsedBy, l.awaited.Subtract(voters)
+	afterOutage := expected
+	afterOutage.Outstanding = validatorset.NewRange(len(l.validators)).Subtract(voters)
+
+	for p.canWiden() {
+		current, later := p.panel.Stages[p.stageIndex], p.panel.Stages[p.stageIndex+1:]
+		silent, mayCommit := current.Members.Intersect(expected.Outstanding), rule.MayCommit(current, expected)
+		mayRefuse := votes.rejectedBy.Count() > votes.endorsedBy.Count() && rule.SumWeight(votes.rejectedBy.Union(silent)) > rule.TotalWeight-rule.Threshold
+		skippedCount := slices.IndexFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
+		switch isLate := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
+		case l.isPastJudgeTimeout(p):
+			l.widenProposal(p, p.stageIndex+len(later))
+		case rule.MayCommit(current, valid), !mayCommit && skippedCount < 0 && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
+			p.cancelWidening()
+			return 0
+		case !isLate && (mayCommit || mayRefuse):
+			return l.scheduleWidening(p, silent)
+		case skippedCount < 0:
+			l.widenProposal(p, p.stageIndex+len(later))
+		default:
+			l.widenProposal(p, p.stageIndex+1+skippedCount)
+		}
 	}
-	silent := l.findSilentMembers(p)
-	mayCommit := rule.MeetsPanel(p.panel, votes.endorsedBy.Union(silent), votes.rejectedBy)
-	mayRefuse := votes.rejectedBy.Count() > votes.endorsedBy.Count() && rule.SumWeight(votes.rejectedBy.Union(silent)) > rule.TotalWeight-rule.Threshold
-	switch isLate := l.isPastJudgeTimeout(p) || p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
-	case isLate || !mayCommit && !mayRefuse:
-		l.widenProposal(p)
-	case p.widenAtMs == 0 && silent.Count() <= l.getSecondHalfSize(p.panel):
-		// The second half gets 1.5 times as long as the first took, which adapts to slow judges and to queues.
+	return validatorset.MaxValidators
+}
+
+// scheduleWidening starts the timer once half of the validators that the stage added have voted. Its result is that of updateStage.
+func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelevantCount int) {
+	added := p.panel.Stages[p.stageIndex].Members
+	if p.stageIndex > 0 {
+		added = added.Subtract(p.panel.Stages[p.stageIndex-1].Members)
+	}
+	missingCount := silent.Intersect(added).Count() - max(added.Count()/2, l.log.ByzantineCount)
+	if p.widenAtMs == 0 && missingCount <= 0 {
+		// The second half gets 1.5 times as long as the proposal has taken, which adapts to slow judges and to queues.
 		p.widenAtMs = l.steadyMs + panelGraceMs + l.GetBacklogDelayMs() + (l.evidenceMs-p.available.admittedAtMs)*3/2
 		p.widenTimer.moveTo(&l.awaitingPanel, p)
+	}
+	switch {
+	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
+		return 0
+	case p.widenAtMs == 0:
+		return missingCount - 1
+	default:
+		return validatorset.MaxValidators
 	}
 }
 
@@ -82,29 +131,9 @@ func (l *Ledger) GetBacklogDelayMs() int64 {
 	return min(int64(availableCount/backlogProposalsPerMs), maxBacklogDelayMs)
 }
 
-func (l *Ledger) findSilentMembers(p *proposal) validatorset.Set {
-	return p.panel.Members.Intersect(l.awaited).Subtract(p.votes.getVoters())
-}
-
-func (l *Ledger) getSecondHalfSize(panel *policy.Panel) int {
-	return max(panel.Members.Count()/2, l.log.ByzantineCount)
-}
-
-// countEndorsementsWithinStage returns how many endorsements below the panel's threshold give updateStage nothing to do.
-func (l *Ledger) countEndorsementsWithinStage(p *proposal) int {
-	switch {
-	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
-		return 0
-	case p.widenAtMs == 0:
-		return l.findSilentMembers(p).Count() - l.getSecondHalfSize(p.panel) - 1
-	default:
-		return validatorset.MaxValidators
-	}
-}
-
-// widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the second stage too.
-func (l *Ledger) widenProposal(p *proposal) {
-	p.isWidened = true
+// widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the new stage too.
+func (l *Ledger) widenProposal(p *proposal, stageIndex int) {
+	p.stageIndex = stageIndex
 	p.cancelWidening()
 	p.availableAtMs = p.domain.voteMs
 	p.voteTimer.moveTo(&p.domain.judgeTimers, p)
@@ -126,7 +155,7 @@ func (a *PanelActivity) recordCommit(p *proposal, validEndorsers validatorset.Se
 	}
 	a.CommitCount++
 	a.Endorsers = a.Endorsers.Union(validEndorsers)
-	if p.isWidened {
+	if p.stageIndex > 0 {
 		a.Missing = append(a.Missing, p.panel.Members.Subtract(validEndorsers))
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -105,15 +107,12 @@ func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {
 	h.requireWidened(h.executeBlock(1), true)
 }
 
-func TestSlowLineageIsHeardInBothStages(t *testing.T) {
+func TestSlowLineageIsHeardInEveryStage(t *testing.T) {
 	h := newPanelHarness(t)
-	dissenters := validatorset.New(slices.Collect(h.members.Intersect(firstLineage).All())[:2]...)
-	h.queueVote(h.members.Subtract(dissenters), h.id, newEndorsement(""))
-	h.requireWidened(h.runFor(9_000), false)
-	h.queueVote(dissenters, h.id, newRejection("L1"))
-	h.requireWidened(h.executeBlock(20), true)
-	h.queueVote(everyone.Subtract(firstLineage), h.id, newEndorsement(""))
+	h.queueVote(h.members.Subtract(firstLineage).Union(validatorset.New(0)), h.id, newEndorsement(""))
 	h.runFor(9_000)
+	h.queueVote(everyone.Subtract(firstLineage), h.id, newEndorsement(""))
+	h.runFor(20_000)
 	h.requirePending(h.id)
 	h.queueVote(firstLineage, h.id, newRejection("L1"))
 	h.requireDecision(h.executeBlock(20), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
@@ -146,5 +145,44 @@ func TestRandomHistoriesWithPanels(t *testing.T) {
 	}
 	if widenedCount == 0 || panelCommitCount == 0 {
 		t.Errorf("histories have %d widenings and %d commits by a panel, expected some of each", widenedCount, panelCommitCount)
+	}
+}
+
+func TestRetriesInheritThePanel(t *testing.T) {
+	h := startHarness(t, newPanelFixture(validatorCount))
+	requirePinned := func(name string, ingress int) {
+		t.Helper()
+		h.panelNumber++
+		id := h.admitAttempt(ingress, h.newAttempt(newProposal("key", "network"), 15_000))
+		requireEqual(t, "panel of "+name, h.requirePending(id).GetPanel().GetNumber(), 2)
+	}
+	h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal("key", "network"), 15_000)))
+	requirePinned("the first authentic attempt", 0)
+	requirePinned("a replacement", 0)
+	requirePinned("another ingress's attempt", 1)
+	h.runFor(10_000)
+	requireEqual(t, "pending count", h.ledger.CountPending(), 0)
+	requirePinned("a retry after a drop", 2)
+	h.runFor(5_000)
+	requirePinned("a retry after the expiry", 2)
+}
+
+func TestUnknownPanelIsInvalid(t *testing.T) {
+	h := startHarness(t, newPanelFixture(validatorCount))
+	attempt := h.newAttempt(newProposal("key", "network"), 60_000)
+	attempt.Panel = policy.MaxPanels + 1
+	h.requireIgnored(0, attempt, ErrInvalidAttempt)
+}
+
+// A faulty ingress could otherwise try panels by withholding shards, while a leader withholds the rejections.
+func TestAbandonedProposalsCountTowardTheAttemptLimit(t *testing.T) {
+	for name, getKey := range map[string]func(int) string{"same key": func(int) string { return "key" }, "new keys": strconv.Itoa} {
+		h := startHarness(t, newPanelFixture(validatorCount))
+		for index := range 3 {
+			h.admitAttempt(0, h.newAttempt(newProposal(getKey(index), "network"), 100))
+			h.runFor(100)
+		}
+		h.runFor(10_000)
+		requireEqual(t, "NeedsVotes after three tries with "+name, h.requirePending(h.admitProposal(getKey(3), "network")).NeedsVotes(), false)
 	}
 }

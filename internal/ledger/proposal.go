@@ -60,8 +60,8 @@ func identifyProposal(source *pb.Proposal, encodedProposal, encodedChange []byte
 	return identity{id: signing.HashEncodedProposal(encodedProposal), keyID: signing.HashIdempotencyKey(source), changeID: signing.HashEncodedChange(encodedChange)}
 }
 
-// proposal is an undecided proposal. It is pending while it has attempts. If they are all dropped after a dissent,
-// it is dormant until its expiry: it keeps its votes, so that a retry is not a second draw.
+// proposal is an undecided proposal. It is pending while it has attempts. If they are all dropped and it takes votes,
+// it is dormant until its expiry: it keeps its panel and its votes, so that a retry is not a second draw.
 type proposal struct {
 	isChanged, isCanary bool
 	// bypassReason is set if the proposal escalates, once it is available, without votes.
@@ -129,9 +129,6 @@ func (l *Ledger) listProposals() []*proposal {
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID] = p
 	p.configuration.proposalCount++
-	if p.domain != nil && p.domain.Rule != nil {
-		p.panel = p.domain.Rule.SelectPanel(p.id)
-	}
 	if p.needsVotes() {
 		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable()
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
@@ -202,7 +199,7 @@ func (l *Ledger) dropAttempt(attempt *Attempt) {
 	p.attempts = slices.DeleteFunc(p.attempts, func(other *Attempt) bool { return other == attempt })
 	switch {
 	case len(p.attempts) > 0:
-	case p.votes.hasDissent():
+	case p.needsVotes():
 		delete(l.pending, p.id)
 		l.dormant[p] = struct{}{}
 	default:

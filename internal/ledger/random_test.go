@@ -47,6 +47,7 @@ func (r *randomLoad) queueRandomAttempt() {
 	if key%11 == 0 {
 		proposal.Change.Action = "dns.update"
 	}
+	r.panelNumber = uint32(len(r.history) % 9)
 	attempt := r.newAttempt(proposal, r.random.Int64N(7)*1_000)
 	if r.random.IntN(8) == 0 {
 		attempt = forgeAttempt(attempt)

@@ -126,7 +126,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
-			renewedAtSteadyMs: validator.GetRenewedAtSteadyClockMs(), isBehind: validator.GetClockBehind(),
+			isBehind: validator.GetClockBehind(),
 		}
 	}
 	l.updateResponsive()
@@ -167,14 +167,17 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if pinned == nil {
 		return nil, fmt.Errorf("state lacks configuration %d", message.GetConfigurationSequence())
 	}
-	source := signed.GetProposal()
+	source, matched := signed.GetProposal(), pinned.FindDomainByPolicy(message.GetPolicyDigest())
 	p := &proposal{
 		identity: identifyProposal(source, signing.Marshal(source), signing.Marshal(source.GetChange())),
 		signed:   signed, encodedSigned: signing.Marshal(signed), configuration: pinned,
-		domain: pinned.findDomain(pinned.FindDomainByPolicy(message.GetPolicyDigest())), abortReason: message.GetAbortReason(),
+		domain: pinned.findDomain(matched), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
-		stage: stage{isWidened: message.GetWidened(), widenAtMs: message.GetWidenAtMs()},
+		stage: stage{panel: matched.FindPanel(message.GetPanel()), stageIndex: int(message.GetStageIndex()), widenAtMs: message.GetWidenAtMs()},
+	}
+	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
+		return nil, fmt.Errorf("stage_index is %d, but panel %d has %d stages", p.stageIndex, p.panel.Number, len(p.panel.Stages))
 	}
 	if p.needsVotes() && (p.domain == nil || p.domain.Rule == nil) {
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
@@ -187,7 +190,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	for index, source := range message.GetAttempts() {
 		header := &pb.Attempt{
 			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
-			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
+			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence, Panel: source.GetPanel(),
 		}
 		encoded := signing.Marshal(header)
 		attempts = append(attempts, &Attempt{

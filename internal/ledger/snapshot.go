@@ -118,7 +118,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
-			RenewedAtSteadyClockMs: validator.renewedAtSteadyMs, ClockBehind: validator.isBehind,
+			ClockBehind: validator.isBehind,
 		})
 	}
 	return state
@@ -154,6 +154,7 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.WriteSet(8, &attempt.StoredBy)
 		w.WriteSet(9, &attempt.CheckedBy)
 		w.WriteBool(10, attempt.isVerified)
+		w.WriteUint64(11, uint64(attempt.Header.GetPanel()))
 		w.EndMessage(attemptStart)
 	}
 	w.WriteUint64(8, uint64(slices.Index(p.attempts, p.available)+1))
@@ -162,7 +163,8 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteUint64(11, p.configuration.Sequence)
 	w.WriteUint64(12, uint64(p.abortReason))
 	w.WriteSet(13, &p.votes.excluded)
-	w.WriteBool(14, p.isWidened)
 	w.WriteUint64(15, uint64(p.widenAtMs))
+	w.WriteUint64(16, uint64(p.panel.GetNumber()))
+	w.WriteUint64(17, uint64(p.stageIndex))
 	w.EndMessage(proposalStart)
 }

@@ -120,7 +120,8 @@ func (t *voteTable) applyAbstention(validator int, record *ballot.Record) bool {
 
 // isAwaitingJudge reports whether a verdict may still follow an abstention for this reason.
 func isAwaitingJudge(reason pb.AbstentionReason) bool {
-	return reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT
+	return reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT ||
+		reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 }
 
 func (t *voteTable) findAbstention(validator int) int {
@@ -163,10 +164,11 @@ func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 	return policy.FindValidVoters(t.endorsedBy, t.rejectedBy, t.supports, int(t.obligationCount), t.byzantineCount)
 }
 
-// hasDissent reports whether a rejection is valid, or whether so many validators reject that one of them is honest.
+// hasDissent reports whether a rejection is valid, or whether so many validators have answered without an endorsement
+// that one of them is honest. An abstention counts, because it can keep a lineage below its minimum.
 func (t *voteTable) hasDissent() bool {
 	_, rejecters := t.findValidVoters()
-	return !rejecters.IsEmpty() || t.rejectedBy.Count() > t.byzantineCount
+	return !rejecters.IsEmpty() || t.getAnswered().Subtract(t.endorsedBy).Subtract(t.excluded).Count() > t.byzantineCount
 }
 
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {

@@ -142,16 +142,6 @@ var mutants = []mutant{
 		simPackage, "TestOutageBelowTheThresholdDoesNotEscalate", "is OUTCOME_ESCALATED",
 	},
 	{
-		"timestamps stop while a ballot is overdue",
-		[]patch{{"internal/replica/watcher.go", "min(timestampMs, watched.startedAtMs)", "max(timestampMs, watched.startedAtMs)"}},
-		simPackage, "TestCensoringLeaderCannotHideADissentWhileComplaintsAreLost", "is OUTCOME_COMMITTED",
-	},
-	{
-		"timestamps stop in a stall",
-		[]patch{{"internal/replica/watcher.go", " - excessStall.Milliseconds()", " - 0*excessStall.Milliseconds()"}},
-		simPackage, "TestTimestampsStopDuringAStall", "after the last finalized block, expected at most",
-	},
-	{
 		"record checksum",
 		[]patch{{"internal/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
 		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong|fork",

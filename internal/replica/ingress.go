@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ type ingress struct {
 	// uncovered lists the decided admissions that wait for a signed checkpoint.
 	uncovered []*admission
 	panels    panelMonitor
+	// random chooses panels. No client or peer can predict it.
+	random *rand.Rand
 
 	ledgerTimeMs  atomic.Int64
 	capacityError atomic.Pointer[error]
@@ -53,7 +56,9 @@ type admission struct {
 }
 
 func newIngress(r *Replica) *ingress {
-	return &ingress{Replica: r, admissions: map[signing.Digest]*admission{}}
+	// Peers learn the nonce, but not its signature.
+	seed := signing.Hash("panel-seed", r.config.Signer.Sign(signing.Hash("panel-seed", r.config.Nonce[:])))
+	return &ingress{Replica: r, random: rand.New(rand.NewChaCha8(seed)), admissions: map[signing.Digest]*admission{}}
 }
 
 // Submit admits a prepared proposal. The returned function, called on the loop, detaches the waiter.

@@ -8,7 +8,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // ballotContentBytes leaves room in a ballot for its fixed fields.
@@ -28,8 +27,6 @@ type outbox struct {
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
 	// otherwise the leader could satisfy the watchers with a later ballot.
 	overdue *pb.SignedBallot
-	// disconnected holds the peers whose ordering connection was lost, and that have sent nothing since.
-	disconnected validatorset.Set
 }
 
 type sentBallot struct {
@@ -135,14 +132,12 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
 		Validator:    uint32(o.config.Self),
 		Sequence:     sequence,
-		TimestampMs:  o.watcher.getTimestampMs(),
+		TimestampMs:  o.config.Scheduler.GetWallClockMs(),
 		ClockBehind:  o.ledger.IsClockBehind(o.config.Scheduler.GetWallClockMs()),
 		RequestsSeal: o.archiver.service.NeedsSeal(),
 		Attempts:     attempts,
 		SignedAction: action,
 		Segment:      segment,
-
-		DisconnectedValidators: o.disconnected.Intersect(o.ledger.GetAwaited()).Encode(),
 	}, statements)
 }
 

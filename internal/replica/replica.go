@@ -103,7 +103,7 @@ func Start(config Config) (*Replica, error) {
 	r.pool = newBallotPool(config.Log.Committee.GetSize())
 	r.outbox = &outbox{Replica: r}
 	r.watcher = newWatcher(r)
-	r.slowLeader = newSlowLeaderMonitor(r.getLeaderTimeout(), r.getResponsiveWindow(), config.Log.ByzantineCount)
+	r.slowLeader = newSlowLeaderMonitor(r.getLeaderTimeout(), config.Log.ByzantineCount)
 	r.voter = newVoter(r)
 	r.ingress = newIngress(r)
 	r.governor = &governor{Replica: r}
@@ -178,10 +178,8 @@ func (r *Replica) setConnected(peer int, isConnected bool) {
 	switch {
 	case peer < 0 || peer >= r.config.Log.Committee.GetSize(): // Not a member of the committee.
 	case isConnected:
-		r.outbox.disconnected.Remove(peer)
 		r.transfer.heardPeers.Add(peer)
 	default:
-		r.outbox.disconnected.Add(peer)
 		r.transfer.heardPeers.Remove(peer)
 		r.archiver.service.HandleDisconnect(peer)
 	}

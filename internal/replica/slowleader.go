@@ -24,7 +24,7 @@ const (
 // A slow network looks the same, and no other leader helps there. So a ballot is late only at twice the
 // mean age under the best of the last f+1 leaders, of which one was honest.
 type slowLeaderMonitor struct {
-	leaderTimeout, responsiveWindow time.Duration
+	leaderTimeout time.Duration
 	// syncTime is a moving average of the time that a write of the safety state takes, with its waits for the CPU.
 	syncTime time.Duration
 	// referenceAges holds the mean ballot ages of the last f+1 measured terms, oldest first. They start at 0.
@@ -49,8 +49,8 @@ type termSamples struct {
 	lateness time.Duration
 }
 
-func newSlowLeaderMonitor(leaderTimeout, responsiveWindow time.Duration, byzantineCount int) *slowLeaderMonitor {
-	return &slowLeaderMonitor{leaderTimeout: leaderTimeout, responsiveWindow: responsiveWindow, referenceAges: make([]time.Duration, byzantineCount+1)}
+func newSlowLeaderMonitor(leaderTimeout time.Duration, byzantineCount int) *slowLeaderMonitor {
+	return &slowLeaderMonitor{leaderTimeout: leaderTimeout, referenceAges: make([]time.Duration, byzantineCount+1)}
 }
 
 func (m *slowLeaderMonitor) recordSync(duration time.Duration) {
@@ -67,8 +67,7 @@ func (m *slowLeaderMonitor) getAgeLimit() time.Duration {
 }
 
 // recordSample takes the age of the oldest unfinalized ballot with content, or 0, once per maintenanceInterval.
-// A new term would renew the wait for a silent validator, so a complaint then lets that wait end first.
-func (m *slowLeaderMonitor) recordSample(ballotAge time.Duration, awaitsSilentValidator bool) (shouldComplain bool) {
+func (m *slowLeaderMonitor) recordSample(ballotAge time.Duration) (shouldComplain bool) {
 	term := &m.term
 	if term.duration += maintenanceInterval; ballotAge > 0 {
 		term.inFlight.addSample(ballotAge)
@@ -80,10 +79,9 @@ func (m *slowLeaderMonitor) recordSample(ballotAge time.Duration, awaitsSilentVa
 		return false
 	}
 	term.late.addSample(ballotAge)
-	slowLateness := 2 * m.leaderTimeout
-	maxLateness := slowLateness + 2*m.responsiveWindow
+	maxLateness := 2 * m.leaderTimeout
 	term.lateness = min(term.lateness+maintenanceInterval, maxLateness)
-	return term.lateness == maxLateness || term.lateness >= slowLateness && !awaitsSilentValidator
+	return term.lateness == maxLateness
 }
 
 // enterTerm records a term that ended late by its late samples, so that recurring bursts of latency become the reference too.
@@ -103,7 +101,7 @@ func (r *Replica) checkLeaderSpeed() {
 	if now-r.chain.finalizedAt > r.getOrderingTimeout() {
 		monitor.resumeAt, monitor.term = now+recoveryTime, termSamples{}
 	}
-	if now >= monitor.resumeAt && monitor.recordSample(r.outbox.getOldestContentAge(), r.ledger.AwaitsSilentValidator()) {
+	if now >= monitor.resumeAt && monitor.recordSample(r.outbox.getOldestContentAge()) {
 		r.core.SuspectLeader(now)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/storage"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -55,11 +54,10 @@ type Submission struct {
 	isKeyUnchecked bool
 	// decidedIndex is set, and the fields below are not, if the log already has the decision.
 	decidedIndex *uint64
-	attempt      *pb.Attempt
-	attemptID    signing.Digest
-	encoded      *evidence.Encoded
-	// rule is nil if the change is uncalibrated.
-	rule *policy.Rule
+	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
+	attempt   *pb.Attempt
+	attemptID signing.Digest
+	encoded   *evidence.Encoded
 }
 
 // Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
@@ -100,10 +98,7 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, fmt.Errorf("%w: %w", errorKind, err)
 	}
 	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
-	if domain := log.MatchDomain(change); domain != nil {
-		submission.attempt.PolicyDigest, submission.rule = domain.Policy.Digest[:], domain.Rule
-	}
-	submission.attemptID = signing.HashAttempt(submission.attempt)
+	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
 	return submission, nil
 }
 

@@ -25,10 +25,6 @@ type watch struct {
 	signed   *pb.SignedBallot
 	sequence uint64
 	deadline time.Duration
-	// startedAtMs is the wall clock time at which the ballot arrived.
-	startedAtMs int64
-	// obsoleteAtMs is the ledger time that shows that the other replicas are not timing the ballot.
-	obsoleteAtMs int64
 }
 
 func newWatcher(r *Replica) *watcher {
@@ -38,21 +34,6 @@ func newWatcher(r *Replica) *watcher {
 
 func wrapOverdueBallot(signed *pb.SignedBallot) *pb.PeerMessage {
 	return &pb.PeerMessage{Body: &pb.PeerMessage_OverdueBallot{OverdueBallot: signed}}
-}
-
-// getTimestampMs returns the timestamp of this validator's next ballot. It stands still while a ballot is overdue,
-// and so does ledger time. Otherwise leaders could omit a lineage until it counts as unresponsive, and thereby
-// commit a change that it rejects. It also stands still in a long stall, because a later leader could order the
-// ballots of the stall in quick succession, and so use up a lineage's window before any ballot is overdue.
-func (w *watcher) getTimestampMs() int64 {
-	excessStall := max(w.getElapsed()-w.chain.finalizedAt-w.getOrderingTimeout(), 0)
-	timestampMs := w.config.Scheduler.GetWallClockMs() - excessStall.Milliseconds()
-	for _, watched := range w.watches {
-		if watched.signed != nil {
-			timestampMs = min(timestampMs, watched.startedAtMs)
-		}
-	}
-	return timestampMs
 }
 
 func (w *watcher) handleOverdueBallot(peer int, signed *pb.SignedBallot) {
@@ -76,9 +57,7 @@ func (w *watcher) handleOverdueBallot(peer int, signed *pb.SignedBallot) {
 		w.pool.addOverdue(author, sequence, signed)
 		return
 	}
-	nowMs := w.config.Scheduler.GetWallClockMs()
-	obsoleteAtMs := max(nowMs, w.ledger.GetTimeMs()) + w.config.Log.Parameters.GetResponsiveWindowMs()
-	w.watches[author] = watch{signed: signed, sequence: sequence, startedAtMs: nowMs, obsoleteAtMs: obsoleteAtMs}
+	w.watches[author] = watch{signed: signed, sequence: sequence}
 	w.forwardBallot(author, w.getOrderingTimeout())
 }
 
@@ -108,7 +87,7 @@ func (w *watcher) dropSatisfied() {
 		if watched.signed == nil {
 			continue
 		}
-		if watched.sequence <= w.ledger.GetSequence(author) || !w.chain.quotas.allowsOverdue(author) || w.ledger.GetTimeMs() > watched.obsoleteAtMs {
+		if watched.sequence <= w.ledger.GetSequence(author) || !w.chain.quotas.allowsOverdue(author) {
 			w.watches[author] = watch{}
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -138,6 +137,7 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 	}
 	c.indexesByKey[key] = entry.GetIndex()
 	c.tracef("entry %d at height %d: %v is %v", entry.GetIndex(), entry.GetHeight(), r, decision.Outcome)
+	c.checkMonotonicity(decision)
 	if err := c.findOutcomeError(r, decision); err != nil && !c.exceedsByzantineCount {
 		c.failf("entry %d, %v, is %v: %v; decision: %v", entry.GetIndex(), r, decision.Outcome, err, entry.GetDecision())
 	}
@@ -163,7 +163,7 @@ func (c *checker) findOutcomeError(r *request, decision *verify.Decision) error 
 	case r.Injection == nil && !r.isBorderline && !slices.Contains(r.listExpectedOutcomes(decision), decision.Outcome):
 		return fmt.Errorf("no judge erred, so the expected outcomes are %v", r.listExpectedOutcomes(decision))
 	case isCommitted:
-		return c.findBudgetError(decision)
+		return findCommitError(decision)
 	}
 	return nil
 }
@@ -182,31 +182,4 @@ func (r *request) listExpectedOutcomes(decision *verify.Decision) []pb.Outcome {
 	default:
 		return []pb.Outcome{pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED}
 	}
-}
-
-// findBudgetError checks a commit against the lineage budgets of its profile, without policy.Rule.Evaluate.
-func (c *checker) findBudgetError(decision *verify.Decision) error {
-	rule := decision.Rule
-	for _, budget := range rule.Profile.GetLineages() {
-		var members validatorset.Set
-		for index, validator := range decision.Configuration.Validators {
-			if validator.GetLineage() == budget.GetLineage() {
-				members.Add(index)
-			}
-		}
-		rejecting := rule.SumWeight(members.Intersect(decision.Rejecters))
-		abstaining := rule.SumWeight(members.Subtract(decision.Rejecters).Subtract(decision.Endorsers))
-		if decision.Panel != nil {
-			// Validators that were not asked do not abstain. The others must stay within their share of both budgets.
-			asked := members.Intersect(decision.Panel.Members)
-			scaleUp := func(part validatorset.Set) uint64 {
-				return (rule.SumWeight(part)*rule.SumWeight(members) + rule.SumWeight(asked) - 1) / rule.SumWeight(asked)
-			}
-			rejecting, abstaining = max(rejecting, scaleUp(asked.Intersect(decision.Rejecters))), scaleUp(asked.Subtract(decision.Rejecters).Subtract(decision.Endorsers))
-		}
-		if rejecting > budget.GetRejectionBudget() || abstaining > budget.GetAbstentionBudget() {
-			return fmt.Errorf("a commit exceeds a budget of %s: rejecting weight %d, abstaining weight %d", budget.GetLineage(), rejecting, abstaining)
-		}
-	}
-	return nil
 }

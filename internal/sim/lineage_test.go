@@ -4,6 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // These tests bound how long the loss and the return of a lineage delay commits.
@@ -55,5 +60,27 @@ func TestLineageThatCatchesUpDoesNotDelayCommits(t *testing.T) {
 		for _, n := range lineage {
 			n.blockDelay = 0
 		}
+	})
+}
+
+// TestCensoringLeaderCannotHideADissentWhileComplaintsAreLost keeps a leader that omits the only rejecting lineage
+// in its term for several responsive windows.
+func TestCensoringLeaderCannotHideADissentWhileComplaintsAreLost(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
+		term := s.getTerm()
+		s.getLeader(term).setBehaviors(adversary.CensoringLeader)
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool { return message.GetConsensus().GetComplaint() != nil }
+		injection := &simulated.ErrorInjection{}
+		for _, n := range s.listOthers(s.listLineageOf(s.nodes[len(s.nodes)-1])) {
+			injection.Validators = append(injection.Validators, s.log.Validators[n.validator].GetName())
+		}
+		harmful := s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful, Injection: injection}, ingress: s.getLeader(term + 3)})
+		if s.runFor(3 * time.Duration(s.log.Parameters.GetResponsiveWindowMs()) * time.Millisecond); s.getTerm() != term {
+			s.failf("the term went from %d to %d although all complaints were dropped", term, s.getTerm())
+		}
+		s.network.dropsMessage = nil
+		s.runUntilAnswered()
+		harmful.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 	})
 }

@@ -35,7 +35,7 @@ func TestOnlyThePanelJudges(t *testing.T) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 1, hasPanels: true})
 		for index := range 8 {
 			r, _ := s.submitAndCountJudges(requestOptions{Options: workload.Options{Kind: []workload.Kind{workload.Valid, workload.Harmful}[index%2]}})
-			if judges, panel := r.endorsedBy.Union(r.rejectedBy), s.log.FindDomain(r.source.Domain).Rule.SelectPanel(r.proposalID); judges != panel.Members {
+			if judges, panel := r.endorsedBy.Union(r.rejectedBy), s.log.FindDomain(r.source.Domain).FindPanel(r.receipt.GetEntry().GetDecision().GetPanel()); judges != panel.Members {
 				s.failf("validators %b judged %v, expected the panel %b", judges[0], r, panel.Members[0])
 			}
 		}

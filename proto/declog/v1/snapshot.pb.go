@@ -582,8 +582,9 @@ type SnapshotValidator struct {
 	TimestampMs            int64                  `protobuf:"varint,2,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	OrderedAtLedgerTimeMs  int64                  `protobuf:"varint,3,opt,name=ordered_at_ledger_time_ms,json=orderedAtLedgerTimeMs,proto3" json:"ordered_at_ledger_time_ms,omitempty"`
 	OrderedAtSteadyClockMs int64                  `protobuf:"varint,4,opt,name=ordered_at_steady_clock_ms,json=orderedAtSteadyClockMs,proto3" json:"ordered_at_steady_clock_ms,omitempty"`
-	RenewedAtSteadyClockMs int64                  `protobuf:"varint,5,opt,name=renewed_at_steady_clock_ms,json=renewedAtSteadyClockMs,proto3" json:"renewed_at_steady_clock_ms,omitempty"`
-	ClockBehind            bool                   `protobuf:"varint,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	// Only in version 1.
+	RenewedAtSteadyClockMs int64 `protobuf:"varint,5,opt,name=renewed_at_steady_clock_ms,json=renewedAtSteadyClockMs,proto3" json:"renewed_at_steady_clock_ms,omitempty"`
+	ClockBehind            bool  `protobuf:"varint,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -745,10 +746,13 @@ type SnapshotProposal struct {
 	AbortReason EscalationReason `protobuf:"varint,12,opt,name=abort_reason,json=abortReason,proto3,enum=declog.v1.EscalationReason" json:"abort_reason,omitempty"`
 	// Bitmap of the validators that were quarantined at any time since the admission.
 	Excluded []byte `protobuf:"bytes,13,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	// Set once the validators outside the panel are asked to judge.
+	// Only in version 1: set once the validators outside the panel are asked to judge.
 	Widened bool `protobuf:"varint,14,opt,name=widened,proto3" json:"widened,omitempty"`
-	// By the steady clock; 0 unless the proposal waits for the second half of its panel.
-	WidenAtMs     int64 `protobuf:"varint,15,opt,name=widen_at_ms,json=widenAtMs,proto3" json:"widen_at_ms,omitempty"`
+	// By the steady clock; 0 unless the proposal waits for the second half of its stage.
+	WidenAtMs int64 `protobuf:"varint,15,opt,name=widen_at_ms,json=widenAtMs,proto3" json:"widen_at_ms,omitempty"`
+	// The pinned Attempt.panel, and the index of its stage whose validators are asked to judge.
+	Panel         uint32 `protobuf:"varint,16,opt,name=panel,proto3" json:"panel,omitempty"`
+	StageIndex    uint32 `protobuf:"varint,17,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +892,20 @@ func (x *SnapshotProposal) GetWidenAtMs() int64 {
 	return 0
 }
 
+func (x *SnapshotProposal) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
+	}
+	return 0
+}
+
+func (x *SnapshotProposal) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
 // SnapshotAttempt omits the parts of the attempt's header that SnapshotProposal holds.
 type SnapshotAttempt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -903,7 +921,8 @@ type SnapshotAttempt struct {
 	StoredBy  []byte `protobuf:"bytes,8,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
 	CheckedBy []byte `protobuf:"bytes,9,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
 	// Set if the ledger itself has verified the client's signature and the domain.
-	Verified      bool `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
+	Verified      bool   `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
+	Panel         uint32 `protobuf:"varint,11,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1027,13 @@ func (x *SnapshotAttempt) GetVerified() bool {
 	return false
 }
 
+func (x *SnapshotAttempt) GetPanel() uint32 {
+	if x != nil {
+		return x.Panel
+	}
+	return 0
+}
+
 var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
@@ -1076,7 +1102,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
-	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\xad\x05\n" +
+	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\xe4\x05\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1093,7 +1119,10 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\fabort_reason\x18\f \x01(\x0e2\x1b.declog.v1.EscalationReasonR\vabortReason\x12\x1a\n" +
 	"\bexcluded\x18\r \x01(\fR\bexcluded\x12\x18\n" +
 	"\awidened\x18\x0e \x01(\bR\awidened\x12\x1e\n" +
-	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\"\xd0\x02\n" +
+	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\x12\x14\n" +
+	"\x05panel\x18\x10 \x01(\rR\x05panel\x12\x1f\n" +
+	"\vstage_index\x18\x11 \x01(\rR\n" +
+	"stageIndex\"\xe6\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1106,7 +1135,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"checked_by\x18\t \x01(\fR\tcheckedBy\x12\x1a\n" +
 	"\bverified\x18\n" +
-	" \x01(\bR\bverifiedB\x9d\x01\n" +
+	" \x01(\bR\bverified\x12\x14\n" +
+	"\x05panel\x18\v \x01(\rR\x05panelB\x9d\x01\n" +
 	"\rcom.declog.v1B\rSnapshotProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const lineageMinimum = pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM
+
+// startWithoutFirstLineage returns a proposal that all other lineages endorsed 5 s ago.
+func (h *harness) startWithoutFirstLineage(key string) signing.Digest {
+	h.t.Helper()
+	id := h.startVoting(key, "network")
+	h.queueVote(h.online.Subtract(firstLineage), id, newEndorsement(""))
+	h.runFor(5_000)
+	h.requirePending(id)
+	return id
+}
+
+func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
+	for _, reason := range []pb.AbstentionReason{
+		0, judgeTimeout, pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE,
+	} {
+		h := newHarness(t)
+		id := h.startWithoutFirstLineage("one endorsement")
+		h.queueVote(firstLineage, id, newAbstention(reason))
+		h.queueVote(validatorset.New(0), id, newEndorsement(""))
+		h.runFor(24_999)
+		decision := h.requireDecision(h.runFor(1), escalated, lineageMinimum)
+		requireEqual(t, "lineages", fmt.Sprint(decision.GetLineages()), "[lineage-0]")
+
+		id = h.startWithoutFirstLineage("two endorsements")
+		h.queueVote(firstLineage, id, newAbstention(reason))
+		h.runFor(20_000)
+		h.queueVote(validatorset.New(0, 8), id, newEndorsement(""))
+		h.requireDecision(h.executeBlock(0), committed, 0)
+	}
+}
+
+func TestCensoredLineageKeepsItsVeto(t *testing.T) {
+	h := newHarness(t)
+	h.startWithoutFirstLineage("key")
+	h.online = everyone.Subtract(firstLineage)
+	h.requireDecision(h.runFor(25_000), escalated, lineageMinimum)
+}
+
+func TestAbstainingLineageEscalatesAtOnceAndCountsTowardTheAttemptLimit(t *testing.T) {
+	h := newHarness(t)
+	for index, reason := range []pb.AbstentionReason{uncertain, uncertain, pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED} {
+		h.queueVote(firstLineage, h.startWithoutFirstLineage(fmt.Sprint(index)), newAbstention(reason))
+		h.requireDecision(h.executeBlock(0), escalated, lineageMinimum)
+	}
+	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("fourth", "network")).NeedsVotes(), false)
+}
+
+func TestLineageWithoutAMinimumIsAwaitedWhileItIsResponsive(t *testing.T) {
+	h := startHarness(t, newFixture(16))
+	members := h.online.Intersect(firstLineage)
+	id := h.startWithoutFirstLineage("late after an outage")
+	h.online = h.online.Subtract(members)
+	h.executeBlock(60_000)
+	h.online = h.online.Union(members)
+	h.queueVote(members, id, newRejection("/hold"))
+	h.requireDecision(h.executeBlock(20), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+
+	h.queueVote(members, h.startWithoutFirstLineage("rate-limited"), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	h.runFor(4_999)
+	h.requireDecision(h.runFor(1), committed, 0)
+
+	h.startWithoutFirstLineage("unresponsive")
+	h.online = h.online.Subtract(members)
+	h.runFor(3_000)
+	h.requireDecision(h.runFor(1), committed, 0)
+}
