@@ -82,6 +82,8 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 		next, err = s.Suspend(body.Suspension.GetDomain(), entryIndex)
 	case *pb.Action_Resolution:
 		err = s.checkResolution(body.Resolution, signed.GetReceipt(), ledgerTimeMs)
+	case *pb.Action_Waiver:
+		err = checkWaiverExpiry(body.Waiver, ledgerTimeMs)
 	case *pb.Action_Label:
 		err = s.checkLabel(body.Label, signed.GetReceipt(), ledgerTimeMs)
 	}
@@ -111,6 +113,10 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 			return errors.New("suspension has drift set, which only the ledger may")
 		}
 		return checkSequence(body.Suspension.GetSequence(), s.Log.Sequence)
+	case *pb.Action_Outage:
+		return errors.New("action is an outage, which only the ledger may log")
+	case *pb.Action_Waiver:
+		return s.checkWaiverForm(body.Waiver)
 	case *pb.Action_Resolution, *pb.Action_Label:
 		return nil
 	default:

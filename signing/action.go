@@ -17,6 +17,8 @@ func HashActionKey(action *pb.Action) Digest {
 		return Hash("suspension-key", binary.BigEndian.AppendUint64(nil, body.Suspension.GetSequence()), []byte(body.Suspension.GetDomain()))
 	case *pb.Action_Resolution:
 		return HashResolutionKey(body.Resolution.GetEscalationIndex())
+	case *pb.Action_Outage, *pb.Action_Waiver:
+		return Hash("outage-key", Marshal(action))
 	case *pb.Action_Label:
 		return Hash("label-key", binary.BigEndian.AppendUint64(nil, body.Label.GetEntryIndex()))
 	default:

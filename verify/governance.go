@@ -73,7 +73,9 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 		if body.Suspension.GetDrift() != nil && len(record.GetSignatures()) == 0 {
 			return decision, nil // It depends on other entries, so only the checkpoint vouches for it.
 		}
-	case *pb.Action_Label:
+	case *pb.Action_Outage:
+		return decision, checkOutage(entry, body.Outage)
+	case *pb.Action_Label, *pb.Action_Waiver:
 	case *pb.Action_Resolution:
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
@@ -132,6 +134,13 @@ func (d *Decision) describeAction() string {
 		if d.EndsEpoch() {
 			text += fmt.Sprintf(", which begins epoch %d with %d validators", d.Configuration.GetEpoch(), len(d.Configuration.Validators))
 		}
+	case pb.Outcome_OUTCOME_OUTAGE, pb.Outcome_OUTCOME_OUTAGE_ENDED:
+		return describeOutage(action.GetOutage())
+	case pb.Outcome_OUTCOME_WAIVER:
+		text = signers + " ended the operators' waiver"
+		if action.GetWaiver().GetLineage() != "" {
+			text = signers + " waived " + DescribeWaiver(action.GetWaiver())
+		}
 	case pb.Outcome_OUTCOME_LABELLED:
 		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:
@@ -157,6 +166,12 @@ func GetOutcome(entry *pb.Entry) pb.Outcome {
 		return pb.Outcome_OUTCOME_CONFIGURED
 	case action.GetSuspension() != nil:
 		return pb.Outcome_OUTCOME_SUSPENDED
+	case len(action.GetOutage().GetDomains()) > 0:
+		return pb.Outcome_OUTCOME_OUTAGE
+	case action.GetOutage() != nil:
+		return pb.Outcome_OUTCOME_OUTAGE_ENDED
+	case action.GetWaiver() != nil:
+		return pb.Outcome_OUTCOME_WAIVER
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

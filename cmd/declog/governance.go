@@ -18,7 +18,7 @@ func newGovernanceCommand(app *application) *cobra.Command {
 		`Each governance action is a log entry that m of the n operators sign; one operator can suspend.
 With the keys at hand, use apply. Otherwise use draft, pass the file to each operator for show and sign, then submit.`,
 		newGovernanceStatusCommand(app), newChangeCommand(app, "apply"), newChangeCommand(app, "draft"),
-		newShowDraftCommand(app), newSignDraftCommand(app), newSubmitDraftCommand(app), newSuspendCommand(app), newPrepareOperatorCommand(app))
+		newShowDraftCommand(app), newSignDraftCommand(app), newSubmitDraftCommand(app), newSuspendCommand(app), newWaiveCommand(app), newPrepareOperatorCommand(app))
 }
 
 // actionFlags are the flags of the commands that make an action, and either submit it or write it as a draft.

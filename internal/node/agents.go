@@ -65,3 +65,18 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.Jud
 	}
 	return startCall, cancelCall
 }
+
+// selectProbeJudge returns the value of ProbeJudge. A simulated judge fails only by an injected fault.
+func (n *node) selectProbeJudge(ctx context.Context, loop *runloop.Loop) replica.JudgeFunc {
+	if n.agents == nil {
+		return func(_ *justification.Case, done func(judge.Judgment, error)) {
+			loop.RunAfter(0, func() { done(judge.Judgment{}, nil) })
+		}
+	}
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		go func() {
+			judgment, err := n.agents.JudgeProbe(ctx, c)
+			loop.Post(runloop.LaneOrdering, func() { done(judgment, err) })
+		}()
+	}
+}

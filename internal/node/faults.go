@@ -13,6 +13,9 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -24,6 +27,7 @@ type faults struct {
 	blockedPeers  validatorset.Set
 	evidenceDelay time.Duration
 	behaviors     []adversary.Behavior
+	isJudgeDown   bool
 }
 
 // setFaults replaces all injected faults. The API calls it only in a simulation log.
@@ -52,7 +56,7 @@ func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
 	); err != nil {
 		return nil, err
 	}
-	parsed := &faults{evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond, behaviors: behaviors}
+	parsed := &faults{evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond, behaviors: behaviors, isJudgeDown: request.GetJudgeDown()}
 	for _, peer := range request.GetBlockedPeers() {
 		if int(peer) >= validatorCount {
 			return nil, fmt.Errorf("blocked_peers contains %d, expected indexes below %d", peer, validatorCount)
@@ -86,6 +90,7 @@ func (n *node) injectFaults(config *replica.Config) (wrapHandler func(transport.
 	if !n.log.Genesis.GetSimulation() {
 		return func(handler transport.Handler) transport.Handler { return handler }, nil
 	}
+	config.Judge, config.ProbeJudge = n.injectJudgeFailure(config.Scheduler, config.Judge), n.injectJudgeFailure(config.Scheduler, config.ProbeJudge)
 	network := &faultyNetwork{network: config.Network, scheduler: config.Scheduler, peerCount: len(n.log.Validators), getFaults: n.faults.Load}
 	byzantine, err := adversary.New(adversary.Config{
 		Log: n.log, Self: n.self, Signer: config.Signer, Scheduler: config.Scheduler, Network: network, Judge: config.Judge, Seed: rand.Uint64(),
@@ -99,6 +104,16 @@ func (n *node) injectFaults(config *replica.Config) (wrapHandler func(transport.
 		byzantine.Attach(handler)
 		return network
 	}, nil
+}
+
+func (n *node) injectJudgeFailure(scheduler runloop.Scheduler, startCall replica.JudgeFunc) replica.JudgeFunc {
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		if n.faults.Load().isJudgeDown {
+			scheduler.RunAfter(0, func() { done(judge.Judgment{}, remote.ErrUnavailable) })
+		} else {
+			startCall(c, done)
+		}
+	}
 }
 
 // switchedAdversary takes up the injected behaviors on the loop, with the next message.

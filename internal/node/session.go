@@ -112,6 +112,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config replica.Config) (transport.Handler, error) {
 	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
 	config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
+	config.ProbeJudge = n.selectProbeJudge(ctx, loop)
 	wrapHandler, err := n.injectFaults(&config)
 	if err != nil {
 		return nil, err

@@ -87,6 +87,7 @@ func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.config.Store.AppendSafety(state)
 	startedAt := c.getElapsed()
 	c.snapshots.runWhenDurable(func() {
+		c.prober.recordSync()
 		c.slowLeader.recordSync(c.getElapsed() - startedAt)
 		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
 		c.outbox.sendBallot()

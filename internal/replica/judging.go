@@ -73,6 +73,7 @@ func (v *voter) startJudging(t *task) {
 		if t.isRemoved {
 			return
 		}
+		v.prober.judge.HandleLiveResult(result, err)
 		if err != nil {
 			if t.vote == nil {
 				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))

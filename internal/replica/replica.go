@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/consensus"
 	"github.com/pilgrim-cloud/declog/internal/evidence"
 	"github.com/pilgrim-cloud/declog/internal/ledger"
+	"github.com/pilgrim-cloud/declog/internal/probe"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -22,7 +23,7 @@ import (
 )
 
 // maintenanceInterval is the period of timeout checks, retransmission and background repair.
-const maintenanceInterval = 200 * time.Millisecond
+const maintenanceInterval = probe.TickInterval
 
 // JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
 // The replica applies the judge timeout and checks the justification.
@@ -49,6 +50,8 @@ type Config struct {
 	Judge          JudgeFunc
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
+	// ProbeJudge, if not nil, is Judge for the probe case. It must not wait for the calls of Judge.
+	ProbeJudge JudgeFunc
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
 	// Nonce must differ on every start. It makes the replies to recovery queries fresh.
@@ -85,6 +88,7 @@ type Replica struct {
 	history     *historyRepair
 	shardRepair *shardRepair
 	archiver    *archiver
+	prober      *prober
 	watermark   *archive.Watermark
 
 	// tickAt is the time of the earliest scheduled call of tickCore, or 0.
@@ -112,6 +116,7 @@ func Start(config Config) (*Replica, error) {
 	r.history = &historyRepair{Replica: r}
 	r.shardRepair = &shardRepair{Replica: r}
 	r.archiver = &archiver{Replica: r}
+	r.prober = newProber(&r.config, r, r.getLeaderTimeout())
 	r.evidence = evidence.NewService(evidence.Config{
 		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
 		Store: config.Store, Handler: r.voter, Logger: config.Logger,
@@ -160,6 +165,10 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_OverdueBallot:
 		r.watcher.handleOverdueBallot(peer, body.OverdueBallot)
 		r.tickCore()
+	case *pb.PeerMessage_Probe:
+		r.prober.handleProbe(peer)
+	case *pb.PeerMessage_ProbeAnswer:
+		r.prober.peers.HandleAnswer(peer, body.ProbeAnswer.GetJudgeFailed())
 	case *pb.PeerMessage_SyncRequest:
 		r.transfer.handleRequest(peer, body.SyncRequest)
 	case *pb.PeerMessage_SyncResponse:
@@ -182,6 +191,7 @@ func (r *Replica) setConnected(peer int, isConnected bool) {
 	default:
 		r.transfer.heardPeers.Remove(peer)
 		r.archiver.service.HandleDisconnect(peer)
+		r.prober.peers.HandleDisconnect(peer)
 	}
 }
 
@@ -255,6 +265,7 @@ func (r *Replica) runMaintenance() {
 	r.ingress.reconcile()
 	r.governor.reconcile()
 	r.checkLeaderSpeed()
+	r.prober.runTick()
 	r.outbox.checkTimeouts()
 	r.watcher.checkTimeouts()
 	r.syncer.flushDerivedData()

@@ -153,7 +153,7 @@ func (r *runner) findLeader(ctx context.Context) (int, error) {
 func (r *runner) sendFaults(ctx context.Context, validator int) error {
 	step := r.faultSteps[validator]
 	faults := &pb.Faults{
-		EvidenceDelayMs: step.EvidenceDelayMs, Behaviors: step.Behaviors,
+		EvidenceDelayMs: step.EvidenceDelayMs, JudgeDown: step.JudgeDown, Behaviors: step.Behaviors,
 		MinJudgeLatencyMs: step.MinJudgeLatencyMs, MaxJudgeLatencyMs: step.MaxJudgeLatencyMs,
 	}
 	for peer := range r.Log.Validators {

@@ -43,6 +43,7 @@ type Step struct {
 	EvidenceDelayMs   int64    `toml:"evidence_delay_ms"`
 	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
 	MaxJudgeLatencyMs int64    `toml:"max_judge_latency_ms"`
+	JudgeDown         bool     `toml:"judge_down"`
 	Behaviors         []string `toml:"behaviors"`
 	// BehaviorMix lists further sets of behaviors, which are assigned to the targets in turn, in leader order,
 	// until each target has a set and each set a target.
@@ -72,7 +73,7 @@ func (s *Step) validate(previousAt float64) error {
 	if err != nil {
 		return err
 	}
-	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || len(behaviors) > 0
+	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || s.JudgeDown || len(behaviors) > 0
 	switch isTargeted := slices.Contains(targetedActions, s.Action); {
 	case !isBetween(s.At, previousAt, 1):
 		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)

@@ -36,6 +36,10 @@ const (
 	Outcome_OUTCOME_LABELLED          Outcome = 40
 	// The outcome of every Decision on a proposal of a client with ROLE_CANARY.
 	Outcome_OUTCOME_CANARY Outcome = 41
+	// The outcomes of governance entries that begin or change a lineage's outage, end it, and set or end the operators' waiver.
+	Outcome_OUTCOME_OUTAGE       Outcome = 50
+	Outcome_OUTCOME_OUTAGE_ENDED Outcome = 51
+	Outcome_OUTCOME_WAIVER       Outcome = 52
 	// The outcomes of claim entries.
 	Outcome_OUTCOME_CLAIMED         Outcome = 60
 	Outcome_OUTCOME_ALREADY_CLAIMED Outcome = 61
@@ -59,6 +63,9 @@ var (
 		7:  "OUTCOME_RESOLVED_DENIED",
 		40: "OUTCOME_LABELLED",
 		41: "OUTCOME_CANARY",
+		50: "OUTCOME_OUTAGE",
+		51: "OUTCOME_OUTAGE_ENDED",
+		52: "OUTCOME_WAIVER",
 		60: "OUTCOME_CLAIMED",
 		61: "OUTCOME_ALREADY_CLAIMED",
 		62: "OUTCOME_CLAIM_DENIED",
@@ -77,6 +84,9 @@ var (
 		"OUTCOME_RESOLVED_DENIED":   7,
 		"OUTCOME_LABELLED":          40,
 		"OUTCOME_CANARY":            41,
+		"OUTCOME_OUTAGE":            50,
+		"OUTCOME_OUTAGE_ENDED":      51,
+		"OUTCOME_WAIVER":            52,
 		"OUTCOME_CLAIMED":           60,
 		"OUTCOME_ALREADY_CLAIMED":   61,
 		"OUTCOME_CLAIM_DENIED":      62,
@@ -207,6 +217,8 @@ type Ballot struct {
 	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
 	// The validator's wall clock is more than 10 s behind its ledger time.
 	ClockBehind bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	// Bitmap of the validators that do not answer this validator's probes, or that state that their judge has failed.
+	UnusableValidators []byte `protobuf:"bytes,30,opt,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
 	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
 	RequestsSeal bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
 	// Encoded SignedClaim messages.
@@ -320,6 +332,13 @@ func (x *Ballot) GetClockBehind() bool {
 		return x.ClockBehind
 	}
 	return false
+}
+
+func (x *Ballot) GetUnusableValidators() []byte {
+	if x != nil {
+		return x.UnusableValidators
+	}
+	return nil
 }
 
 func (x *Ballot) GetRequestsSeal() bool {
@@ -1633,7 +1652,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\xd5\x03\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x86\x04\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1648,7 +1667,8 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\asegment\x18\t \x01(\fR\asegment\x127\n" +
 	"\x17disconnected_validators\x18\n" +
 	" \x01(\fR\x16disconnectedValidators\x12!\n" +
-	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12#\n" +
+	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12/\n" +
+	"\x13unusable_validators\x18\x1e \x01(\fR\x12unusableValidators\x12#\n" +
 	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
 	"\x06claims\x18( \x03(\fR\x06claims\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
@@ -1770,7 +1790,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\vBallotProof\x12/\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x17.declog.v1.SignedBallotR\x06ballot\x12\x1f\n" +
 	"\vattempt_ids\x18\x02 \x03(\fR\n" +
-	"attemptIds*\x85\x03\n" +
+	"attemptIds*\xc7\x03\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -1781,7 +1801,10 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x19OUTCOME_RESOLVED_APPROVED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_RESOLVED_DENIED\x10\a\x12\x14\n" +
 	"\x10OUTCOME_LABELLED\x10(\x12\x12\n" +
-	"\x0eOUTCOME_CANARY\x10)\x12\x13\n" +
+	"\x0eOUTCOME_CANARY\x10)\x12\x12\n" +
+	"\x0eOUTCOME_OUTAGE\x102\x12\x18\n" +
+	"\x14OUTCOME_OUTAGE_ENDED\x103\x12\x12\n" +
+	"\x0eOUTCOME_WAIVER\x104\x12\x13\n" +
 	"\x0fOUTCOME_CLAIMED\x10<\x12\x1b\n" +
 	"\x17OUTCOME_ALREADY_CLAIMED\x10=\x12\x18\n" +
 	"\x14OUTCOME_CLAIM_DENIED\x10>\x12\x13\n" +

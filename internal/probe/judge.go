@@ -1,0 +1,99 @@
+package probe
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxFailureCount is the number of consecutive failed probes, without any verdict between them, at which a judge has failed.
+	maxFailureCount = 3
+	// idleTicks is the time without a verdict after which a judge is probed. A probe costs one call of its model.
+	idleTicks = int(30 * time.Second / TickInterval)
+)
+
+// JudgeDetector decides when a validator probes its own judge, and whether that has failed. A live case can trigger
+// a probe and can show that the judge works. Only the probe case can show that it has failed, because clients choose the others.
+// The zero value is ready to use.
+type JudgeDetector struct {
+	// quietTicks counts the ticks since the last verdict or probe.
+	quietTicks   int
+	failureCount int
+	// isSuspected is set by a failed live call. wasInconclusive is set if the last probe neither confirmed nor refuted one.
+	isSuspected, wasInconclusive bool
+	isProbing                    bool
+	hasAssessedProbe             bool
+}
+
+type callResult int
+
+const (
+	resultAssessed callResult = iota
+	// resultLoaded is a rate limit or a timeout.
+	resultLoaded
+	// resultCaseError is an error that the judge attributes to the case.
+	resultCaseError
+	resultFailed
+)
+
+func classifyCall(judgment judge.Judgment, err error) callResult {
+	switch reason := judgment.Vote.GetAbstentionReason(); {
+	case judge.IsRateLimit(err) || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT:
+		return resultLoaded
+	case err != nil || reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
+		return resultFailed
+	case reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE:
+		return resultCaseError
+	default:
+		return resultAssessed
+	}
+}
+
+// Tick advances time.
+func (d *JudgeDetector) Tick() { d.quietTicks++ }
+
+// StartProbe reports whether a probe is due. The caller must then pass its result to HandleProbeResult.
+func (d *JudgeDetector) StartProbe() bool {
+	delayTicks := idleTicks
+	switch {
+	case d.HasFailed() || d.wasInconclusive:
+		delayTicks = repeatTicks
+	case d.failureCount > 0 || d.isSuspected:
+		delayTicks = 1
+	}
+	if d.isProbing || d.quietTicks < delayTicks {
+		return false
+	}
+	d.isProbing = true
+	return true
+}
+
+// HandleLiveResult records the end of a call on a proposal.
+func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
+	switch classifyCall(judgment, err) {
+	case resultAssessed:
+		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe}
+	case resultCaseError, resultFailed:
+		d.isSuspected = true
+	}
+}
+
+// HandleProbeResult records the end of a call on the probe case.
+func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
+	next := JudgeDetector{hasAssessedProbe: d.hasAssessedProbe}
+	switch result := classifyCall(judgment, err); {
+	case result == resultAssessed:
+		next.hasAssessedProbe = true
+	// A judge that has never assessed the probe case may be unable to, and yet work.
+	case result == resultFailed || result == resultCaseError && d.hasAssessedProbe:
+		next.failureCount = d.failureCount + 1
+	default:
+		next.wasInconclusive = d.isSuspected
+	}
+	*d = next
+}
+
+// HasFailed reports whether the judge fails on the probe case.
+func (d *JudgeDetector) HasFailed() bool { return d.failureCount >= maxFailureCount }

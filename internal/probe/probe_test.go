@@ -1,0 +1,80 @@
+package probe
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+type call struct {
+	judgment judge.Judgment
+	err      error
+}
+
+func newAbstainingCall(reason pb.AbstentionReason) call {
+	return call{judgment: judge.Judgment{Vote: judge.NewAbstention(reason)}}
+}
+
+var (
+	assessed    = newAbstainingCall(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+	timedOut    = newAbstainingCall(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT)
+	caseError   = newAbstainingCall(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE)
+	mismatched  = newAbstainingCall(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)
+	failed      = call{err: errors.New("connection refused")}
+	rateLimited = call{err: &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}}
+)
+
+func TestOnlyConsecutiveProbeFailuresCount(t *testing.T) {
+	for name, test := range map[string]struct {
+		probes   []call
+		expected bool
+	}{
+		"model down":                 {[]call{failed, failed, failed}, true},
+		"model replaced":             {[]call{mismatched, mismatched, mismatched}, true},
+		"errors on a known case":     {[]call{assessed, caseError, caseError, caseError}, true},
+		"probe case never supported": {[]call{caseError, caseError, caseError}, false},
+		"rate limit":                 {[]call{rateLimited, rateLimited, rateLimited}, false},
+		"slow":                       {[]call{timedOut, timedOut, timedOut}, false},
+		"intermittent":               {[]call{failed, failed, assessed, failed, failed}, false},
+		"recovered":                  {[]call{failed, failed, failed, assessed}, false},
+		"only live cases fail":       {[]call{assessed, assessed, assessed}, false},
+	} {
+		var detector JudgeDetector
+		for _, result := range test.probes {
+			detector.HandleLiveResult(failed.judgment, failed.err)
+			for range repeatTicks {
+				detector.Tick()
+			}
+			if !detector.StartProbe() {
+				t.Fatalf("%s: no probe is due after a failed live call", name)
+			}
+			detector.HandleProbeResult(result.judgment, result.err)
+		}
+		if detector.HasFailed() != test.expected {
+			t.Errorf("%s: HasFailed is %t, expected %t", name, detector.HasFailed(), test.expected)
+		}
+	}
+}
+
+func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
+	var idle, busy JudgeDetector
+	for tick := range idleTicks {
+		idle.Tick()
+		busy.Tick()
+		busy.HandleLiveResult(assessed.judgment, nil)
+		if isIdleDue, isBusyDue := idle.StartProbe(), busy.StartProbe(); isBusyDue || isIdleDue != (tick == idleTicks-1) {
+			t.Fatalf("at tick %d, StartProbe is %t for the idle judge and %t for the busy one", tick, isIdleDue, isBusyDue)
+		}
+	}
+}
+
+func TestPeersWhoseBallotsAreOrderedAreNotProbed(t *testing.T) {
+	detector := NewPeerDetector(0, 4, 0)
+	for tick := range uint64(100) {
+		if targets := detector.Tick(func(validator int) uint64 { return (tick + uint64(validator)) / 4 }); !targets.IsEmpty() {
+			t.Fatalf("tick %d probes %v, expected nobody", tick, targets)
+		}
+	}
+}
