@@ -218,7 +218,7 @@ type Ballot struct {
 	// The validator's wall clock is more than 10 s behind its ledger time.
 	ClockBehind bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
 	// Bitmap of the validators that do not answer this validator's probes, or that state that their judge has failed.
-	UnusableValidators []byte `protobuf:"bytes,30,opt,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
+	UnusableValidators []byte `protobuf:"bytes,14,opt,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
 	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
 	RequestsSeal bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
 	// Encoded SignedClaim messages.
@@ -1668,7 +1668,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x17disconnected_validators\x18\n" +
 	" \x01(\fR\x16disconnectedValidators\x12!\n" +
 	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12/\n" +
-	"\x13unusable_validators\x18\x1e \x01(\fR\x12unusableValidators\x12#\n" +
+	"\x13unusable_validators\x18\x0e \x01(\fR\x12unusableValidators\x12#\n" +
 	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
 	"\x06claims\x18( \x03(\fR\x06claims\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
