@@ -222,7 +222,7 @@ type Ballot struct {
 	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
 	RequestsSeal bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
 	// Encoded SignedClaim messages.
-	Claims        [][]byte `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims        [][]byte `protobuf:"bytes,15,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,7 +1670,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12/\n" +
 	"\x13unusable_validators\x18\x0e \x01(\fR\x12unusableValidators\x12#\n" +
 	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
-	"\x06claims\x18( \x03(\fR\x06claims\"\xa9\x01\n" +
+	"\x06claims\x18\x0f \x03(\fR\x06claims\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +
 	"\n" +
