@@ -38,6 +38,8 @@ func NewDraft(state State, signed *pb.SignedAction) (*Draft, error) {
 		draft.After, err = state.Suspend(body.Suspension.GetDomain(), 0)
 	case *pb.Action_Resolution:
 		draft.Escalation, err = VerifyEscalation(state.Log, body.Resolution, signed.GetReceipt())
+	case *pb.Action_Redaction:
+		draft.After, err = state.applyRedaction(body.Redaction, 0)
 	case *pb.Action_Label:
 		_, err = verifyLabelled(state.Log, body.Label, signed.GetReceipt())
 	}

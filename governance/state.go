@@ -44,6 +44,8 @@ type State struct {
 	Log *genesis.Log
 	// Suspensions is in log order.
 	Suspensions []*pb.SuspensionRecord
+	// RedactedItems is in ascending order of digest. Only validators know it.
+	RedactedItems []*pb.RedactedItem
 }
 
 // FindSuspension returns the domain's suspension, or nil.
@@ -84,6 +86,8 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 		err = s.checkResolution(body.Resolution, signed.GetReceipt(), ledgerTimeMs)
 	case *pb.Action_Waiver:
 		err = checkWaiverExpiry(body.Waiver, ledgerTimeMs)
+	case *pb.Action_Redaction:
+		next, err = s.applyRedaction(body.Redaction, entryIndex)
 	case *pb.Action_Label:
 		err = s.checkLabel(body.Label, signed.GetReceipt(), ledgerTimeMs)
 	}
@@ -117,7 +121,7 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 		return errors.New("action is an outage, which only the ledger may log")
 	case *pb.Action_Waiver:
 		return s.checkWaiverForm(body.Waiver)
-	case *pb.Action_Resolution, *pb.Action_Label:
+	case *pb.Action_Resolution, *pb.Action_Label, *pb.Action_Redaction:
 		return nil
 	default:
 		return errors.New("action has no change, suspension, resolution or label")

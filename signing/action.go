@@ -19,6 +19,8 @@ func HashActionKey(action *pb.Action) Digest {
 		return HashResolutionKey(body.Resolution.GetEscalationIndex())
 	case *pb.Action_Outage, *pb.Action_Waiver:
 		return Hash("outage-key", Marshal(action))
+	case *pb.Action_Redaction:
+		return Hash("redaction-key", body.Redaction.GetItemDigests()...)
 	case *pb.Action_Label:
 		return Hash("label-key", binary.BigEndian.AppendUint64(nil, body.Label.GetEntryIndex()))
 	default:
@@ -35,6 +37,9 @@ func HashResolutionKey(escalationIndex uint64) Digest {
 func IdentifyEntry(entry *pb.Entry) (id, keyID Digest) {
 	if action := entry.GetGovernance().GetAction(); action != nil {
 		return HashAction(action), HashActionKey(action)
+	}
+	if record := entry.GetClaim(); record != nil {
+		return IdentifyClaimRecord(record)
 	}
 	proposal := entry.GetDecision().GetSignedProposal().GetProposal()
 	return HashProposal(proposal), HashIdempotencyKey(proposal)

@@ -75,7 +75,7 @@ func (v *Verifier) verifyGovernance(log *genesis.Log, entry *pb.Entry) (*Decisio
 		}
 	case *pb.Action_Outage:
 		return decision, checkOutage(entry, body.Outage)
-	case *pb.Action_Label, *pb.Action_Waiver:
+	case *pb.Action_Redaction, *pb.Action_Label, *pb.Action_Waiver:
 	case *pb.Action_Resolution:
 		if _, err := genesis.ValidateProposal(body.Resolution.GetProposal()); err != nil {
 			return nil, err
@@ -141,6 +141,8 @@ func (d *Decision) describeAction() string {
 		if action.GetWaiver().GetLineage() != "" {
 			text = signers + " waived " + DescribeWaiver(action.GetWaiver())
 		}
+	case pb.Outcome_OUTCOME_REDACTED:
+		text = fmt.Sprintf("%s redacted %d of the evidence items of entry %d", signers, len(action.GetRedaction().GetItemDigests()), action.GetRedaction().GetEntryIndex())
 	case pb.Outcome_OUTCOME_LABELLED:
 		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:
@@ -172,6 +174,10 @@ func GetOutcome(entry *pb.Entry) pb.Outcome {
 		return pb.Outcome_OUTCOME_OUTAGE_ENDED
 	case action.GetWaiver() != nil:
 		return pb.Outcome_OUTCOME_WAIVER
+	case entry.GetClaim() != nil:
+		return getClaimOutcome(entry.GetClaim())
+	case action.GetRedaction() != nil:
+		return pb.Outcome_OUTCOME_REDACTED
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

@@ -72,9 +72,9 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	}
 	decision.Certificate = certificate
 	decision.IsFull = certificate.GetEvidence() != nil || len(certificate.GetBallots()) > 0 || len(certificate.GetAttempts()) > 0
-	if decision.GetAction() != nil {
+	if decision.Entry.GetDecision() == nil {
 		if decision.IsFull {
-			return nil, errors.New("certificate of a governance entry has evidence, ballots or attempts")
+			return nil, errors.New("certificate of a claim or governance entry has evidence, ballots or attempts")
 		}
 		return decision, nil
 	}

@@ -1,0 +1,111 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// The reasons why the ledger denies a claim, beside ErrNotCommitted and ErrExpired.
+var (
+	ErrClaimed      = errors.New("authorization is already claimed")
+	ErrWithdrawn    = errors.New("authorization is withdrawn")
+	ErrNotPermitted = errors.New("client may not claim the authorization")
+	ErrNotClaimed   = errors.New("client holds no such claim")
+)
+
+// denials holds for each denial its error, and a text that follows "entry N".
+var denials = map[pb.ClaimDenial]struct {
+	err  error
+	text string
+}{
+	pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:  {ErrClaimed, "was claimed before"},
+	pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED:   {ErrNotCommitted, "is neither a commit nor an approved resolution"},
+	pb.ClaimDenial_CLAIM_DENIAL_EXPIRED:          {ErrExpired, "is too old to be claimed"},
+	pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED:    {ErrNotPermitted, "was proposed by another client, so claiming it needs the executor role"},
+	pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED:      {ErrNotClaimed, "is not claimed"},
+	pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED:        {ErrWithdrawn, "is withdrawn by the suspension of its domain"},
+	pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED:   {ErrWithdrawn, "is withdrawn by the revocation of its client's key or permission"},
+	pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED: {ErrWithdrawn, "is withdrawn by the revocation of an attestor that its policy accepts"},
+	pb.ClaimDenial_CLAIM_DENIAL_LABELLED:         {ErrWithdrawn, "is withdrawn by an audit label"},
+}
+
+// GetClaim returns the claim that the entry answers, or nil for another kind of entry.
+func (d *Decision) GetClaim() *pb.Claim { return d.Entry.GetClaim().GetClaim() }
+
+// CheckAccepted returns nil only if the entry grants its claim or records its result.
+func (d *Decision) CheckAccepted() error {
+	switch record := d.Entry.GetClaim(); {
+	case record == nil:
+		return fmt.Errorf("entry %d answers no claim", d.Index)
+	case record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED:
+		return nil
+	default:
+		return fmt.Errorf("%w: %s", denials[record.GetDenial()].err, describeDenial(record))
+	}
+}
+
+// verifyClaim checks the entry's form. The answer depends on other entries, so only the checkpoint vouches for it.
+func verifyClaim(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
+	record := entry.GetClaim()
+	if entry.GetDecision() != nil || entry.GetGovernance() != nil || pb.ClaimDenial_name[int32(record.GetDenial())] == "" {
+		return nil, errors.New("claim entry is malformed")
+	}
+	if err := genesis.ValidateClaim(record.GetClaim()); err != nil {
+		return nil, err
+	}
+	id, _ := signing.IdentifyClaimRecord(record)
+	return &Decision{
+		Index: entry.GetIndex(), ProposalID: id, Outcome: getClaimOutcome(record), Entry: entry, IsSimulation: log.Genesis.GetSimulation(), Configuration: log,
+	}, nil
+}
+
+func getClaimOutcome(record *pb.ClaimRecord) pb.Outcome {
+	switch denial, kind := record.GetDenial(), record.GetClaim().GetKind(); {
+	case denial == pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
+		return pb.Outcome_OUTCOME_ALREADY_CLAIMED
+	case denial != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED:
+		return pb.Outcome_OUTCOME_CLAIM_DENIED
+	case kind == pb.ClaimKind_CLAIM_KIND_APPLIED:
+		return pb.Outcome_OUTCOME_APPLIED
+	case kind == pb.ClaimKind_CLAIM_KIND_FAILED:
+		return pb.Outcome_OUTCOME_FAILED
+	default:
+		return pb.Outcome_OUTCOME_CLAIMED
+	}
+}
+
+func (d *Decision) describeClaim() string {
+	claim := d.GetClaim()
+	indexes := claim.GetEntryIndexes()
+	subject := fmt.Sprintf("entry %d", indexes[0])
+	if len(indexes) > 1 {
+		subject = fmt.Sprintf("%d entries from %d to %d", len(indexes), indexes[0], indexes[len(indexes)-1])
+	}
+	var text string
+	switch d.Outcome {
+	case pb.Outcome_OUTCOME_CLAIMED:
+		text = "claimed " + subject
+	case pb.Outcome_OUTCOME_APPLIED:
+		text = "applied " + subject
+	case pb.Outcome_OUTCOME_FAILED:
+		text = "failed to apply " + subject
+	default:
+		text = fmt.Sprintf("requested %s, but %s", subject, describeDenial(d.Entry.GetClaim()))
+	}
+	if claim.GetNote() != "" {
+		text += ": " + claim.GetNote()
+	}
+	return fmt.Sprintf("%s with claim ID %q %s", claim.GetClient(), claim.GetClaimId(), text)
+}
+
+func describeDenial(record *pb.ClaimRecord) string {
+	text := fmt.Sprintf("entry %d %s", record.GetDeniedIndex(), denials[record.GetDenial()].text)
+	if record.WithdrawalIndex != nil {
+		text += fmt.Sprintf(" in entry %d", record.GetWithdrawalIndex())
+	}
+	return text
+}
