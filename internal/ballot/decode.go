@@ -52,6 +52,9 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	ballot.Statements, ballot.AttemptIdsDigest = reader.ReadBytes(6), reader.ReadBytes(7)
 	ballot.SignedAction, ballot.Segment, ballot.DisconnectedValidators = reader.ReadBytes(8), reader.ReadBytes(9), reader.ReadBytes(10)
 	ballot.ClockBehind, ballot.RequestsSeal, ballot.UnusableValidators = reader.ReadBool(11), reader.ReadBool(12), reader.ReadBytes(14)
+	for range min(reader.CountMessages(15), MaxClaims) { // Finish refuses any further claim.
+		ballot.Claims = append(ballot.Claims, reader.ReadMessage(15))
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, nil, fmt.Errorf("decode ballot body: %w", err)
 	}
