@@ -28,13 +28,14 @@ func (l *Ledger) hasAuthenticAttempts(p *proposal) bool {
 	return len(p.attempts) == 0 || l.isAuthentic(p.attempts[0])
 }
 
-// attemptVerifier checks attempts with one batch of signatures.
-type attemptVerifier struct {
+// AttemptVerifier checks attempts with one batch of signatures.
+type AttemptVerifier struct {
 	claims []signing.Claim
 	errs   []error
 }
 
-func (v *attemptVerifier) addAttempt(log *genesis.Log, attempt *pb.Attempt) {
+// AddAttempt makes the checks that need no signature, under the configuration that the attempt names.
+func (v *AttemptVerifier) AddAttempt(log *genesis.Log, attempt *pb.Attempt) {
 	claim, err := log.InspectAttempt(attempt)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrInvalidAttempt, err)
@@ -44,8 +45,8 @@ func (v *attemptVerifier) addAttempt(log *genesis.Log, attempt *pb.Attempt) {
 	v.errs = append(v.errs, err)
 }
 
-// listErrors returns one element per attempt, which is nil if the attempt is authentic.
-func (v *attemptVerifier) listErrors(verifier signing.Verifier) []error {
+// ListErrors returns one element per attempt, which is nil if the attempt is authentic.
+func (v *AttemptVerifier) ListErrors(verifier signing.Verifier) []error {
 	results := verifier.Verify(v.claims...)
 	for index, err := range v.errs {
 		if err != nil {
@@ -64,11 +65,11 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 	if len(attempts) == 0 {
 		return
 	}
-	var verifier attemptVerifier
+	var verifier AttemptVerifier
 	for _, attempt := range attempts {
-		verifier.addAttempt(attempt.proposal.configuration.Log, attempt.Header)
+		verifier.AddAttempt(attempt.proposal.configuration.Log, attempt.Header)
 	}
-	for index, err := range verifier.listErrors(l.log.Committee.Verifier) {
+	for index, err := range verifier.ListErrors(l.log.Committee.Verifier) {
 		attempt := attempts[index]
 		if attempt.isVerified = err == nil; attempt.isVerified {
 			continue
@@ -105,7 +106,7 @@ func (l *Ledger) authenticateRival(p *proposal, ordered *BatchAttempt) error {
 	if l.attempts[ordered.ID] != nil {
 		return nil
 	}
-	var verifier attemptVerifier
-	verifier.addAttempt(l.log, ordered.Attempt)
-	return verifier.listErrors(l.log.Committee.Verifier)[0]
+	var verifier AttemptVerifier
+	verifier.AddAttempt(l.log, ordered.Attempt)
+	return verifier.ListErrors(l.log.Committee.Verifier)[0]
 }

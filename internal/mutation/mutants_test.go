@@ -128,7 +128,7 @@ var mutants = []mutant{
 	{
 		"first verdict is final",
 		[]patch{{"internal/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
-			{"internal/replica/judging.go", " && !isFinal(t.admitted.GetVerdict(v.config.Self))", ""}},
+			{"internal/ledger/draw.go", " && !p.votes.getAnswered().Contains(validator)", ""}},
 		simPackage, "TestFirstVerdictSurvivesARestart", "also have another verdict",
 	},
 	{

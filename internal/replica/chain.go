@@ -89,10 +89,12 @@ func (c *chain) Persist(state *pb.SafetyState, token uint64) {
 	c.snapshots.runWhenDurable(func() {
 		c.prober.recordSync()
 		c.slowLeader.recordSync(c.getElapsed() - startedAt)
-		// The ballot precedes the block vote, so that the leader has it before it can build the next block.
-		c.outbox.sendBallot()
-		c.core.HandlePersisted(c.getElapsed(), token)
-		c.tickCore()
+		c.voter.delay.runAfterWork(func() {
+			// The ballot precedes the block vote, so that the leader has it before it can build the next block.
+			c.outbox.sendBallot()
+			c.core.HandlePersisted(c.getElapsed(), token)
+			c.tickCore()
+		})
 	})
 	for _, stored := range c.undecoded {
 		c.decodeAhead(stored.id, stored.block)
@@ -116,7 +118,15 @@ func (c *chain) decodeAhead(id signing.Digest, block *pb.Block) {
 	}
 	if c.isParticipating() {
 		log := c.GetGovernance().Log
-		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, func() {})
+		done := func() {}
+		if len(batch.Attempts) > 0 {
+			endWork := c.voter.delay.beginWork()
+			done = func() {
+				c.voter.judgeProposed(height, batch)
+				endWork()
+			}
+		}
+		c.config.Scheduler.RunJob(runloop.PoolOrdering, func() { batch.VerifySignatures(log) }, done)
 		for offset, attempt := range batch.Attempts {
 			c.voter.handleProposed(id, attempt.ID, ballot.Position{Height: height, Offset: uint32(offset)})
 		}
@@ -212,6 +222,7 @@ func (c *chain) EnterTerm(term uint64, leader int) {
 	c.watcher.enterTerm()
 	c.slowLeader.enterTerm()
 	c.voter.forgetProposedPositions()
+	c.voter.draws.enterTerm(c.getElapsed() - time.Duration(c.config.Log.Parameters.GetCooldownMs())*time.Millisecond)
 	c.outbox.restart()
 }
 

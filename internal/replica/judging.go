@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -17,8 +18,8 @@ const (
 	maxRationaleBytes = 64 << 10
 	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
 	maxConfirmationsPerStatement = 64
-	// judgeRetryInterval is the time after which a case is offered again to a judge that did not assess it.
-	judgeRetryInterval = time.Second
+	// A case that the judge did not assess is offered again after a delay that doubles between these bounds.
+	minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
 )
 
 // judgment is the part of a task that concerns verdicts.
@@ -29,8 +30,12 @@ type judgment struct {
 	isBundleRead bool
 	// unpackBundle is set, and judged has no bundle, once that was recycled.
 	unpackBundle func() (*bundle.Bundle, error)
-	// isOnStandby is set at an ingress outside the panel, which has the bundle but judges only if it is asked.
-	isOnStandby    bool
+	// isAuthentic is set once this validator has verified the attempt and the client's signature.
+	isAuthentic bool
+	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
+	predictedDraw *ledger.Draw
+	// retryDelay is the backoff after the last failed call, or 0.
+	retryDelay     time.Duration
 	isJudgeStarted bool
 	judgeStartedAt time.Duration
 	// judging is the argument of the judge call in progress.
@@ -56,41 +61,65 @@ func newCitationKey(confirmation ballot.Confirmation) citationKey {
 	return citationKey{confirmation.Verdict, citation.GetObligation(), citation.GetItem(), citation.GetLocation()}
 }
 
-func (v *voter) needsVote(t *task) bool {
-	return t.admitted == nil || (t.admitted.NeedsVoteOf(v.config.Self) && !isFinal(t.admitted.GetVerdict(v.config.Self)))
+func (v *voter) needsJudgment(t *task) bool {
+	return t.admitted != nil && t.admitted.NeedsJudgmentOf(v.config.Self)
 }
 
 // startJudging obtains one judgment per attempt; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || t.isOnStandby && !v.isAsked(t) || !v.needsVote(t) || !v.isParticipating() {
+	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.isParticipating() {
+		return
+	}
+	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.getFinalizedHeight()
+	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(*t.predictedDraw, v.getElapsed())) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt, t.judging = true, v.getElapsed(), t.judged
 	v.judgeCallCount++
+	endWork := v.delay.beginWork()
 	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
 		t.judging = nil
-		if t.isRemoved {
-			return
+		v.delay.recordJudgeTime(v.getElapsed() - t.judgeStartedAt)
+		switch {
+		case t.isRemoved:
+			endWork()
+		case err != nil:
+			v.retryJudging(t, err)
+			endWork()
+		default:
+			v.checkJudgment(t, result, endWork)
 		}
-		v.prober.judge.HandleLiveResult(result, err)
+	})
+}
+
+func (v *voter) checkJudgment(t *task, result judge.Judgment, done func()) {
+	judged := t.judged
+	var err error
+	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+		t.isBundleRead = true
+		v.recycleBundle(t)
 		if err != nil {
-			if t.vote == nil {
-				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
-			}
-			v.config.Scheduler.RunAfter(judgeRetryInterval, func() { t.isJudgeStarted = false })
-			return
-		}
-		judged := t.judged
-		v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
-			t.isBundleRead = true
-			v.recycleBundle(t)
-			if err != nil {
-				v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-				return
-			}
+			v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+		} else {
 			v.setVote(t, v.storeRationale(result))
-		})
+		}
+		done()
+	})
+}
+
+// retryJudging repeats a failed call until the proposal is decided. From the second failure on, a provisional abstention
+// lets the ledger ask further validators.
+func (v *voter) retryJudging(t *task, err error) {
+	if t.vote == nil && t.retryDelay > 0 {
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	}
+	t.retryDelay = min(max(2*t.retryDelay, minJudgeRetryDelay), maxJudgeRetryDelay)
+	// The members of a lineage share a provider, and should not all return to it at once.
+	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.getStaggerDelay(t.retryDelay/2)
+	v.config.Scheduler.RunAfter(delay, func() {
+		t.isJudgeStarted = false
+		v.startJudging(t)
 	})
 }
 
@@ -128,7 +157,7 @@ func (v *voter) setVote(t *task, vote *pb.Vote) {
 
 // checkJudgeTimeout abstains if the evidence or the judge is late. A later verdict replaces the abstention.
 func (v *voter) checkJudgeTimeout(t *task, now time.Duration) {
-	if t.vote != nil || !v.needsVote(t) {
+	if t.vote != nil || !v.needsJudgment(t) {
 		return
 	}
 	timeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond

@@ -21,7 +21,6 @@ func (in *ingress) pushEvidence(entered *admission) {
 		entered.attempt.Panel, readers = panel.GetNumber(), stage.Members
 	}
 	entered.attemptID = signing.HashAttempt(entered.attempt)
-	in.voter.ensureTask(entered.attemptID).isOnStandby = !readers.Contains(in.config.Self)
 	in.evidence.Push(entered.attempt, entered.encoded, readers)
 }
 

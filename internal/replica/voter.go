@@ -40,6 +40,9 @@ type voter struct {
 	// participatedAt is the last time at which the replica was up to date.
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
+	unauthenticated    []unauthenticatedTask
+	draws              predictedDraws
+	delay              voteDelay
 }
 
 // task is this validator's work on one attempt.
@@ -74,6 +77,7 @@ type task struct {
 func newVoter(r *Replica) *voter {
 	return &voter{
 		Replica: r, tasks: map[signing.Digest]*task{},
+		draws: predictedDraws{charges: map[signing.Digest]predictedDraw{}}, delay: voteDelay{scheduler: r.config.Scheduler},
 		checks: runloop.NewBatcher(r.config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(r.config.Scheduler, runloop.PoolDisk),
 	}
 }
@@ -117,7 +121,7 @@ func (v *voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.A
 	v.prepareCase(t, attempt, received)
 }
 
-// prepareCase starts judging under the configuration that the attempt names.
+// prepareCase builds the judge's case under the configuration that the attempt names.
 func (v *voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle) {
 	log := v.findConfiguration(attempt.GetConfigurationSequence())
 	if log == nil {
@@ -135,12 +139,13 @@ func (v *voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 		ProposalID: t.proposalID, Change: change, Bundle: received, Policy: domain.Policy,
 		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
 	}
-	v.startJudging(t)
+	v.queueAuthentication(unauthenticatedTask{task: t, attempt: attempt, log: log})
 }
 
 func (v *voter) HandleCheck(attemptID signing.Digest) {
 	t := v.ensureTask(attemptID)
 	t.isEvidenceChecked = true
+	v.markAuthentic(t)
 	v.completeCheck(t)
 }
 
@@ -201,6 +206,11 @@ func (v *voter) handleExecuted(blockID signing.Digest, result *ledger.Result) {
 
 // answerRequests starts the judgments and confirmations that a block asks for. They do no harm if it is orphaned.
 func (v *voter) answerRequests(result *ledger.Result) {
+	for _, id := range result.Available {
+		if t := v.tasks[id]; t != nil && v.ledger.FindAttempt(id) != nil {
+			v.startJudging(t)
+		}
+	}
 	for _, id := range result.Widened {
 		if v.ledger.FindAttempt(id) != nil {
 			v.handleWidened(id)
@@ -225,6 +235,8 @@ func (v *voter) adoptAttempt(attempt *ledger.Attempt) {
 	if t.earlyBundle != nil {
 		v.prepareCase(t, attempt.Header, t.earlyBundle)
 	}
+	v.settleDraw(t)
+	v.startJudging(t)
 	if t.sentSequence == 0 {
 		v.markUnsent(t)
 	}
@@ -265,6 +277,8 @@ func (v *voter) reconcile() {
 		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.signed == nil:
 			// With evidence, the task ends through HandleExpiry.
 			v.removeTask(t.id)
+		case t.admitted == nil && t.judging != nil && now-t.judgeStartedAt > v.getOrderingTimeout():
+			v.cancelJudging(t) // Its block may never be finalized.
 		}
 	}
 	v.requeueLost()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -82,4 +83,59 @@ func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
 			s.failf("all validators still judge after the faulty ones have recovered")
 		}
 	})
+}
+
+func TestProposalDoesNotDetermineItsPanel(t *testing.T) {
+	t.Parallel()
+	var source *workload.Case
+	panelNumbers := map[uint32]bool{}
+	for seed := range uint64(8) {
+		require.NoError(t, newSimulation(seed).run(func(s *simulation) {
+			s.startCluster(committee{validatorCount: 8, lineageCount: 4, hasPanels: true})
+			if source == nil {
+				source = s.generateCase(workload.Options{})
+			}
+			r := s.submitCase(source, requestOptions{ingress: s.nodes[0]}, "key")
+			s.runUntilAnswered()
+			panelNumbers[r.receipt.GetEntry().GetDecision().GetPanel()] = true
+		}))
+	}
+	if len(panelNumbers) < 3 {
+		t.Errorf("one proposal at one ingress got the panels %v in 8 runs, expected at least 3", panelNumbers)
+	}
+}
+
+func TestFaultsCauseAtMost42JudgeCallsPerDecision(t *testing.T) {
+	const requestCount = 60
+	setBehavior := func(behavior adversary.Behavior) func(*node) { return func(n *node) { n.setBehaviors(behavior) } }
+	for name, fault := range map[string]struct {
+		stride, count int
+		apply         func(*node)
+	}{
+		"five liars reject":                {13, 5, setBehavior(adversary.RejectAll)},
+		"five liars of one lineage reject": {8, 5, setBehavior(adversary.RejectAll)},
+		"five liars cite nothing valid":    {13, 5, setBehavior(adversary.BadJustifications)},
+		"eight validators are down":        {9, 8, (*node).kill},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(loadShippedCommittee("healthy"))
+				for index := range fault.count {
+					fault.apply(s.nodes[index*fault.stride])
+				}
+				s.runFor(4 * time.Second)
+				earlierCount := countJudgeCalls(s.nodes)
+				for number := range requestCount {
+					if s.submit(requestOptions{}); number%10 == 9 {
+						s.runFor(300 * time.Millisecond)
+					}
+				}
+				s.runUntilAnswered()
+				callsPerDecision := float64(countJudgeCalls(s.nodes)-earlierCount) / requestCount
+				if t.Logf("%.1f judge calls per decision", callsPerDecision); callsPerDecision > 42 {
+					s.failf("a decision took %.1f judge calls, expected at most 42", callsPerDecision)
+				}
+			})
+		})
+	}
 }

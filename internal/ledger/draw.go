@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"iter"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Draw identifies a proposal that takes votes, and so counts toward the attempt limit of its change.
+type Draw struct {
+	ProposalID, KeyID, ChangeID signing.Digest
+}
+
+func (i identity) getDraw() Draw { return Draw{ProposalID: i.id, KeyID: i.keyID, ChangeID: i.changeID} }
+
+// GetDraw identifies the attempt's proposal.
+func (a *Attempt) GetDraw() Draw { return a.proposal.getDraw() }
+
+// NeedsJudgmentOf reports whether the validator's judge is to assess the attempt, provided that it is authentic.
+// Only a proposal's first attempt and its first available one are judged, however many an ingress orders.
+func (a *Attempt) NeedsJudgmentOf(validator int) bool {
+	p := a.proposal
+	isCurrent := p.available == a || p.available == nil && a.Position == p.firstPosition
+	return isCurrent && a.NeedsVotes() && a.IsAskedOf(validator) && !p.votes.getAnswered().Contains(validator)
+}
+
+// PredictDraws iterates over the attempts of the next block, by ID, that it would admit as the only recent draws of their changes
+// and ask the validator to judge. The batch's signatures must have been verified; an attempt may still be forged.
+func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Digest, Draw] {
+	return func(yield func(signing.Digest, Draw) bool) {
+		earlier := make(map[signing.Digest]bool, 2*len(batch.Attempts))
+		for offset, candidate := range batch.listCandidates(l.log) {
+			ordered, isRepeated := &batch.Attempts[offset], earlier[candidate.changeID] || earlier[candidate.keyID]
+			earlier[candidate.changeID], earlier[candidate.keyID] = true, true
+			panel := candidate.domain.FindPanel(ordered.Attempt.GetPanel())
+			isAsked := candidate.err == nil && (panel == nil || panel.Members.Contains(validator))
+			if isAsked && !isRepeated && l.isFirstDraw(ordered, &candidate, offset) && !yield(ordered.ID, candidate.getDraw()) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Ledger) isFirstDraw(ordered *BatchAttempt, candidate *candidate, offset int) bool {
+	signed, parameters := ordered.Attempt.GetSignedProposal(), l.log.Parameters
+	isNew := l.proposals[candidate.keyID] == nil && l.drawsByChange[candidate.changeID] == 0 && l.cooldown.getCount(candidate.changeID) == 0
+	// The block itself advances ledger time, and all its earlier attempts may be those of the same ingress.
+	hasMargin := signed.GetExpiresAtMs()-l.timeMs > parameters.GetResponsiveWindowMs() &&
+		l.attemptsByIngress[ordered.Ingress]+uint32(offset) < parameters.GetMaxPendingPerIngress()
+	takesVotes := l.findBypassReason(l.current.findDomain(candidate.domain)) == pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED
+	return isNew && hasMargin && takesVotes && l.CheckAdmission(signed, candidate.id) == nil
+}
+
+// findBypassReason returns why no new proposal of the domain, which may be nil, takes votes, or ESCALATION_REASON_UNSPECIFIED.
+func (l *Ledger) findBypassReason(d *domain) pb.EscalationReason {
+	switch {
+	case !l.isCalibrated(d):
+		return pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
+	case l.GetGovernance().FindSuspension(d.Name) != nil:
+		return pb.EscalationReason_ESCALATION_REASON_SUSPENDED
+	default:
+		return pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED
+	}
+}
