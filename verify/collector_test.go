@@ -8,8 +8,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -83,5 +85,29 @@ func TestAttachBallotsFindsWhatTheLedgerCounted(t *testing.T) {
 	delete(blocks, aliasHeight)
 	if err := New(b.Log).AttachBallots(certificate, getBlock); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error is %v, expected that of the missing block", err)
+	}
+}
+
+// Commit f8f4870 wrote these blocks and served this certificate, under the behavior forged-attempts.
+func TestVersion1EntryWithAForgedAttemptVerifies(t *testing.T) {
+	const directory = "testdata/forged-attempt/"
+	verifier, certificate := New(require.Value(genesis.ReadFile(directory+"genesis.json"))), require.Value(ReadCertificateFile(directory+"certificate.json"))
+	var stored pb.BlockResponse
+	require.NoError(t, textfile.ReadMessage(directory+"blocks.json", &stored))
+	hasForgedAttempt := func() bool {
+		decision, err := verifier.VerifyCertificate(certificate)
+		require.NoError(t, err)
+		return slices.ContainsFunc(certificate.GetAttempts(), func(attempt *pb.Attempt) bool {
+			return decision.verifyClientSignature(attempt.GetSignedProposal()) != nil
+		})
+	}
+	if !hasForgedAttempt() {
+		t.Error("the saved certificate has no forged attempt")
+	}
+	require.NoError(t, verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
+		return stored.Blocks[height-stored.Blocks[0].GetHeader().GetHeight()], nil
+	}))
+	if hasForgedAttempt() {
+		t.Error("the collected certificate has a forged attempt")
 	}
 }

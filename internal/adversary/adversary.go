@@ -35,6 +35,8 @@ type Config struct {
 	Network   runloop.Network
 	Judge     replica.JudgeFunc
 	Seed      uint64
+	// Mutator, if not nil, lets MutatedMessages use what the validator saw before a restart or in an earlier epoch.
+	Mutator *Mutator
 }
 
 // Handler receives what the network delivers. *replica.Replica implements it.
@@ -78,6 +80,9 @@ type strategy struct {
 func New(config Config) (*Adversary, error) {
 	if !config.Log.Genesis.GetSimulation() {
 		return nil, ErrNotSimulation
+	}
+	if config.Mutator == nil {
+		config.Mutator = NewMutator(config.Seed, nil)
 	}
 	return &Adversary{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))}, nil
 }

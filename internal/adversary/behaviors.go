@@ -66,6 +66,9 @@ const (
 	ViewFlood Behavior = "view-flood"
 )
 
+// MutatedMessages sends validly signed mutations of its own and of recorded messages to victims that change.
+const MutatedMessages Behavior = "mutated-messages"
+
 // LyingServer answers clients falsely. NewLyingInterceptor implements it; an Adversary ignores it.
 const LyingServer Behavior = "lying-server"
 
@@ -95,6 +98,7 @@ var catalog = []struct {
 	{BallotFlood, newBallotFlood},
 	{PushFlood, newPushFlood},
 	{ViewFlood, newViewFlood},
+	{MutatedMessages, newMutatedMessages},
 	{LyingServer, nil},
 }
 

@@ -83,10 +83,13 @@ func (a *Adversary) signBallot(attempts []*pb.Attempt, statements []ballot.State
 
 // signMalformedBallot returns a large ballot with malformed statements. Its signature is valid if author is this validator.
 func (a *Adversary) signMalformedBallot(author int, sequence uint64) *pb.SignedBallot {
-	body := signing.Marshal(&pb.Ballot{
+	return a.signBallotBody(signing.Marshal(&pb.Ballot{
 		Version: signing.FormatVersion, Validator: uint32(author), Sequence: sequence,
 		TimestampMs: a.config.Scheduler.GetWallClockMs(), Statements: a.generateBytes(malformedBallotBytes),
-	})
+	}))
+}
+
+func (a *Adversary) signBallotBody(body []byte) *pb.SignedBallot {
 	return &pb.SignedBallot{Body: body, Signature: a.config.Signer.Sign(ballot.BuildMessage(a.config.Log.Committee.Scope, body))}
 }
 

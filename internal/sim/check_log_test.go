@@ -48,7 +48,9 @@ func (c *checker) checkServedEntries(p *process) {
 			c.failf("gap: %v served index %d, expected %d", p, entry.GetIndex(), o.readCount)
 		}
 		if o.readCount == uint64(len(c.entries)) {
-			c.appendEntry(entry)
+			if c.appendEntry(entry); uint64(len(c.entries)) == o.logSize {
+				c.checkpoint = view.Certificate
+			}
 		} else if !proto.Equal(entry, c.entries[o.readCount].Entry) {
 			c.failf("fork: %v and another replica serve different entries at index %d", p, o.readCount)
 		}

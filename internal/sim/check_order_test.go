@@ -38,6 +38,8 @@ type checker struct {
 	// entries is the longest prefix of the log that an honest replica has served.
 	entries      []*verify.Decision
 	indexesByKey map[string]uint64
+	// checkpoint certifies entries.
+	checkpoint *pb.QuorumCertificate
 }
 
 type proposedBlock struct {

@@ -46,6 +46,8 @@ type node struct {
 	// isByzantine nodes are exempt from all checks.
 	isByzantine bool
 	behaviors   []adversary.Behavior
+	// mutator outlasts restarts and epochs.
+	mutator *adversary.Mutator
 	// staysDown makes the heal cut the power of a Byzantine node instead of starting it.
 	staysDown bool
 
@@ -88,7 +90,7 @@ type process struct {
 
 func (s *simulation) addNode(validator int) *node {
 	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}, bucket: bucket{files: vfs.NewMem()}}
-	n.logger = s.newLogger(n)
+	n.logger, n.mutator = s.newLogger(n), adversary.NewMutator(s.seed+uint64(n.index), []byte{1})
 	s.nodes = append(s.nodes, n)
 	s.nodesByValidator[validator] = append(s.nodesByValidator[validator], n)
 	return n
@@ -124,7 +126,7 @@ func (n *node) start() {
 		n.editConfig(p, &config)
 	}
 	p.adversary = require.Value(adversary.New(adversary.Config{
-		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: config.Judge, Seed: n.random.Uint64(),
+		Log: p.epoch, Self: p.self, Signer: p, Scheduler: p, Network: p, Judge: config.Judge, Seed: n.random.Uint64(), Mutator: n.mutator,
 	}))
 	config.Network, config.Judge, config.Nonce = p.adversary, p.adversary.Judge, signing.Hash("nonce", fmt.Append(nil, n.random.Uint64()))
 	p.replica, err = replica.Start(config)

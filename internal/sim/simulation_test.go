@@ -88,6 +88,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 	s.runUntilAnswered()
 	if !s.exceedsByzantineCount {
 		s.checkEvidenceIsRetrievable()
+		s.checker.checkFullCertificates()
 	}
 	s.checkHistoryIsComplete()
 	s.checkSealedHistory()
