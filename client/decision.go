@@ -67,7 +67,7 @@ func getPackedSize(decision *verify.Decision) uint64 {
 }
 
 func (c *Client) waitForDecision(ctx context.Context, request *pb.GetDecisionRequest) (*verify.Decision, error) {
-	request.WaitMs = uint32(pollTime.Milliseconds())
+	request.WaitMs, request.AllowStale = uint32(pollTime.Milliseconds()), true
 	for {
 		nextPoll := time.After(minPollInterval)
 		decision, err := c.fetchDecision(ctx, request, pollTime+baseHedgeDelay)
@@ -84,7 +84,7 @@ func (c *Client) waitForDecision(ctx context.Context, request *pb.GetDecisionReq
 
 func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionRequest, hedgeDelay time.Duration) (*verify.Decision, error) {
 	startedAt := time.Now()
-	op := operation[*verify.Decision]{hedgeDelay: hedgeDelay}
+	op := operation[*verify.Decision]{hedgeDelay: hedgeDelay, confirmsInParallel: !request.GetAllowStale()}
 	if request.GetWaitMs() == 0 { // A poll rotates, because a validator may withhold a decision.
 		op.first = c.pool.getReadSource(startedAt)
 	}

@@ -54,6 +54,8 @@ type operation[T any] struct {
 	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
+	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
+	confirmsInParallel bool
 	// window, if not nil, learns of overload errors. While it is exceeded, one ends the operation with errYield.
 	window *window
 }
@@ -81,7 +83,7 @@ type execution[T any] struct {
 	verdicts    map[*endpoint]error
 	backoff     time.Duration
 	lastFailure error
-	// isInProgress is set once a hedged request has ended with errKeepWaiting.
+	// isInProgress is set once a hedged request has ended with errKeepWaiting, or requests run in parallel on purpose.
 	isInProgress bool
 }
 
@@ -137,6 +139,12 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			if err != nil {
 				return zero, err
 			}
+			if e.confirmsInParallel && findClaim(received.err) != nil {
+				e.isInProgress, delay = true, e.hedgeDelay
+				for range e.claimQuorum - min(len(e.verdicts), e.claimQuorum-1) - len(e.inFlight) {
+					e.sendRequest(ctx)
+				}
+			}
 			timer.Reset(delay)
 		}
 	}
@@ -155,6 +163,10 @@ func (e *execution[T]) startRequest(ctx context.Context) {
 		e.pool.markSuspect(e.inFlight[0].target)
 		e.inFlight = e.inFlight[1:]
 	}
+	e.sendRequest(ctx)
+}
+
+func (e *execution[T]) sendRequest(ctx context.Context) {
 	var silent []*endpoint
 	for _, pending := range e.inFlight {
 		silent = append(silent, pending.target)

@@ -76,7 +76,7 @@ func (c *Client) GetResolution(ctx context.Context, escalationIndex uint64) (*ve
 		}
 		return decision, nil
 	}
-	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: baseHedgeDelay})
+	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: baseHedgeDelay, confirmsInParallel: true})
 }
 
 // verifyEntryFrom verifies an entry of a page. It asks the page's source for a configuration that is not yet known.

@@ -3,9 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/internal/search"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -14,43 +15,37 @@ import (
 //
 // A proposal may be sent while its earliest possible decision is less than half of the idempotency window old.
 // The other half covers the lifetime of the signature and clock skew. After that, the log is searched first.
+// An honest ingress would search it too, but a lying one would not.
 type retryGuard struct {
 	client     *Client
 	proposalID signing.Digest
 	halfWindow time.Duration
-	// undecidedAt is a time before which the proposal was not decided.
-	undecidedAt time.Time
+	// undecidedAtMs is a time before which the proposal was not decided.
+	undecidedAtMs atomic.Int64
 }
 
-func (c *Client) newRetryGuard(request Request, proposalID signing.Digest) retryGuard {
+func (c *Client) newRetryGuard(request Request, proposalID signing.Digest) *retryGuard {
 	halfWindow := time.Duration(c.log.GetIdempotencyWindowMs()/2) * time.Millisecond
-	undecidedAtMs := c.log.Genesis.GetCreatedAtMs()
-	// A time far ahead cannot be the time of signing or of creation.
-	limitMs := time.Now().Add(halfWindow).UnixMilli()
-	addLowerBound := func(timeMs int64) {
-		if timeMs <= limitMs {
-			undecidedAtMs = max(undecidedAtMs, timeMs)
-		}
-	}
-	addLowerBound(request.CreatedAt.UnixMilli())
-	for _, item := range request.Bundle.Manifest.GetItems() {
-		addLowerBound(item.GetAttestation().GetIssuedAtMs())
-	}
-	return retryGuard{client: c, proposalID: proposalID, halfWindow: halfWindow, undecidedAt: time.UnixMilli(undecidedAtMs)}
+	undecidedAtMs := search.FindUndecidedTimeMs(c.log, request.Bundle.Manifest, request.CreatedAt.UnixMilli(), time.Now().UnixMilli())
+	guard := &retryGuard{client: c, proposalID: proposalID, halfWindow: halfWindow}
+	guard.undecidedAtMs.Store(undecidedAtMs)
+	return guard
 }
 
 // getDeadline returns the time until which the proposal may be sent.
-func (g *retryGuard) getDeadline() time.Time { return g.undecidedAt.Add(g.halfWindow) }
+func (g *retryGuard) getDeadline() time.Time {
+	return time.UnixMilli(g.undecidedAtMs.Load()).Add(g.halfWindow)
+}
 
 // findDecision returns a decision that validators may have forgotten. If there is none, the deadline is in the future.
 func (g *retryGuard) findDecision(ctx context.Context) (*verify.Decision, error) {
 	for time.Now().After(g.getDeadline()) {
 		searchedUntil := time.Now().Add(-g.halfWindow / 2)
-		query := &pb.SearchQuery{ProposalId: g.proposalID[:], FirstTimeMs: g.undecidedAt.Add(-g.halfWindow).UnixMilli()}
+		query := search.BuildRetryQuery(g.client.log, g.proposalID, g.undecidedAtMs.Load())
 		if decision, err := g.client.searchProposal(ctx, query, searchedUntil.UnixMilli()); !errors.Is(err, ErrNotFound) {
 			return decision, err
 		}
-		g.undecidedAt = searchedUntil
+		g.undecidedAtMs.Store(searchedUntil.UnixMilli())
 	}
 	return nil, nil
 }

@@ -78,7 +78,7 @@ func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.D
 }
 
 // SignRequest returns the message that Submit would send now, for use with another HTTP or gRPC client.
-// Call FindEarlierDecision first.
+// If the ingress may lie, call FindEarlierDecision first.
 func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, error) {
 	submission, err := c.prepareSubmission(request, detach)
 	if err != nil {
@@ -110,7 +110,7 @@ type submission struct {
 	proposalID signing.Digest
 	bundle     *bundle.Bundle
 	detach     bool
-	guard      retryGuard
+	guard      *retryGuard
 	// startedAt is the time at which the submission last acquired a slot in the window.
 	startedAt atomic.Pointer[time.Time]
 	// hasSlot is set while the submission counts against the window.
@@ -189,7 +189,7 @@ func (s *submission) buildMessage() *pb.SubmitRequest {
 		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, nowMs+validityMs)
 		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: nowMs + validityMs, Signature: s.client.key.Sign(message)}
 	}
-	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
+	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach, UndecidedAtMs: s.guard.undecidedAtMs.Load()}
 }
 
 func (s *submission) discardSignature() {
@@ -204,7 +204,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	if len(silent) == 0 && !s.isClaimedStored.Load() {
 		return s.sendBundle(ctx, target)
 	}
-	response, err := target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID)})
+	response, err := target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID), AllowStale: true})
 	switch {
 	case err != nil && findClaim(err) == nil:
 		return nil, err

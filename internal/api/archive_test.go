@@ -14,6 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -96,6 +97,16 @@ func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 	for expectedIndex, repeated := range map[uint64]client.Request{escalation.Index: uncalibrated, first.Index: request} {
 		if retried := require.Value(c.client.Submit(c.ctx, repeated)); retried.Index != expectedIndex {
 			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
+		}
+		raw := require.Value(c.client.SignRequest(repeated, false))
+		raw.UndecidedAtMs = 0
+		service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+		response, err := service.Submit(c.ctx, raw)
+		for connect.CodeOf(err) == connect.CodeUnavailable && clock.Sleep(c.ctx, 50*time.Millisecond) { // The tiny hot window is full at times.
+			response, err = service.Submit(c.ctx, raw)
+		}
+		if entry := require.Value(response, err).GetCertificate().GetEntry(); entry.GetIndex() != expectedIndex {
+			t.Errorf("the retry without the client's search is decided at index %d, expected %d", entry.GetIndex(), expectedIndex)
 		}
 	}
 	request.CreatedAt = time.Now()

@@ -28,11 +28,15 @@ func (s *service) completeCertificate(ctx context.Context, backend *Backend, cer
 	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
 		return err
 	}
+	return backend.attachBallots(ctx, certificate)
+}
+
+func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate) error {
 	getBlock := func(height uint64) (*pb.Block, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		return readHistory(ctx, backend, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+		return readHistory(ctx, b, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
 	}
-	return verify.New(backend.Log).AttachBallots(certificate, getBlock)
+	return verify.New(b.Log).AttachBallots(certificate, getBlock)
 }

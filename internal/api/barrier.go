@@ -16,9 +16,9 @@ import (
 // maxBarrierWaiters bounds the waiting handshakes and requests, most of which hold no lease.
 const maxBarrierWaiters = 1024
 
-var errTooManyWaiters = errors.New("too many refusals await confirmation")
+var errTooManyWaiters = errors.New("too many answers await confirmation")
 
-// readBarrier delays a refusal that governance could have lifted, until the validator is known to be up to date.
+// readBarrier delays a refusal that governance could have lifted, or the answer not_found, until the validator is known to be up to date.
 // Concurrent callers share one replica.RunReadBarrier, so unregistered keys cannot load the loop or the chain.
 type readBarrier struct {
 	config       Config
@@ -74,6 +74,14 @@ func (b *readBarrier) confirmRefusal(ctx context.Context, refusal error, admitte
 	return refusal
 }
 
+// confirmAbsence follows a lookup that found nothing. It returns nil once a second lookup is conclusive, or a retryable error.
+func (b *readBarrier) confirmAbsence(ctx context.Context, notFound error) error {
+	if err := b.waitUntilCurrent(ctx); err != nil {
+		return newUnconfirmedError(notFound, err)
+	}
+	return nil
+}
+
 // dependsOnGovernance reports whether a later governance action could turn a handler's error into a success.
 func dependsOnGovernance(procedure string, err error) bool {
 	return errors.Is(err, replica.ErrInvalidAttestation) || errors.Is(err, replica.ErrInvalidAction) ||
@@ -85,5 +93,5 @@ func newUnconfirmedError(refusal, cause error) error {
 	if coded, hasCode := errors.AsType[*connect.Error](refusal); hasCode {
 		text = coded.Message()
 	}
-	return newError(connect.CodeUnavailable, "validator's configuration may be outdated (%s); under it, %s", cause.Error(), text)
+	return newError(connect.CodeUnavailable, "validator's state may be outdated (%s); under it, %s", cause.Error(), text)
 }

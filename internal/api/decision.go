@@ -21,22 +21,32 @@ const maxLagWaitMs = 500
 func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
 	knownLogSize := request.GetKnownLogSize()
 	_, view, err := getView(s.config)
-	isLagging := err == nil && getLogSize(view) < knownLogSize
-	response, err := s.findDecision(ctx, request)
-	isAbsent := connect.CodeOf(err) == connect.CodeNotFound || err == nil && response.GetCertificate() == nil
-	if !isLagging || !isAbsent {
-		return response, err
-	}
-	if _, view, err = waitForLogSize(ctx, s.config, knownLogSize, maxLagWaitMs); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if getLogSize(view) < knownLogSize {
-		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its log has %d entries, known_log_size is %d", getLogSize(view), knownLogSize)
+	response, err := s.findDecision(ctx, request, request.GetWaitMs())
+	isNotFound, isPending := connect.CodeOf(err) == connect.CodeNotFound, err == nil && response.GetCertificate() == nil
+	isLagging, needsBarrier := (isNotFound || isPending) && getLogSize(view) < knownLogSize, isNotFound && !request.GetAllowStale()
+	if isLagging {
+		if _, view, err = waitForLogSize(ctx, s.config, knownLogSize, maxLagWaitMs); err != nil {
+			return nil, err
+		}
+		if getLogSize(view) < knownLogSize {
+			return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its log has %d entries, known_log_size is %d", getLogSize(view), knownLogSize)
+		}
+		request.WaitMs = 0
+		return s.GetDecision(ctx, request)
 	}
-	return s.findDecision(ctx, request)
+	if !needsBarrier {
+		return response, err
+	}
+	if err := s.barrier.confirmAbsence(ctx, err); err != nil {
+		return nil, err
+	}
+	return s.findDecision(ctx, request, 0)
 }
 
-func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionRequest, waitMs uint32) (*pb.GetDecisionResponse, error) {
 	client := getCaller(ctx).client
 	isReader := client.HasRole(pb.Role_ROLE_READER)
 	if request.GetFull() && !isReader {
@@ -44,7 +54,7 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 			"client %q needs the reader role for a full certificate, whose ballots contain other clients' proposals", client.Name)
 	}
 
-	index, waitMs := request.GetIndex(), request.GetWaitMs()
+	index := request.GetIndex()
 	switch selector := request.GetSelector().(type) {
 	case nil:
 		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id or resolution_of")

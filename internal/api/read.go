@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,10 +9,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/archive"
-	"github.com/pilgrim-cloud/declog/internal/storage"
+	"github.com/pilgrim-cloud/declog/internal/replica"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // Limits of one ReadLog response.
@@ -65,8 +63,19 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 	return response, nil
 }
 
+// requireEntry returns a backend whose view covers index, or not_found if no validator had the entry before the call.
+func (s *service) requireEntry(ctx context.Context, index uint64) (*Backend, *replica.View, error) {
+	backend, view, err := s.waitForEntry(ctx, index, 0)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		if err = s.barrier.confirmAbsence(ctx, err); err == nil {
+			backend, view, err = s.waitForEntry(ctx, index, 0)
+		}
+	}
+	return backend, view, err
+}
+
 func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
-	backend, _, err := s.waitForEntry(ctx, request.GetIndex(), 0)
+	backend, _, err := s.requireEntry(ctx, request.GetIndex())
 	if err != nil {
 		return nil, err
 	}
@@ -110,31 +119,4 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 		return nil, fmt.Errorf("restore the evidence of entry %d: %w", entry.GetIndex(), err)
 	}
 	return restored.GetEvidence(), nil
-}
-
-func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequest) (*pb.GetRationaleResponse, error) {
-	digest, err := signing.DecodeDigest(request.GetDigest())
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	backend, _, err := getView(s.config)
-	if err != nil {
-		return nil, err
-	}
-	text, err := backend.Store.GetRationale(digest)
-	if err != nil && request.Index != nil {
-		text, err = backend.findArchivedRationale(ctx, request.GetIndex(), digest)
-	}
-	if errors.Is(err, storage.ErrNotFound) {
-		return nil, newError(connect.CodeNotFound, "this validator holds no rationale with digest %s", digest)
-	}
-	return &pb.GetRationaleResponse{Text: text}, err
-}
-
-func (b *Backend) findArchivedRationale(ctx context.Context, index uint64, digest signing.Digest) ([]byte, error) {
-	segmentNumbers, err := readHistory(ctx, b, func(r *archive.Reader) ([]uint64, error) { return r.ListRationaleSegments(index) })
-	if err != nil {
-		return nil, err
-	}
-	return b.Replica.GetArchive().FindRationale(segmentNumbers, digest)
 }

@@ -88,7 +88,7 @@ func NewServer(config Config) *Server {
 		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
 		connect.WithInterceptors(config.Interceptors...),
 	)
-	service := newService(config)
+	service := newService(config, barrier)
 	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{

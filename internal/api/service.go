@@ -20,7 +20,8 @@ import (
 
 // service implements declogv1connect.DecisionServiceHandler for admitted requests.
 type service struct {
-	config Config
+	config  Config
+	barrier *readBarrier
 	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
 	prepareSlots *semaphore.Weighted
 	// calibrationSlot limits the decoding of calibration cases to one core.
@@ -32,9 +33,9 @@ type service struct {
 	submissionCount atomic.Int64
 }
 
-func newService(config Config) *service {
+func newService(config Config, barrier *readBarrier) *service {
 	return &service{
-		config: config, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
+		config: config, barrier: barrier, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(),
 	}

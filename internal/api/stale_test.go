@@ -73,6 +73,14 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 		"new role for another client's receipt": func() error {
 			return getError(connectAs(t, "proposer", stale).GetDecision(c.ctx, selectIndex(0)))
 		},
+		"new entry":     func() error { return getError(gateway.GetDecision(c.ctx, selectIndex(registration.Index))) },
+		"new action ID": func() error { return getError(gateway.GetDecision(c.ctx, selectProposal(registration.ProposalID[:]))) },
+		"evidence of a new entry": func() error {
+			return getError(gateway.GetEvidence(c.ctx, &pb.GetEvidenceRequest{Index: registration.Index}))
+		},
+		"resolution": func() error {
+			return getError(gateway.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_ResolutionOf{}}))
+		},
 		"new signer": func() error {
 			return getError(gateway.Submit(c.ctx, require.Value(relayed.SignRequest(c.newRequest(1, workload.Valid), false))))
 		},

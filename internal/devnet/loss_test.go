@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -15,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/workload"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // TestHistorySurvivesTheLossOfDisksAndObjectStores destroys t validators and lets them rebuild. It then keeps only
@@ -68,6 +70,12 @@ func TestHistorySurvivesTheLossOfDisksAndObjectStores(t *testing.T) {
 	}
 	for validator := range lostCount {
 		waitUntilComplete(validator)
+	}
+	for _, reference := range require.Value(cluster.Client.ListRationales(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0)))) {
+		_, err := cluster.Client.ListServices()[reference.Validator].GetRationale(ctx, &pb.GetRationaleRequest{Digest: reference.Digest[:], Index: &reference.Index})
+		if isLost := reference.Validator < lostCount; isLost != (connect.CodeOf(err) == connect.CodeUnavailable) {
+			t.Errorf("the rationale of validator %d gives the error %v, expected unavailable only after the loss of its disk", reference.Validator, err)
+		}
 	}
 	for validator := lostCount + 1; validator < validatorCount; validator++ {
 		destroyValidator(validator)

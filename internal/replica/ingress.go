@@ -38,6 +38,8 @@ type ingress struct {
 	panels    panelMonitor
 	// random chooses panels. No client or peer can predict it.
 	random *rand.Rand
+	// retrySearchCount is the number of submissions that wait for the archive.
+	retrySearchCount int
 
 	ledgerTimeMs  atomic.Int64
 	capacityError atomic.Pointer[error]
@@ -61,13 +63,11 @@ func newIngress(r *Replica) *ingress {
 	return &ingress{Replica: r, random: rand.New(rand.NewChaCha8(seed)), admissions: map[signing.Digest]*admission{}}
 }
 
-// Submit admits a prepared proposal. The returned function, called on the loop, detaches the waiter.
-func (r *Replica) Submit(submission *Submission, waiter Waiter) (cancel func()) {
-	in := r.ingress
+func (in *ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
 	entered := in.admissions[submission.keyID]
 	switch {
 	case entered == nil:
-		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: r.getElapsed()}
+		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.getElapsed()}
 		in.admit(entered)
 	case entered.ProposalID != submission.ProposalID:
 		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))

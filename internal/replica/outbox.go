@@ -24,6 +24,8 @@ type outbox struct {
 	isTimerSet bool
 	// inFlight holds the ballots that are not yet finalized, oldest first.
 	inFlight []sentBallot
+	// executedSequence is that of the latest ballot of this run that the ledger has executed.
+	executedSequence uint64
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
 	// otherwise the leader could satisfy the watchers with a later ballot.
 	overdue *pb.SignedBallot
@@ -35,6 +37,7 @@ type sentBallot struct {
 	// finalizedHeight is the finalized height at sentAt.
 	finalizedHeight uint64
 	hasContent      bool
+	signature       []byte
 }
 
 // isSettled reports whether the ballot with this sequence was finalized or given up.
@@ -128,8 +131,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		return nil
 	}
 	o.sequence, o.sentAt = sequence, o.getElapsed()
-	o.inFlight = append(o.inFlight, sentBallot{sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight(), hasContent: !isEmpty})
-	return ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
+	signed := ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, &pb.Ballot{
 		Validator:    uint32(o.config.Self),
 		Sequence:     sequence,
 		TimestampMs:  o.config.Scheduler.GetWallClockMs(),
@@ -139,9 +141,14 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		SignedAction: action,
 		Segment:      segment,
 	}, statements)
+	o.inFlight = append(o.inFlight, sentBallot{
+		sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight(), hasContent: !isEmpty, signature: signed.GetSignature(),
+	})
+	return signed
 }
 
 func (o *outbox) handleExecuted(batch *ledger.Batch) {
+	o.recordExecuted(batch)
 	for _, included := range batch.Ballots {
 		if included.IsValid && int(included.Ballot.GetValidator()) == o.config.Self {
 			o.inFlight = slices.DeleteFunc(o.inFlight, func(sent sentBallot) bool { return sent.sequence == included.Ballot.GetSequence() })

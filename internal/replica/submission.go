@@ -52,6 +52,7 @@ type Submission struct {
 	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:
 	// it needs more than f checks, and a validator checks it only after a conclusive lookup of the key.
 	isKeyUnchecked bool
+	retrySearch    retrySearch
 	// decidedIndex is set, and the fields below are not, if the log already has the decision.
 	decidedIndex *uint64
 	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
@@ -99,35 +100,7 @@ func (r *Replica) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
-	return submission, nil
-}
-
-// RunReadBarrier runs done on the loop: with nil once GetGovernance reflects every block that any validator had
-// finalized before the call, or with an error if that cannot be established in time.
-//
-// It waits until the ledger has executed an own ballot that is signed after the call. That ballot's block follows all
-// of those blocks, and they are finalized here even if its own execution is speculative. No clocks are compared.
-func (r *Replica) RunReadBarrier(done func(error)) {
-	self, timeout, startedAt := r.config.Self, 4*r.getOrderingTimeout(), r.getElapsed()
-	earlierSequence := max(r.outbox.sequence, r.ledger.GetSequence(self))
-	r.outbox.sentAt = min(r.outbox.sentAt, startedAt-r.outbox.getHeartbeatInterval()) // A heartbeat is due now.
-	r.outbox.requestBallot()
-	var checkProgress func()
-	checkProgress = func() {
-		switch {
-		case r.GetView() == nil || r.hasEpochEnded():
-			done(errCatchingUp)
-		case r.ledger.GetSequence(self) > earlierSequence:
-			done(nil)
-		case r.isCutOff():
-			done(fmt.Errorf("%w: no block was finalized for %v", ErrUnavailable, r.getElapsed()-r.chain.finalizedAt))
-		case r.getElapsed()-startedAt > timeout:
-			done(fmt.Errorf("%w: its ballot was not ordered within %v", ErrUnavailable, timeout))
-		default:
-			r.config.Scheduler.RunAfter(r.getBlockInterval(), checkProgress)
-		}
-	}
-	checkProgress()
+	return submission, r.planRetrySearch(submission, request)
 }
 
 func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {

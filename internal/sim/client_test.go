@@ -43,10 +43,11 @@ type request struct {
 	requestOptions
 	source *workload.Case
 	// staleAtMs is the expiry from which the judges must reject the evidence as stale.
-	staleAtMs  int64
-	proposal   *pb.Proposal
-	proposalID signing.Digest
-	signed     *pb.SignedProposal
+	staleAtMs   int64
+	createdAtMs int64
+	proposal    *pb.Proposal
+	proposalID  signing.Digest
+	signed      *pb.SignedProposal
 	// attemptCount identifies the latest attempt. Only its failure or delay causes another.
 	attemptCount int
 	lastError    error
@@ -70,7 +71,7 @@ func (s *simulation) getIssuedAtMs() int64 {
 }
 
 func (s *simulation) generateCase(options workload.Options) *workload.Case {
-	return require.Value(s.committee.getGenerator(s.bundleShape, s.getIssuedAtMs()).Generate(s.random.Uint64N(1e9), options))
+	return require.Value(s.getGenerator(s.bundleShape, s.getIssuedAtMs()).Generate(s.random.Uint64N(1e9), options))
 }
 
 func buildProposal(source *workload.Case, key string) *pb.Proposal {
@@ -81,7 +82,7 @@ func buildProposal(source *workload.Case, key string) *pb.Proposal {
 func (s *simulation) submitCase(source *workload.Case, options requestOptions, key string) *request {
 	options.hedgeDelay = cmp.Or(options.hedgeDelay, defaultHedgeDelay)
 	r := &request{simulation: s, requestOptions: options, source: source, staleAtMs: s.getIssuedAtMs() + evidenceLifetime.Milliseconds(), proposal: buildProposal(source, key)}
-	r.proposalID = signing.HashProposal(r.proposal)
+	r.proposalID, r.createdAtMs = signing.HashProposal(r.proposal), startTimeMs+s.now.Milliseconds()
 	s.requests, s.requestsByID[r.proposalID] = append(s.requests, r), r
 	r.sendAttempt()
 	return r
@@ -150,7 +151,7 @@ func (r *request) buildMessage() *pb.SubmitRequest {
 	if r.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
 		r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
 	}
-	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence()}
+	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(), UndecidedAtMs: r.createdAtMs}
 }
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.

@@ -40,13 +40,12 @@ type committee struct {
 }
 
 type generatorKey struct {
-	committee
 	shape      workload.Shape
 	issuedAtMs int64
 }
 
 // Compiling policies costs more than a typical seed, so simulations share the immutable results.
-var fixtures, coders, generators sync.Map
+var fixtures, coders sync.Map
 
 func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
 	value, _ := cache.LoadOrStore(key, sync.OnceValue(build))
@@ -81,10 +80,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 	})
 }
 
-func (c committee) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
-	return loadOrBuild(&generators, generatorKey{c, shape, issuedAtMs}, func() *workload.Generator {
-		fixture := c.getFixture()
-		return require.Value(workload.New(workload.Config{LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
+func (s *simulation) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
+	return loadOrBuild(&s.generators, generatorKey{shape, issuedAtMs}, func() *workload.Generator {
+		return require.Value(workload.New(workload.Config{LogID: s.log.ID, Signers: s.fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
 	})
 }
 

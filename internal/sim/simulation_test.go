@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -31,8 +32,10 @@ type simulation struct {
 	eventCount uint64
 
 	committee committee
-	fixture   *genesistest.Fixture
-	log       *genesis.Log
+	// drawsParameters makes createCluster replace the committee's parameters with random ones.
+	drawsParameters bool
+	fixture         *genesistest.Fixture
+	log             *genesis.Log
 	// nodes holds one node per validator, in order, and then the twins.
 	nodes            []*node
 	nodesByValidator [][]*node
@@ -46,6 +49,7 @@ type simulation struct {
 	changesMembership, allowsUndrained bool
 
 	operator     *operator
+	generators   sync.Map
 	bundleShape  workload.Shape
 	requests     []*request
 	requestsByID map[signing.Digest]*request
@@ -81,6 +85,9 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 		default:
 			err = fmt.Errorf("seed %d, %+v, at %v: panic: %v\n%s", s.seed, s.committee, s.now, cause, debug.Stack())
 		}
+		if err != nil && s.drawsParameters {
+			err = fmt.Errorf("with parameters {%v}: %w", s.log.Parameters, err)
+		}
 	}()
 	script(s)
 	s.heal()
@@ -98,6 +105,9 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 // createCluster creates the nodes without starting them, so that a script can first make some Byzantine.
 func (s *simulation) createCluster(members committee) {
 	s.committee, s.fixture = members, members.getFixture()
+	if s.drawsParameters {
+		s.fixture = s.drawParameters(*s.fixture)
+	}
 	s.log, s.nodesByValidator = s.fixture.Log, make([][]*node, members.validatorCount)
 	s.checker, s.operator = newChecker(s), newOperator(s)
 	for validator := range members.validatorCount {

@@ -81,7 +81,10 @@ type SubmitRequest struct {
 	SignedProposal *SignedProposal        `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
 	Evidence       *Evidence              `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Return once a quorum has stored the evidence, without waiting for the decision.
-	Detach        bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
+	Detach bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
+	// A Unix time before which the proposal was not decided, such as its creation. Keep it for all retries. Unless it or
+	// an attestation is newer than half of the idempotency window, the validator first searches the log since then.
+	UndecidedAtMs int64 `protobuf:"varint,4,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,13 @@ func (x *SubmitRequest) GetDetach() bool {
 		return x.Detach
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetUndecidedAtMs() int64 {
+	if x != nil {
+		return x.UndecidedAtMs
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -470,7 +480,9 @@ type GetDecisionRequest struct {
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// A log size that the caller has verified. A validator with a shorter log answers unavailable instead of
 	// pending or not found, so a caller never misses an entry that it has seen.
-	KnownLogSize  uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
+	KnownLogSize uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
+	// Answer not_found at once, without confirming that the validator is up to date. It suits polling.
+	AllowStale    bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +570,13 @@ func (x *GetDecisionRequest) GetKnownLogSize() uint64 {
 		return x.KnownLogSize
 	}
 	return 0
+}
+
+func (x *GetDecisionRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 type isGetDecisionRequest_Selector interface {
@@ -1786,11 +1805,12 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\x9c\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
-	"\x06detach\x18\x03 \x01(\bR\x06detach\"k\n" +
+	"\x06detach\x18\x03 \x01(\bR\x06detach\x12&\n" +
+	"\x0fundecided_at_ms\x18\x04 \x01(\x03R\rundecidedAtMs\"k\n" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
@@ -1806,7 +1826,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
-	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xd5\x01\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xf6\x01\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
@@ -1814,7 +1834,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rresolution_of\x18\x05 \x01(\x04H\x00R\fresolutionOf\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12$\n" +
-	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSizeB\n" +
+	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSize\x12\x1f\n" +
+	"\vallow_stale\x18\x14 \x01(\bR\n" +
+	"allowStaleB\n" +
 	"\n" +
 	"\bselector\"\x7f\n" +
 	"\x13GetDecisionResponse\x12.\n" +
