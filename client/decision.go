@@ -48,10 +48,10 @@ func (c *Client) WaitByID(ctx context.Context, proposalID signing.Digest) (*veri
 }
 
 // GetFullCertificate returns decision with a certificate that also holds the signed ballots and the evidence,
-// after checking each signature and justification. It needs the reader role. The receipt of a governance entry is
-// already complete.
+// after checking each signature and justification. It needs the reader role. The receipt of a governance entry or a claim
+// is already complete. The error is ErrRedacted if operators have redacted any of the evidence.
 func (c *Client) GetFullCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error) {
-	if decision.GetAction() != nil {
+	if decision.GetAction() != nil || decision.GetClaim() != nil {
 		return c.GetByIndex(ctx, decision.Index)
 	}
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}, Full: true}
@@ -101,7 +101,7 @@ func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionReque
 func (c *Client) requestDecision(ctx context.Context, target *endpoint, request *pb.GetDecisionRequest) (*verify.Decision, error) {
 	response, err := target.getService().GetDecision(ctx, request)
 	if request.GetFull() {
-		err = requireExistence(err)
+		err = c.confirmRedaction(ctx, requireExistence(err), request.GetIndex(), "")
 	}
 	if err != nil {
 		return nil, err
