@@ -182,9 +182,12 @@ func (a *auditCommand) printProgress(progress *audit.Progress) error {
 	}
 	count := progress.NextIndex - progress.FirstIndex
 	a.printText("%d of %d entries from index %d verified in full, with %d signed ballots and %s of evidence",
-		count-uint64(len(progress.Failures)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
+		count-uint64(len(progress.Failures)+len(progress.Redacted)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
 	for _, outcome := range slices.Sorted(maps.Keys(progress.Outcomes)) {
 		a.printText("  %s: %d", escapeText(outcome), progress.Outcomes[outcome])
+	}
+	for _, index := range progress.Redacted {
+		a.printText("entry %d is redacted: its receipt and the redaction verify, but its justifications cannot be checked", index)
 	}
 	for _, failure := range progress.Failures {
 		a.printText("entry %d failed: %s", failure.Index, escapeText(failure.Error))

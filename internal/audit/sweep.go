@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -35,6 +36,8 @@ type Progress struct {
 	BallotCount   uint64    `json:"ballots"`
 	EvidenceBytes uint64    `json:"evidence_bytes"`
 	Failures      []Failure `json:"failures"`
+	// Redacted lists the entries that have no full certificate because of a verified redaction.
+	Redacted []uint64 `json:"redacted,omitempty"`
 }
 
 // Failure is an entry for which no validator gave a valid full certificate.
@@ -134,6 +137,10 @@ func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Deci
 func (p *Progress) recordCheck(c *check) {
 	p.NextIndex = max(p.NextIndex, c.index+1)
 	p.Failures = slices.DeleteFunc(p.Failures, func(failure Failure) bool { return failure.Index == c.index })
+	if errors.Is(c.err, client.ErrRedacted) {
+		p.Redacted = append(p.Redacted, c.index)
+		return
+	}
 	if c.err != nil {
 		p.Failures = append(p.Failures, Failure{Index: c.index, Error: c.err.Error()})
 		return
