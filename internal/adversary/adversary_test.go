@@ -133,7 +133,7 @@ func TestEachNetworkBehaviorHasItsOwnReproducibleEffect(t *testing.T) {
 	fixture := genesistest.New(validatorCount, signingtest.Verifier{})
 	behaviorsByEffect := map[string]Behavior{fmt.Sprint(recordEffects(t, fixture)): "none"}
 	for _, behavior := range ListBehaviors() {
-		if slices.Contains([]Behavior{EndorseAll, RejectAll, LyingServer}, behavior) {
+		if slices.Contains([]Behavior{EndorseAll, RejectAll, RateLimitedJudge, LyingServer}, behavior) {
 			continue
 		}
 		effect := fmt.Sprint(recordEffects(t, fixture, behavior))

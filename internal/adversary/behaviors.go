@@ -99,6 +99,8 @@ var catalog = []struct {
 	{PushFlood, newPushFlood},
 	{ViewFlood, newViewFlood},
 	{MutatedMessages, newMutatedMessages},
+	{JudgeFlood, newJudgeFlood},
+	{RateLimitedJudge, newRateLimitedJudge},
 	{LyingServer, nil},
 }
 

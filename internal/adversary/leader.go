@@ -84,15 +84,19 @@ func newSlowLeader(a *Adversary) strategy {
 	}}
 }
 
-// newCensoringLeader censors the lineage of the last validator that has another lineage, so that censors collude.
-func newCensoringLeader(a *Adversary) strategy {
+// findTargetLineage returns the lineage of the last validator that has another lineage, so that adversaries collude.
+func (a *Adversary) findTargetLineage() (lineage string) {
 	validators := a.config.Log.Validators
-	var censoredLineage string
 	for _, validator := range validators {
 		if validator.GetLineage() != validators[a.config.Self].GetLineage() {
-			censoredLineage = validator.GetLineage()
+			lineage = validator.GetLineage()
 		}
 	}
+	return lineage
+}
+
+func newCensoringLeader(a *Adversary) strategy {
+	validators, censoredLineage := a.config.Log.Validators, a.findTargetLineage()
 	return strategy{dropsReceived: func(_ int, message *pb.PeerMessage) bool {
 		received := decodeBallot(message)
 		author := int(received.GetValidator())

@@ -10,7 +10,7 @@ import (
 )
 
 // floods cost far more to simulate than other behaviors, so random runs enable them only briefly.
-var floods = []adversary.Behavior{adversary.RequestFlood, adversary.BallotFlood, adversary.PushFlood, adversary.ViewFlood}
+var floods = []adversary.Behavior{adversary.RequestFlood, adversary.BallotFlood, adversary.PushFlood, adversary.ViewFlood, adversary.JudgeFlood}
 
 // setBehaviors makes the node Byzantine. The behaviors outlast restarts and, within f, the heal.
 func (n *node) setBehaviors(behaviors ...adversary.Behavior) {
