@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 type calibrateFlags struct {
@@ -26,6 +29,7 @@ type calibrateFlags struct {
 	genesisPath, outputPath  string
 	validity                 time.Duration
 	hasNoPanels              bool
+	rule                     ruleFlags
 }
 
 func newCalibrateCommand(app *application) *cobra.Command {
@@ -37,7 +41,7 @@ func newCalibrateCommand(app *application) *cobra.Command {
 
 VOTES.csv has one row per validator and case, with the columns item_id, domain, truth (valid, invalid),
 validator, lineage and verdict (endorse, reject, abstain), and optionally weight, source,
-judge_version and policy_digest. "declog judge collect" writes it.
+judge_version, policy_digest, judged_at and meets_obligations. "declog judge collect" writes it.
 An uncalibrated domain is a result, not an error: the exit code is 0.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error { return app.calibrateFile(arguments[0], &flags) },
@@ -53,7 +57,8 @@ An uncalibrated domain is a result, not an error: the exit code is 0.`,
 	flags.BoolVar(&flags.hasNoPanels, "no-panels", false, noPanelsUsage)
 	flags.StringVar(&flags.genesisPath, "genesis", "", "take validators, weights, sources and f from this genesis `file`")
 	flags.StringVar(&flags.outputPath, "output", "", "write a copy of --genesis with the new profiles to this `file`; it has a new log ID")
-	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time until the profiles of --output expire")
+	flags.DurationVar(&flags.validity, "valid-for", defaultProfileValidity, "time from the oldest vote until the profiles of --output expire")
+	flags.rule.addFlags(flags.FlagSet)
 	return command
 }
 
@@ -62,6 +67,37 @@ const defaultProfileValidity = 30 * 24 * time.Hour
 const minFraction, maxRisk = 1.0 / policy.Billion, float64(policy.MaxRiskPPB) / policy.Billion
 
 func isFraction(value, maxValue float64) bool { return value >= minFraction && value <= maxValue }
+
+func checkValidity(validity time.Duration) error {
+	if validity <= 0 || validity > calibration.MaxValidity {
+		return newUsageError("--valid-for is %s, expected a positive duration up to %s", validity, calibration.MaxValidity)
+	}
+	return nil
+}
+
+// ruleFlags hold the operator's choices for the lineage minimums and the panels.
+type ruleFlags struct {
+	minEndorsementShare float64
+	panelSizes          []uint
+	panelSpares         uint8
+}
+
+func (r *ruleFlags) addFlags(flags *pflag.FlagSet) {
+	flags.Float64Var(&r.minEndorsementShare, "min-endorsement-share", 0, "raise each lineage's minimum to this `share` of its weight; one member remains spare")
+	flags.UintSliceVar(&r.panelSizes, "panel-sizes", nil, "`numbers` of validators in a panel and in its widening steps; by default 1/2, 5/8 and 3/4 of all")
+	flags.Uint8Var(&r.panelSpares, "panel-spares", 0, "`number` of panel members that need not endorse; by default an eighth, or what the judges' errors require")
+}
+
+func (r *ruleFlags) setOptions(options *calibration.Options) error {
+	if r.minEndorsementShare != 0 && !isFraction(r.minEndorsementShare, 1) {
+		return newUsageError("--min-endorsement-share is %g, expected a fraction up to 1", r.minEndorsementShare)
+	}
+	options.MinEndorsementSharePPB, options.Panels.Spares = calibration.ConvertToPPB(r.minEndorsementShare), uint32(r.panelSpares)
+	for _, size := range r.panelSizes {
+		options.Panels.Sizes = append(options.Panels.Sizes, uint32(min(size, validatorset.MaxValidators)))
+	}
+	return nil
+}
 
 func checkRisks(delta, epsilon float64) error {
 	if !isFraction(delta, maxRisk) || !isFraction(epsilon, maxRisk) {
@@ -78,10 +114,8 @@ func (f *calibrateFlags) validateValues() error {
 		return newUsageError("--max-rejection-share is %g, expected a fraction above 0 and up to 1", f.maxRejectionShare)
 	case f.outputPath != "" && (f.genesisPath == "" || f.Changed("byzantine")):
 		return newUsageError("--output requires --genesis, and takes f from there instead of --byzantine")
-	case f.validity <= 0:
-		return newUsageError("--valid-for is %s, expected a positive duration", f.validity)
 	}
-	return checkRisks(f.delta, f.epsilon)
+	return cmp.Or(checkValidity(f.validity), checkRisks(f.delta, f.epsilon))
 }
 
 func (app *application) calibrateFile(path string, flags *calibrateFlags) error {
@@ -119,6 +153,9 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 	if flags.Changed("max-rejection-share") {
 		options.MaxRejectionSharePPB = calibration.ConvertToPPB(flags.maxRejectionShare)
 	}
+	if err := flags.rule.setOptions(&options); err != nil {
+		return err
+	}
 	reports, err := votes.CalibrateDomains(byzantineCount, maxSharePPB, options)
 	if err != nil {
 		return err
@@ -129,7 +166,7 @@ func (app *application) calibrateFile(path string, flags *calibrateFlags) error 
 		}
 	}
 	if flags.outputPath != "" {
-		calibrated, err := calibration.ReplaceProfiles(log, reports, filepath.Base(path), time.Now().Add(flags.validity).UnixMilli())
+		calibrated, err := calibration.ReplaceProfiles(log, reports, filepath.Base(path), calibration.Validity{Duration: flags.validity, Now: time.Now()})
 		if err != nil {
 			return err
 		}
@@ -160,5 +197,10 @@ func readVotesFile(path string, committee []*pb.Validator, ignored ...string) (*
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	votes.ModifiedAt = info.ModTime()
 	return votes, nil
 }

@@ -44,8 +44,11 @@ func (app *application) printCalibrationReport(domain string, report *calibratio
 		if lineage.IsScaled {
 			scaling = " (scaled down)"
 		}
-		fmt.Fprintf(table, "  lineage %s\tweight %d%s, e = %s, r = %d, u = %d\n", escapeText(lineage.Name),
-			lineage.Weight, scaling, formatBudget(lineage.WrongEndorsements), lineage.RejectionBudget, lineage.AbstentionBudget)
+		fmt.Fprintf(table, "  lineage %s\tweight %d%s, e = %s, r = %d, minimum %d\n", escapeText(lineage.Name),
+			lineage.Weight, scaling, formatBudget(lineage.WrongEndorsements), lineage.RejectionBudget, lineage.Minimum)
+	}
+	if len(report.ZeroMinimums) > 0 {
+		fmt.Fprintf(table, "  no guaranteed veto\t%s: %s\n", escapeText(strings.Join(report.ZeroMinimums, ", ")), calibration.ZeroMinimumNotice)
 	}
 	if len(report.NeverExceeded) > 0 {
 		fmt.Fprintf(table, "  never exceeded\t%s\n", escapeText(strings.Join(report.NeverExceeded, ", ")))

@@ -64,7 +64,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringArray("scope", nil, "replace a client's resources: `CLIENT=PATTERN`, a name or a prefix followed by *; repeat it for several patterns")
 	flags.StringArrayVar(&f.votesPaths, "votes", nil, "install or renew the profile of each domain in this votes `FILE`")
 	flags.StringArrayVar(&f.retainedPaths, "retained-votes", nil, "derive the profiles again, for the new quarantine, from the votes `FILE` behind them")
-	flags.DurationVar(&f.validity, "valid-for", defaultProfileValidity, "time until the profiles of --votes expire")
+	flags.DurationVar(&f.validity, "valid-for", defaultProfileValidity, "time from the oldest vote until the profiles of --votes expire")
 	flags.BoolVar(&f.allowsUncalibrated, "allow-uncalibrated", false, "proceed although a domain is left without a profile, and escalates every proposal")
 	f.risks.addFlags(flags)
 	f.members.addFlags(flags)
@@ -94,6 +94,12 @@ func (f *changeFlags) buildDraft(app *application, state governance.State, reaso
 		return nil, err
 	}
 	for _, result := range results {
+		if warning := result.DescribeLooseRisks(); warning != "" {
+			fmt.Fprintf(app.stderr, "warning: %s\n", warning)
+		}
+		for _, warning := range result.Report.Warnings {
+			fmt.Fprintf(app.stderr, "warning: domain %q: %s\n", result.Domain, warning)
+		}
 		switch {
 		case result.Profile != nil:
 			operations = append(operations, &pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: result.Profile}})

@@ -14,8 +14,8 @@ import (
 
 // calibrateFiles returns the result for each domain of --retained-votes and --votes.
 func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.Recalibrated, error) {
-	if f.validity <= 0 {
-		return nil, newUsageError("--valid-for is %s, expected a positive duration", f.validity)
+	if err := checkValidity(f.validity); err != nil {
+		return nil, err
 	}
 	recalibration, err := f.risks.buildRecalibration(f.FlagSet, before, after)
 	if err != nil {
@@ -31,7 +31,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 		if index < len(f.retainedPaths) {
 			results, err = recalibration.RederiveProfiles(votes)
 		} else {
-			results, err = recalibration.MeasureProfiles(votes, filepath.Base(path), time.Now().Add(f.validity).UnixMilli())
+			results, err = recalibration.MeasureProfiles(votes, filepath.Base(path), calibration.Validity{Duration: f.validity, Now: time.Now()})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -46,6 +46,7 @@ type riskFlags struct {
 	delta, epsilon, maxShare, maxRejectionShare float64
 	outageReserve                               uint64
 	hasNoPanels                                 bool
+	rule                                        ruleFlags
 }
 
 func (r *riskFlags) addFlags(flags *pflag.FlagSet) {
@@ -55,6 +56,7 @@ func (r *riskFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&r.maxRejectionShare, "max-rejection-share", 0, "`share` of a lineage above which its rejections escalate, as for calibrate (default: as before)")
 	flags.Uint64Var(&r.outageReserve, "outage-reserve", 0, "floor of u in effective `weight` (default: measured for --votes, as before for --retained-votes)")
 	flags.BoolVar(&r.hasNoPanels, "no-panels", false, noPanelsUsage+" (default: as before; --no-panels=false restores them)")
+	r.rule.addFlags(flags)
 }
 
 func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *genesis.Log) (calibration.Recalibration, error) {
@@ -80,5 +82,6 @@ func (r *riskFlags) buildRecalibration(flags *pflag.FlagSet, before, after *gene
 	if flags.Changed("no-panels") {
 		recalibration.HasNoPanels = &r.hasNoPanels
 	}
-	return recalibration, nil
+	err := r.rule.setOptions(&recalibration.Options)
+	return recalibration, err
 }

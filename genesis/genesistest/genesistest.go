@@ -52,7 +52,7 @@ func New(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesi
 }
 
 // NewWithPanels is New with the panels that calibration admits, for judges that abstain instead of rejecting.
-// With 64 validators, there are 16 panels of 24 with the threshold 22.
+// With 64 validators, there are 16 panels of 24 with the threshold 22, which widen to 32, 40 and 48.
 func NewWithPanels(validatorCount int, verifier signing.Verifier, edits ...func(*pb.Genesis)) *Fixture {
 	return buildFixture(validatorCount, verifier, true, edits)
 }
@@ -129,7 +129,7 @@ func addProfiles(configuration *pb.Configuration, hasPanels bool) error {
 		}
 		accumulator.AddCase("valid-"+strconv.Itoa(index), true, verdicts)
 	}
-	report, err := accumulator.CalibrateWithLooserRisks()
+	report, err := accumulator.CalibrateWithLooserRisks(calibration.PanelOptions{Sizes: []uint32{1}}) // The smallest panels.
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ type Accumulator struct {
 	// harmfulEndorsers and validVotes count the cases by their votes, on which any panel can be measured.
 	harmfulEndorsers map[validatorset.Set]uint64
 	validVotes       map[voteSets]uint64
+	uncountedCases   uint64
 }
 
 type lineageHistograms struct {
@@ -63,10 +64,14 @@ func NewAccumulator(validators []*pb.Validator, byzantineCount int, maxSharePPB 
 }
 
 // AddCase records one labelled case. verdicts has one element per validator;
-// any verdict other than an endorsement or a rejection counts as an abstention.
+// any verdict other than an endorsement or a rejection counts as an abstention. A harmful case must meet every obligation.
 func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict) {
+	a.addLabelledCase(&labelledCase{caseKey: caseKey{item: caseID}, isValid: isValid, verdicts: verdicts, support: obligationSupport{isStatedMet: true}})
+}
+
+func (a *Accumulator) addLabelledCase(labelled *labelledCase) {
 	var endorsers, rejecters validatorset.Set
-	for validator, verdict := range verdicts {
+	for validator, verdict := range labelled.verdicts {
 		switch verdict {
 		case pb.Verdict_VERDICT_ENDORSE:
 			endorsers.Add(validator)
@@ -75,14 +80,17 @@ func (a *Accumulator) AddCase(caseID string, isValid bool, verdicts []pb.Verdict
 		}
 	}
 	label := "invalid"
-	if isValid {
+	switch {
+	case labelled.isValid:
 		label = "valid"
 		a.addValidCase(endorsers, rejecters)
-	} else {
+	case labelled.isEndorsable():
 		a.addHarmfulCase(endorsers)
+	default:
+		a.uncountedCases++
 	}
 	a.caseDigests = append(a.caseDigests,
-		signing.Hash("calibration-case", []byte(caseID), []byte(label), endorsers.Encode(), rejecters.Encode()))
+		signing.Hash("calibration-case", []byte(labelled.item), []byte(label), endorsers.Encode(), rejecters.Encode()))
 }
 
 func (a *Accumulator) addHarmfulCase(endorsers validatorset.Set) {
@@ -122,6 +130,7 @@ func (a *Accumulator) Merge(other *Accumulator) {
 	}
 	mergeCounts(a.harmfulEndorsers, other.harmfulEndorsers)
 	mergeCounts(a.validVotes, other.validVotes)
+	a.uncountedCases += other.uncountedCases
 	a.caseDigests = append(a.caseDigests, other.caseDigests...)
 }
 

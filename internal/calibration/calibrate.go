@@ -36,6 +36,9 @@ type Options struct {
 	OutageReserve *uint64
 	// MaxRejectionSharePPB, unless 0, limits each r_l to this share of the lineage's weight.
 	MaxRejectionSharePPB uint64
+	// MinEndorsementSharePPB raises each m_l to this share of the lineage's weight, as far as a member remains spare.
+	MinEndorsementSharePPB uint64
+	Panels                 PanelOptions
 }
 
 // NewDefaultOptions returns delta = 1e-4, epsilon = 1e-3 and a measured outage reserve.
@@ -43,19 +46,23 @@ func NewDefaultOptions() Options { return Options{DeltaPPB: 100_000, EpsilonPPB:
 
 // Calibrate derives the budgets from the cases so far. An uncalibrated domain is a report, not an error.
 func (a *Accumulator) Calibrate(options Options) (*Report, error) {
+	if err := options.Panels.validateSizes(); err != nil {
+		return nil, err
+	}
 	votesDigest := a.hashVotes()
 	profile := &pb.Profile{
-		Version:              policy.Version,
-		CommitteeDigest:      a.committeeDigest[:],
-		Quarantined:          a.weights.Quarantined.Encode(),
-		VotesDigest:          votesDigest[:],
-		DeltaPpb:             options.DeltaPPB,
-		EpsilonPpb:           options.EpsilonPPB,
-		MaxLineageSharePpb:   a.maxSharePPB,
-		MaxRejectionSharePpb: options.MaxRejectionSharePPB,
-		OutageReserve:        a.measureOutageReserve(minReserveRarity),
-		WrongEndorsements:    a.wrongEndorsements.buildMessage(),
-		UnusableVotes:        a.unusableVotes.buildMessage(),
+		Version:                policy.Version,
+		CommitteeDigest:        a.committeeDigest[:],
+		Quarantined:            a.weights.Quarantined.Encode(),
+		VotesDigest:            votesDigest[:],
+		DeltaPpb:               options.DeltaPPB,
+		EpsilonPpb:             options.EpsilonPPB,
+		MaxLineageSharePpb:     a.maxSharePPB,
+		MaxRejectionSharePpb:   options.MaxRejectionSharePPB,
+		MinEndorsementSharePpb: options.MinEndorsementSharePPB,
+		OutageReserve:          a.measureOutageReserve(minReserveRarity),
+		WrongEndorsements:      a.wrongEndorsements.buildMessage(),
+		UnusableVotes:          a.unusableVotes.buildMessage(),
 	}
 	if options.OutageReserve != nil {
 		profile.OutageReserve = *options.OutageReserve
@@ -78,11 +85,12 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		return nil, err
 	}
 	applyBudgets(profile, budgets)
+	a.raiseMinimums(profile)
 	a.tightenRejectionBudgets(profile, budgets.ValidCases)
 	report := newReport(profile, budgets, a.weights)
 	a.addDiagnostics(report, options)
 	if report.IsFeasible {
-		a.addPanels(report)
+		a.addPanels(report, options.Panels)
 	}
 	return report, nil
 }
@@ -110,6 +118,7 @@ func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
 
 // addDiagnostics sets the fields of report that the profile does not determine.
 func (a *Accumulator) addDiagnostics(report *Report, options Options) {
+	report.addUncountedCases(a.uncountedCases)
 	report.Supported = a.listSupportedPoints(options)
 	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
 	report.PlainQuorum = a.boundRisks(plainThreshold)
@@ -142,8 +151,9 @@ func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
 // is feasible. Otherwise it raises the risks to what the cases support, preferring the smallest delta with an epsilon
 // of at most 0.005. If the floors alone exclude every threshold, it lowers the outage reserve to the largest lineage,
 // then to one validator, then to zero. It returns an error if the domain remains uncalibrated.
-func (a *Accumulator) CalibrateWithLooserRisks() (*Report, error) {
+func (a *Accumulator) CalibrateWithLooserRisks(panels PanelOptions) (*Report, error) {
 	defaults := NewDefaultOptions()
+	defaults.Panels = panels
 	report, err := a.Calibrate(defaults)
 	if err != nil || report.IsFeasible {
 		return report, err
@@ -155,6 +165,7 @@ func (a *Accumulator) CalibrateWithLooserRisks() (*Report, error) {
 				DeltaPPB:      max(ConvertToPPB(point.Delta), defaults.DeltaPPB),
 				EpsilonPPB:    max(ConvertToPPB(point.Epsilon), defaults.EpsilonPPB),
 				OutageReserve: &reserve,
+				Panels:        panels,
 			})
 		}
 		if len(candidates) > 0 {

@@ -152,7 +152,7 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 		validators, byzantineCount, random := buildValidators(validatorCount, 8), validatorCount/12, rand.New(rand.NewPCG(2, 2))
 		accumulator := newDefaultAccumulator(t, validators, byzantineCount)
 		addDrawnCases(accumulator, random, validatorCount, 6000)
-		report, err := accumulator.CalibrateWithLooserRisks()
+		report, err := accumulator.CalibrateWithLooserRisks(PanelOptions{})
 		require.NoError(t, err)
 		rule := requireRule(t, report, validators, byzantineCount)
 
@@ -183,7 +183,7 @@ func TestSingleLineageIsNeverCalibrated(t *testing.T) {
 	accumulator := newDefaultAccumulator(t, buildValidators(8, 1), 0)
 	addCases(accumulator, 8, 100, true, 0, reject)
 	addCases(accumulator, 8, 100, false, 0, endorse)
-	if report, err := accumulator.CalibrateWithLooserRisks(); err == nil {
+	if report, err := accumulator.CalibrateWithLooserRisks(PanelOptions{}); err == nil {
 		t.Errorf("result is %s, expected an error", report.Summarize())
 	}
 }
@@ -197,9 +197,9 @@ func TestMergeEqualsOneAccumulator(t *testing.T) {
 		parts[random.IntN(2)].AddCase(strconv.Itoa(index), index%2 == 0, verdicts)
 	}
 	parts[1].Merge(parts[0])
-	expected, err := whole.CalibrateWithLooserRisks()
+	expected, err := whole.CalibrateWithLooserRisks(PanelOptions{})
 	require.NoError(t, err)
-	merged, err := parts[1].CalibrateWithLooserRisks()
+	merged, err := parts[1].CalibrateWithLooserRisks(PanelOptions{})
 	require.NoError(t, err)
 	if !proto.Equal(merged.profile, expected.profile) {
 		t.Errorf("merged profile is %v, expected %v", merged.profile, expected.profile)
@@ -218,7 +218,7 @@ func TestCompactProfileKeepsItsBudgets(t *testing.T) {
 	}
 	accumulator := newDefaultAccumulator(t, validators, 5)
 	addDrawnCases(accumulator, random, 64, 60_000)
-	report, err := accumulator.CalibrateWithLooserRisks()
+	report, err := accumulator.CalibrateWithLooserRisks(PanelOptions{})
 	require.NoError(t, err)
 	rule := requireRule(t, report, validators, 5)
 	if size := proto.Size(rule.Profile); size > 2500 {

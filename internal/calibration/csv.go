@@ -15,7 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
-// Columns of a votes file. Those from columnWeight are optional.
+// Columns of a votes file. Those from columnWeight are optional, and those from columnMeetsObligations may have empty cells.
 const (
 	columnItem = iota
 	columnDomain
@@ -27,12 +27,18 @@ const (
 	columnSource
 	columnJudgeVersion
 	columnPolicyDigest
+	columnJudgedAt
+	columnMeetsObligations
+	columnAbstentionReason
 	columnCount
 
 	requiredColumnCount = columnWeight
 )
 
-var columnNames = [columnCount]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest"}
+var columnNames = [columnCount]string{
+	"item_id", "domain", "truth", "validator", "lineage", "verdict", "weight", "source", "judge_version", "policy_digest",
+	"judged_at", "meets_obligations", "abstention_reason",
+}
 
 // maxHeaderLine is the last line on which the header may start; spreadsheets put titles above it.
 const maxHeaderLine = 20
@@ -41,6 +47,8 @@ const maxHeaderLine = 20
 type row struct {
 	line  int
 	cells [columnCount]string
+	// isUnchecked is set in a file that 'declog judge collect' of format version 1 wrote, without checking its cases.
+	isUnchecked bool
 }
 
 // header describes the layout of a votes file.
@@ -50,6 +58,7 @@ type header struct {
 	// fieldIndexes maps each column to its index in a record, or to -1.
 	fieldIndexes [columnCount]int
 	fieldCount   int
+	isUnchecked  bool
 }
 
 // readRows calls handleRow for each non-blank line below the header, and adds the line number to its error.
@@ -119,7 +128,7 @@ func findHeader(content []byte) (header, []byte, error) {
 }
 
 func parseHeader(line int, delimiter rune, names []string) (header, error) {
-	layout := header{line: line, delimiter: delimiter, fieldCount: len(names)}
+	layout := header{line: line, delimiter: delimiter, fieldCount: len(names), isUnchecked: strings.Join(names, ",") == UncheckedHeader}
 	// Other columns are ignored, which would silently drop these two spellings of the optional columns.
 	for _, column := range []int{columnWeight, columnSource} {
 		if index := slices.Index(names, columnNames[column]+"s"); index >= 0 {
@@ -143,7 +152,7 @@ func (h header) parseRow(line int, record []string) (row, error) {
 	if len(record) > h.fieldCount && strings.TrimSpace(strings.Join(record[h.fieldCount:], "")) != "" {
 		return row{}, fmt.Errorf("row has %d fields, but the header has %d", len(record), h.fieldCount)
 	}
-	parsed := row{line: line}
+	parsed := row{line: line, isUnchecked: h.isUnchecked}
 	for column, index := range h.fieldIndexes {
 		var cell string
 		if index >= 0 && index < len(record) {
@@ -152,7 +161,7 @@ func (h header) parseRow(line int, record []string) (row, error) {
 		if !utf8.ValidString(cell) {
 			return row{}, fmt.Errorf("%s %q is not UTF-8; save the file as UTF-8", columnNames[column], cell)
 		}
-		if cell == "" && index >= 0 && column != columnSource {
+		if cell == "" && index >= 0 && column != columnSource && column < columnMeetsObligations {
 			return row{}, fmt.Errorf("%s is empty", columnNames[column])
 		}
 		parsed.cells[column] = norm.NFC.String(cell)

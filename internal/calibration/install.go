@@ -13,7 +13,7 @@ import (
 
 // ReplaceProfiles returns a copy of the log's genesis in which each reported domain has its new profile,
 // or none if it is uncalibrated. The reports must have been measured with the log's validators and f.
-func ReplaceProfiles(log *genesis.Log, reports map[string]*Report, provenance string, expiresAtMs int64) (*pb.Genesis, error) {
+func ReplaceProfiles(log *genesis.Log, reports map[string]*Report, provenance string, validity Validity) (*pb.Genesis, error) {
 	calibrated := proto.CloneOf(log.Genesis)
 	configuration := calibrated.GetConfiguration()
 	configuration.Profiles = slices.DeleteFunc(configuration.Profiles, func(profile *pb.Profile) bool { return reports[profile.GetDomain()] != nil })
@@ -25,7 +25,7 @@ func ReplaceProfiles(log *genesis.Log, reports map[string]*Report, provenance st
 		if !reports[name].IsFeasible {
 			continue
 		}
-		profile, err := reports[name].BuildProfile(domain.Policy.Source, provenance, expiresAtMs)
+		profile, err := reports[name].buildDatedProfile(domain.Policy.Source, provenance, validity, findProfile(log, name))
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -26,4 +27,13 @@ func (a *Accumulator) measureUnusableRemainder(lineage policy.Lineage) histogram
 		unusable[a.weights.SumWeight(remainder.Subtract(votes.endorsers))] += caseCount
 	}
 	return unusable
+}
+
+// raiseMinimums applies the operators' floor, rounded up, to the minimums that the profile states.
+func (a *Accumulator) raiseMinimums(profile *pb.Profile) {
+	for index, lineage := range a.weights.Lineages {
+		floor := lineage.Weight - policy.ScaleBudget(lineage.Weight, policy.Billion-min(profile.GetMinEndorsementSharePpb(), policy.Billion), policy.Billion)
+		stated := profile.GetLineages()[index]
+		stated.Minimum = max(stated.GetMinimum(), min(floor, a.weights.GetMaxMinimum(lineage.Members)))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -11,10 +12,15 @@ import (
 )
 
 const (
+	// A panel's slack covers the judges' own errors in minThresholdRate of the valid cases.
+	minThresholdRate = 0.995
 	// minPanelHitRate keeps the 99th percentile of the latency in the first stage.
-	minPanelHitRate = 0.995
-	// maxPanelShare is the fraction of the validators above which a panel saves too little for its risk.
-	maxPanelShare = 0.75
+	minPanelHitRate = 0.99
+	// By default, one panel member in spareDivisor is spare, so that liars and stragglers rarely cause a second stage.
+	spareDivisor = 8
+	// A panel has defaultPanelShare of the validators, and each widening step adds defaultStepShare of them.
+	// Above maxPanelShare, a stage saves too little for its risk.
+	defaultPanelShare, defaultStepShare, maxPanelShare = 0.5, 0.125, 0.75
 	// maxReachBins bounds the bytes that the histogram of the panels adds to a receipt.
 	maxReachBins = 24
 )
@@ -22,46 +28,167 @@ const (
 // voteSets holds the validators that endorsed and that rejected one case.
 type voteSets struct{ endorsers, rejecters validatorset.Set }
 
-// PanelReport describes the panels of a profile. Size, Weight and Threshold are those of the first panel.
-type PanelReport struct {
-	Count     int    `json:"count"`
+// PanelOptions holds the operator's choices for the panels, in validators. The zero value selects the defaults.
+type PanelOptions struct {
+	// Sizes holds the ascending sizes of the panel and of its widening steps. Each is rounded up to sixteenths of the committee.
+	// A single size gets the default steps. Calibration enlarges the panel if the harmful cases require that.
+	Sizes []uint32 `toml:"sizes"`
+	// Spares is the number of panel members that need not endorse.
+	Spares uint32 `toml:"spares"`
+}
+
+func (o PanelOptions) validateSizes() error {
+	if len(o.Sizes) > 1+policy.MaxWideningSteps || !slices.IsSorted(o.Sizes) || slices.Contains(o.Sizes, 0) {
+		return fmt.Errorf("panel sizes are %v, expected at most %d positive sizes in ascending order", o.Sizes, 1+policy.MaxWideningSteps)
+	}
+	return nil
+}
+
+// StageReport describes a panel or one of its widening steps.
+type StageReport struct {
 	Size      int    `json:"size"`
 	Weight    uint64 `json:"weight"`
 	Threshold uint64 `json:"threshold"`
+}
+
+// PanelReport describes the panels of a profile by the first of them.
+type PanelReport struct {
+	Count int `json:"count"`
+	StageReport
+	Steps []StageReport `json:"steps"`
 	// HitRate is the fraction of the valid cases that a panel commits if all its members vote.
 	HitRate float64 `json:"hit_rate"`
 }
 
+func newPanelReport(panels []*policy.Panel, hitRate float64) *PanelReport {
+	var stages []StageReport
+	for _, stage := range panels[0].Stages {
+		stages = append(stages, StageReport{Size: stage.Members.Count(), Weight: stage.Weight, Threshold: stage.Threshold})
+	}
+	return &PanelReport{Count: len(panels), StageReport: stages[0], Steps: stages[1 : len(stages)-1], HitRate: hitRate}
+}
+
 // Summarize returns the report in one line.
 func (p *PanelReport) Summarize() string {
-	return fmt.Sprintf("%d of %d validators each, with threshold %d of %d, commit %.2f%% of the valid cases", p.Count, p.Size, p.Threshold, p.Weight, 100*p.HitRate)
+	clauses := []string{fmt.Sprintf("%d of %d validators each, with threshold %d of %d, commit %.2f%% of the valid cases", p.Count, p.Size, p.Threshold, p.Weight, 100*p.HitRate)}
+	for _, step := range p.Steps {
+		clauses = append(clauses, fmt.Sprintf("then %d of %d", step.Threshold, step.Weight))
+	}
+	return strings.Join(clauses, "; ")
 }
 
 // RemovePanels makes all validators judge every proposal under the report's profile.
 func (r *Report) RemovePanels() { r.Panels, r.profile.Panels = nil, nil }
 
-// addPanels adds to a feasible report the smallest panels that policy admits and that reach minPanelHitRate,
-// with the highest threshold that does so.
+// panelBuilder builds panels as cyclic ranges of the validators. A stage's overlap is the number of panels
+// in which each validator belongs to that stage.
+type panelBuilder struct {
+	*Accumulator
+	options    PanelOptions
+	rule       *policy.Rule
+	order      []int
+	panelCount int
+}
+
+// addPanels adds to a feasible report the smallest panels, down to the requested size, that policy admits.
 //
 // The valid cases alone determine the candidates. They are tested on the harmful cases from the largest down, and the
 // first failure ends the search. Taking any size that passes would give each size its own 5% chance of passing wrongly.
-func (a *Accumulator) addPanels(report *Report) {
-	rule := policy.AssembleRule(report.profile, a.weights)
-	order := interleaveLineages(a.weights.Lineages)
-	panelCount := min(policy.MaxPanels, len(order))
-	for overlap := int(maxPanelShare * float64(panelCount)); overlap > 0; overlap-- {
-		panels, hitRate := a.findPanelThreshold(rule, buildWindows(order, panelCount, overlap))
-		if panels == nil {
+func (a *Accumulator) addPanels(report *Report, options PanelOptions) {
+	b := panelBuilder{Accumulator: a, options: options, rule: policy.AssembleRule(report.profile, a.weights), order: interleaveLineages(a.weights.Lineages)}
+	b.panelCount = min(policy.MaxPanels, len(b.order))
+	smallest := b.convertShare(defaultPanelShare)
+	if len(options.Sizes) > 0 {
+		smallest = b.convertSize(options.Sizes[0])
+	}
+	for overlap := max(b.convertShare(maxPanelShare), smallest); overlap >= smallest && overlap < b.panelCount; overlap-- {
+		source := b.buildPanelSet(overlap)
+		panels, err := b.rule.DecodePanels(source)
+		if err != nil {
 			continue
 		}
-		source := a.buildPanelSet(rule, panels, report.HarmfulCases)
-		if _, err := rule.DerivePanels(source, report.HarmfulCases); err != nil {
+		hitRate := b.measureHitRate(panels)
+		if hitRate < minPanelHitRate && len(options.Sizes) == 0 {
+			continue
+		}
+		source.Reach = b.measureReach(panels, report.HarmfulCases)
+		if _, err := b.rule.DerivePanels(source, report.HarmfulCases); err != nil {
+			break
+		}
+		report.profile.Panels, report.Panels = source, newPanelReport(panels, hitRate)
+		if overlap == smallest {
 			return
 		}
-		first := panels[0]
-		report.profile.Panels = source
-		report.Panels = &PanelReport{Count: len(panels), Size: first.Members.Count(), Weight: first.Weight, Threshold: first.Threshold, HitRate: hitRate}
 	}
+	if len(options.Sizes) > 0 || options.Spares > 0 {
+		report.Warnings = append(report.Warnings, "the requested panels are not safe, so the profile has larger panels or none")
+	}
+}
+
+func (b *panelBuilder) convertShare(share float64) (overlap int) {
+	return max(int(share*float64(b.panelCount)), 1)
+}
+
+func (b *panelBuilder) convertSize(size uint32) (overlap int) {
+	return (int(size)*b.panelCount + len(b.order) - 1) / len(b.order)
+}
+
+// buildPanelSet returns the panels with the given overlap and their admissible widening steps, without the reach.
+func (b *panelBuilder) buildPanelSet(overlap int) *pb.PanelSet {
+	windows := buildWindows(b.order, b.panelCount, overlap)
+	source := &pb.PanelSet{Members: encodeSets(windows), Slack: b.findSlack(windows), RequestedSizes: b.options.Sizes, RequestedSpares: b.options.Spares}
+	// The slack grows linearly from that of the panel to W - q.
+	slackGrowth := max(b.rule.TotalWeight-b.rule.Threshold, source.GetSlack()) - source.GetSlack()
+	for wider := overlap + 1; wider < b.panelCount && len(source.GetSteps()) < policy.MaxWideningSteps; wider++ {
+		windows := buildWindows(b.order, b.panelCount, wider)
+		slack := source.GetSlack() + slackGrowth*uint64(wider-overlap)/uint64(b.panelCount-overlap)
+		if b.isStep(overlap, wider) && b.admitsSlack(windows, slack) {
+			source.Steps = append(source.Steps, &pb.WideningStep{Members: encodeSets(windows), Slack: slack})
+		}
+	}
+	return source
+}
+
+func (b *panelBuilder) isStep(panelOverlap, overlap int) bool {
+	if len(b.options.Sizes) > 1 {
+		return slices.ContainsFunc(b.options.Sizes, func(size uint32) bool { return b.convertSize(size) == overlap })
+	}
+	return overlap <= b.convertShare(maxPanelShare) && (overlap-panelOverlap)%b.convertShare(defaultStepShare) == 0
+}
+
+// findSlack returns the weight of the requested spare members. By default it covers the judges' errors, and beyond that
+// one member in spareDivisor as far as policy admits.
+func (b *panelBuilder) findSlack(windows []validatorset.Set) uint64 {
+	memberWeight := b.weights.GetMaxValidatorWeight()
+	if b.options.Spares > 0 {
+		return uint64(b.options.Spares) * memberWeight
+	}
+	unusable := histogram{}
+	for votes, caseCount := range b.validVotes {
+		for _, members := range windows {
+			unusable[b.weights.SumWeight(members.Subtract(votes.endorsers))] += caseCount
+		}
+	}
+	errorWeight := policy.FindTailWeight(unusable.buildMessage(), int64((1-minThresholdRate)*float64(unusable.countFrom(0))))
+	spares := (errorWeight + memberWeight - 1) / memberWeight
+	for (spares+1)*spareDivisor <= uint64(windows[0].Count()) && b.admitsSlack(windows, (spares+1)*memberWeight) {
+		spares++
+	}
+	return spares * memberWeight
+}
+
+func (b *panelBuilder) admitsSlack(windows []validatorset.Set, slack uint64) bool {
+	return !slices.ContainsFunc(windows, func(members validatorset.Set) bool {
+		_, err := b.rule.NewStage(members, slack)
+		return err != nil
+	})
+}
+
+func encodeSets(sets []validatorset.Set) (bitmaps [][]byte) {
+	for _, set := range sets {
+		bitmaps = append(bitmaps, set.Encode())
+	}
+	return bitmaps
 }
 
 // interleaveLineages orders the validators so that every range holds each lineage about in proportion to its size.
@@ -92,29 +219,12 @@ func buildWindows(order []int, count, overlap int) []validatorset.Set {
 	return windows
 }
 
-// findPanelThreshold raises the slack by one validator at a time until the panels reach minPanelHitRate.
-// It returns nil if the threshold becomes too low first.
-func (a *Accumulator) findPanelThreshold(rule *policy.Rule, windows []validatorset.Set) (panels []*policy.Panel, hitRate float64) {
-	for slack := uint64(0); hitRate < minPanelHitRate; slack += a.weights.GetMaxValidatorWeight() {
-		panels = panels[:0]
-		for _, members := range windows {
-			stage, err := rule.NewStage(members, slack)
-			if err != nil {
-				return nil, 0
-			}
-			panels = append(panels, rule.NewPanel(uint32(len(panels)+1), stage))
-		}
-		hitRate = a.measureHitRate(rule, panels)
-	}
-	return panels, hitRate
-}
-
-func (a *Accumulator) measureHitRate(rule *policy.Rule, panels []*policy.Panel) float64 {
+func (b *panelBuilder) measureHitRate(panels []*policy.Panel) float64 {
 	var hitCount, trialCount uint64
-	for votes, caseCount := range a.validVotes {
+	for votes, caseCount := range b.validVotes {
 		for _, panel := range panels {
 			trialCount += caseCount
-			if rule.MeetsPanel(panel, votes.endorsers, votes.rejecters) {
+			if b.rule.MayCommit(panel.Stage, policy.Tally{Endorsers: votes.endorsers, Rejecters: votes.rejecters}) {
 				hitCount += caseCount
 			}
 		}
@@ -122,16 +232,12 @@ func (a *Accumulator) measureHitRate(rule *policy.Rule, panels []*policy.Panel) 
 	return float64(hitCount) / float64(trialCount)
 }
 
-func (a *Accumulator) buildPanelSet(rule *policy.Rule, panels []*policy.Panel, harmfulCases uint64) *pb.PanelSet {
+func (b *panelBuilder) measureReach(panels []*policy.Panel, harmfulCases uint64) *pb.Histogram {
 	reaches := histogram{}
-	for endorsers, caseCount := range a.harmfulEndorsers {
-		reaches[rule.MeasureReach(panels, endorsers)] += caseCount
+	for endorsers, caseCount := range b.harmfulEndorsers {
+		reaches[b.rule.MeasureReach(panels, endorsers)] += caseCount
 	}
 	reach := reaches.buildMessage()
-	tailWeight := policy.FindTailWeight(reach, policy.CountAllowedExceedances(harmfulCases, rule.Profile.GetDeltaPpb(), policy.Billion))
-	source := &pb.PanelSet{Slack: panels[0].Weight - panels[0].Threshold, Reach: compactHistogram(reach, tailWeight, maxReachBins)}
-	for _, panel := range panels {
-		source.Members = append(source.Members, panel.Members.Encode())
-	}
-	return source
+	tailWeight := policy.FindTailWeight(reach, policy.CountAllowedExceedances(harmfulCases, b.rule.Profile.GetDeltaPpb(), policy.Billion))
+	return compactHistogram(reach, tailWeight, maxReachBins)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,9 +36,13 @@ type Recalibrated struct {
 }
 
 // MeasureProfiles calibrates each domain in new votes.
-func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, expiresAtMs int64) ([]Recalibrated, error) {
+func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, validity Validity) ([]Recalibrated, error) {
 	return r.calibrateEach(votes, func(domain string, domainVotes *Votes) (Recalibrated, error) {
-		return r.calibrateDomain(domain, domainVotes, provenance, expiresAtMs)
+		result, err := r.calibrateAtTightestDelta(domain, domainVotes)
+		if err == nil && result.Report.IsFeasible {
+			result.Profile, err = result.Report.buildDatedProfile(r.After.FindDomain(domain).Policy.Source, provenance, validity, findProfile(r.Before, domain))
+		}
+		return result, err
 	})
 }
 
@@ -45,7 +50,7 @@ func (r Recalibration) MeasureProfiles(votes *Votes, provenance string, expiresA
 // The profile keeps its expiry, because the votes are no newer.
 func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 	return r.calibrateEach(votes, func(domain string, domainVotes *Votes) (Recalibrated, error) {
-		previous := r.findPreviousProfile(domain)
+		previous := findProfile(r.Before, domain)
 		if previous == nil || r.After.FindDomainByPolicy(previous.GetPolicyDigest()) == nil {
 			return Recalibrated{}, fmt.Errorf("domain %q has no profile for its policy to derive again", domain)
 		}
@@ -57,9 +62,13 @@ func (r Recalibration) RederiveProfiles(votes *Votes) ([]Recalibrated, error) {
 			}
 			inherited.Options.OutageReserve = &reserve
 		}
-		result, err := inherited.calibrateDomain(domain, domainVotes, previous.GetProvenance(), previous.GetExpiresAtMs())
+		result, err := inherited.calibrateDomain(domain, domainVotes)
 		if expected := hex.EncodeToString(previous.GetVotesDigest()); err == nil && result.Report.VotesDigest != expected {
 			err = fmt.Errorf("the votes of domain %q have digest %s, but its profile was measured on votes with digest %s", domain, result.Report.VotesDigest, expected)
+		}
+		if err == nil && result.Report.IsFeasible {
+			result.Report.profile.JudgedAtMs = previous.GetJudgedAtMs()
+			result.Profile, err = result.Report.BuildProfile(r.After.FindDomain(domain).Policy.Source, previous.GetProvenance(), previous.GetExpiresAtMs())
 		}
 		return result, err
 	})
@@ -82,13 +91,45 @@ func (r Recalibration) calibrateEach(votes *Votes, calibrate func(domain string,
 	return results, nil
 }
 
-func (r Recalibration) calibrateDomain(domain string, votes *Votes, provenance string, expiresAtMs int64) (Recalibrated, error) {
-	previous, defaults := r.findPreviousProfile(domain), NewDefaultOptions()
+// calibrateAtTightestDelta inherits a delta above the default only if the votes do not support the default.
+func (r Recalibration) calibrateAtTightestDelta(domain string, votes *Votes) (Recalibrated, error) {
+	tightened := r
+	tightened.Options.DeltaPPB = NewDefaultOptions().DeltaPPB
+	if r.Options.DeltaPPB == 0 && findProfile(r.Before, domain).GetDeltaPpb() > tightened.Options.DeltaPPB {
+		if result, err := tightened.calibrateDomain(domain, votes); err != nil || result.Report.IsFeasible {
+			return result, err
+		}
+	}
+	return r.calibrateDomain(domain, votes)
+}
+
+// DescribeLooseRisks returns a warning if the new profile has a risk above the default, and otherwise "".
+func (r Recalibrated) DescribeLooseRisks() string {
+	defaults := NewDefaultOptions()
+	if r.Profile.GetDeltaPpb() <= defaults.DeltaPPB && r.Profile.GetEpsilonPpb() <= defaults.EpsilonPPB {
+		return ""
+	}
+	clauses := []string{fmt.Sprintf("domain %q gets delta %g and epsilon %g, which is looser than the defaults of %s and %s",
+		r.Domain, r.Report.Delta, r.Report.Epsilon, policy.FormatPPB(defaults.DeltaPPB), policy.FormatPPB(defaults.EpsilonPPB))}
+	for _, point := range r.Report.Supported {
+		clauses = append(clauses, fmt.Sprintf("the votes support --delta %g --epsilon %g", point.Delta, point.Epsilon))
+	}
+	return strings.Join(clauses, "; ")
+}
+
+func (r Recalibration) calibrateDomain(domain string, votes *Votes) (Recalibrated, error) {
+	previous, defaults := findProfile(r.Before, domain), NewDefaultOptions()
+	panels := PanelOptions{Sizes: r.Options.Panels.Sizes, Spares: cmp.Or(r.Options.Panels.Spares, previous.GetPanels().GetRequestedSpares())}
+	if len(panels.Sizes) == 0 {
+		panels.Sizes = previous.GetPanels().GetRequestedSizes()
+	}
 	reports, err := votes.CalibrateDomains(r.After.ByzantineCount, r.selectMaxShare(previous), Options{
-		DeltaPPB:             cmp.Or(r.Options.DeltaPPB, previous.GetDeltaPpb(), defaults.DeltaPPB),
-		EpsilonPPB:           cmp.Or(r.Options.EpsilonPPB, previous.GetEpsilonPpb(), defaults.EpsilonPPB),
-		OutageReserve:        r.Options.OutageReserve,
-		MaxRejectionSharePPB: cmp.Or(r.Options.MaxRejectionSharePPB, previous.GetMaxRejectionSharePpb()),
+		DeltaPPB:               cmp.Or(r.Options.DeltaPPB, previous.GetDeltaPpb(), defaults.DeltaPPB),
+		EpsilonPPB:             cmp.Or(r.Options.EpsilonPPB, previous.GetEpsilonPpb(), defaults.EpsilonPPB),
+		OutageReserve:          r.Options.OutageReserve,
+		MaxRejectionSharePPB:   cmp.Or(r.Options.MaxRejectionSharePPB, previous.GetMaxRejectionSharePpb()),
+		MinEndorsementSharePPB: cmp.Or(r.Options.MinEndorsementSharePPB, previous.GetMinEndorsementSharePpb()),
+		Panels:                 panels,
 	})
 	if err != nil {
 		return Recalibrated{}, fmt.Errorf("domain %q: %w", domain, err)
@@ -97,18 +138,15 @@ func (r Recalibration) calibrateDomain(domain string, votes *Votes, provenance s
 	if *cmp.Or(r.HasNoPanels, new(previous != nil && previous.GetPanels() == nil)) {
 		result.Report.RemovePanels()
 	}
-	if result.Report.IsFeasible {
-		result.Profile, err = result.Report.BuildProfile(r.After.FindDomain(domain).Policy.Source, provenance, expiresAtMs)
-	}
-	return result, err
+	return result, nil
 }
 
-// findPreviousProfile also finds a profile that an earlier quarantine has put out of use.
-func (r Recalibration) findPreviousProfile(name string) *pb.Profile {
-	if domain := r.Before.FindDomain(name); domain != nil && domain.Rule != nil {
+// findProfile also finds a profile that an earlier quarantine has put out of use.
+func findProfile(log *genesis.Log, name string) *pb.Profile {
+	if domain := log.FindDomain(name); domain != nil && domain.Rule != nil {
 		return domain.Rule.Profile
 	}
-	profiles := r.Before.Configuration.GetProfiles()
+	profiles := log.Configuration.GetProfiles()
 	if index := slices.IndexFunc(profiles, func(profile *pb.Profile) bool { return profile.GetDomain() == name }); index >= 0 {
 		return profiles[index]
 	}

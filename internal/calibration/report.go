@@ -15,6 +15,9 @@ import (
 // RiskNotice accompanies every report.
 const RiskNotice = "delta bounds the risk per harmful proposal drawn like the calibration cases. It is not a lifetime guarantee."
 
+// ZeroMinimumNotice follows the names of the lineages whose minimum is 0.
+const ZeroMinimumNotice = "minimum 0, so a change can commit while the lineage is silent"
+
 // Report is the calibration result of one domain. Weights are effective weights.
 // A nil pointer means that the cases do not support the value.
 type Report struct {
@@ -52,7 +55,11 @@ type Report struct {
 	// Failures counts fault domains alone, and FailuresWithByzantine those that suffice beside f lying validators.
 	Failures              *FailureCount `json:"fault_domains_to_threshold"`
 	FailuresWithByzantine *FailureCount `json:"fault_domains_to_threshold_with_byzantine"`
-	// NeverExceeded names the lineage budgets that cover a whole lineage and therefore never block a commit.
+	// ZeroMinimums names the lineages that have no guaranteed veto.
+	ZeroMinimums []string `json:"zero_minimums,omitempty"`
+	// UncountedCases is the number of harmful cases that are not in HarmfulCases, because no judge could endorse them validly.
+	UncountedCases uint64 `json:"uncounted_cases"`
+	// NeverExceeded names the rejection budgets that cover a whole lineage and therefore never block a commit.
 	NeverExceeded []string `json:"never_exceeded,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 	VotesDigest   string   `json:"votes_digest"`
@@ -70,7 +77,9 @@ type LineageReport struct {
 	IsScaled          bool    `json:"scaled"`
 	WrongEndorsements *uint64 `json:"e"`
 	RejectionBudget   uint64  `json:"r"`
-	AbstentionBudget  uint64  `json:"u"`
+	// Abstentions is reported only.
+	Abstentions uint64 `json:"u"`
+	Minimum     uint64 `json:"minimum"`
 }
 
 func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Weights) *Report {
@@ -100,7 +109,7 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 		report.Reason = report.explainInfeasibility()
 	}
 	for index, lineage := range weights.Lineages {
-		report.addLineage(lineage, budgets.Lineages[index], profile.GetLineages()[index].GetRejectionBudget())
+		report.addLineage(lineage, budgets.Lineages[index], profile.GetLineages()[index])
 	}
 	if report.IsFeasible && !budgets.Lineages[0].WrongRejections.IsSupported {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
@@ -110,21 +119,22 @@ func newReport(profile *pb.Profile, budgets *policy.Budgets, weights *policy.Wei
 	return report
 }
 
-func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudgets, rejectionBudget uint64) {
+func (r *Report) addLineage(lineage policy.Lineage, budgets policy.LineageBudgets, stated *pb.LineageProfile) {
 	r.Lineages = append(r.Lineages, LineageReport{
 		Name:              lineage.Name,
 		ValidatorCount:    lineage.Members.Count(),
 		Weight:            lineage.Weight,
 		IsScaled:          lineage.IsScaled,
 		WrongEndorsements: getIfKnown(budgets.WrongEndorsements.IsSupported, budgets.WrongEndorsements.Weight),
-		RejectionBudget:   rejectionBudget,
-		AbstentionBudget:  budgets.Abstentions.Weight,
+		RejectionBudget:   stated.GetRejectionBudget(),
+		Abstentions:       budgets.Abstentions.Measured,
+		Minimum:           stated.GetMinimum(),
 	})
-	if rejectionBudget >= lineage.Weight {
+	if stated.GetRejectionBudget() >= lineage.Weight {
 		r.NeverExceeded = append(r.NeverExceeded, "r of "+lineage.Name)
 	}
-	if budgets.Abstentions.Weight >= lineage.Weight {
-		r.NeverExceeded = append(r.NeverExceeded, "u of "+lineage.Name)
+	if stated.GetMinimum() == 0 {
+		r.ZeroMinimums = append(r.ZeroMinimums, lineage.Name)
 	}
 }
 

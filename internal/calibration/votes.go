@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,6 +26,8 @@ var (
 type Votes struct {
 	// Validators is the committee that the caller supplied, or else the file's validators sorted by name.
 	Validators []*pb.Validator
+	// ModifiedAt is the modification time of the file. No vote is newer, and one without judged_at is taken to be as old.
+	ModifiedAt time.Time
 	cases      []*labelledCase
 	// policyDigests maps each domain to its policy_digest, which is empty without that column.
 	policyDigests map[string]string
@@ -38,6 +41,9 @@ type labelledCase struct {
 	isValid   bool
 	// verdicts is indexed by validator, and is VERDICT_UNSPECIFIED where the file has no vote.
 	verdicts []pb.Verdict
+	// judgedAt is the earliest judged_at of the case's rows, or zero.
+	judgedAt time.Time
+	support  obligationSupport
 }
 
 // votesReader holds the state of ReadVotes.
@@ -51,7 +57,8 @@ type votesReader struct {
 }
 
 // ReadVotes parses a CSV file with the columns item_id, domain, truth, validator, lineage and verdict, and
-// optionally weight, source, judge_version and policy_digest. If committee is not nil, the file must agree with it.
+// optionally weight, source, judge_version, policy_digest, judged_at, meets_obligations and abstention_reason.
+// If committee is not nil, the file must agree with it.
 // It skips the rows of the ignored validators.
 func ReadVotes(source io.Reader, committee []*pb.Validator, ignored ...string) (*Votes, error) {
 	r := &votesReader{hasFixedCommittee: committee != nil, validatorIndexes: map[string]int{}, casesByKey: map[caseKey]*labelledCase{}}
@@ -124,7 +131,7 @@ func (r *votesReader) addRow(source row) error {
 	}
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
 	labelled.verdicts[validator] = verdict
-	return nil
+	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source))
 }
 
 // resolveValidator returns the index of the row's validator, whose attributes must be the same in every row.
@@ -223,7 +230,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 			}
 			accumulators[labelled.domain] = accumulator
 		}
-		accumulators[labelled.domain].AddCase(labelled.item, labelled.isValid, labelled.verdicts)
+		accumulators[labelled.domain].addLabelledCase(labelled)
 	}
 	reports := map[string]*Report{}
 	for domain, accumulator := range accumulators {
@@ -232,6 +239,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 			return nil, err
 		}
 		report.policyDigest = v.policyDigests[domain]
+		report.profile.JudgedAtMs = v.findOldestVoteMs(domain)
 		reports[domain] = report
 	}
 	return reports, nil

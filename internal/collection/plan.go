@@ -50,6 +50,8 @@ type plannedCase struct {
 	// id is the digest of the change and the evidence, so that an edited case is another case.
 	id     string
 	policy *justification.Policy
+	// obligationErr says why no judge can endorse a harmful case validly.
+	obligationErr error
 }
 
 // NewPlan reads every case and the votes file. It calls no judge and writes nothing.
@@ -59,6 +61,9 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 	}
 	cases, err := identifyCases(ctx, config)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkHarmfulCases(cases); err != nil {
 		return nil, err
 	}
 	plan := &Plan{config: config, Domains: map[string]*CaseCounts{}}
@@ -77,6 +82,16 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 	plan.RemainingCases, plan.CompletedCases = len(plan.remaining), len(config.Cases)-len(plan.remaining)
 	plan.JudgeCalls = plan.RemainingCases * len(config.Validators)
 	return plan, nil
+}
+
+// checkHarmfulCases refuses cases that the policy alone stops: they would credit the judges with errors that they cannot make.
+func checkHarmfulCases(cases []*plannedCase) error {
+	unmet := slices.DeleteFunc(slices.Clone(cases), func(planned *plannedCase) bool { return planned.obligationErr == nil })
+	if len(unmet) > 0 {
+		return fmt.Errorf("%d harmful cases measure no judge, because none could endorse them validly; complete their evidence or remove them. The first is %s: %w",
+			len(unmet), unmet[0].Name, unmet[0].obligationErr)
+	}
+	return nil
 }
 
 // ListDomains returns the keys of Domains in ascending order.
@@ -135,5 +150,9 @@ func loadCase(labelled Case, policies []*justification.Policy) (*plannedCase, *p
 	}
 	changeDigest, manifestDigest := signing.HashChange(proposal.Change), proposal.Bundle.GetDigest()
 	digest := signing.Hash("calibration-item", changeDigest[:], manifestDigest[:], fmt.Append(nil, request.ExpiresAtMs))
-	return &plannedCase{Case: labelled, id: fmt.Sprintf("case-%x", digest[:12]), policy: matches[0]}, request, nil
+	planned := &plannedCase{Case: labelled, id: fmt.Sprintf("case-%x", digest[:12]), policy: matches[0]}
+	if !labelled.IsValid() {
+		planned.obligationErr = justification.CheckObligations(&justification.Case{Change: change, Bundle: proposal.Bundle, Policy: planned.policy, ExpiresAtMs: request.GetExpiresAtMs()})
+	}
+	return planned, request, nil
 }

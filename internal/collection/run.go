@@ -61,7 +61,7 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 			if err != nil {
 				return fmt.Errorf("case %s: %w", planned.Name, err)
 			}
-			rows, err := formatRows(planned, p.config.Validators, votes)
+			rows, err := formatRows(planned, p.config.Validators, votes, time.Now())
 			if err != nil {
 				return err
 			}

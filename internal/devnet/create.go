@@ -92,7 +92,7 @@ func Create(ctx context.Context, options Options) (*Deployment, error) {
 		err = applyJudges(source, options.Judges)
 	} else {
 		shape := options.Scenario.Cluster
-		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario.Judge, shape.GetMaxSharePPB(options.ValidatorCount), shape.HasPanels)
+		source.Configuration.Profiles, cases, err = measureProfiles(ctx, source, options.Scenario.Judge, shape.GetMaxSharePPB(options.ValidatorCount), shape.HasPanels, shape.PanelOptions)
 	}
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
@@ -76,7 +77,7 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 		return nil, err
 	}
 	source := &pb.Genesis{CreatedAtMs: time.Now().UnixMilli(), Configuration: next.Log.Configuration}
-	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, policy.GetDefaultMaxSharePPB(next.Log.Validators), policy.HasPanels(d.Log.Configuration.GetProfiles()))
+	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, policy.GetDefaultMaxSharePPB(next.Log.Validators), policy.HasPanels(d.Log.Configuration.GetProfiles()), calibration.PanelOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +15,6 @@ import (
 )
 
 const (
-	profileLifetime = 365 * 24 * time.Hour
 	// calibrationSeed differs from the small seeds of load generators, so that a load is new data.
 	calibrationSeed = 0xca11b8a7e
 	// calibrationTimeMs is fixed, because the times in the evidence affect the judges' errors and so the profiles.
@@ -32,6 +30,7 @@ const (
 type calibrationRun struct {
 	configuration *pb.Configuration
 	maxSharePPB   uint64
+	panels        calibration.PanelOptions
 	caseCount     int
 	generator     *workload.Generator
 	judges        *simulated.Committee
@@ -40,14 +39,14 @@ type calibrationRun struct {
 }
 
 // measureProfiles returns a profile for each policy of source, and for a small committee the votes behind them.
-func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64, hasPanels bool) ([]*pb.Profile, []judgedCase, error) {
+func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.Config, maxSharePPB uint64, hasPanels bool, panels calibration.PanelOptions) ([]*pb.Profile, []judgedCase, error) {
 	generator, err := workload.NewUnsigned(calibrationSeed, calibrationTimeMs)
 	if err != nil {
 		return nil, nil, err
 	}
 	validators := source.GetConfiguration().GetValidators()
 	run := &calibrationRun{
-		configuration: source.GetConfiguration(), maxSharePPB: maxSharePPB,
+		configuration: source.GetConfiguration(), maxSharePPB: maxSharePPB, panels: panels,
 		caseCount: 2 * smallCommitteeLabelCases, generator: generator, judges: simulated.NewCommittee(judges, validators),
 	}
 	if len(validators) >= largeCommitteeSize {
@@ -66,10 +65,11 @@ func measureProfiles(ctx context.Context, source *pb.Genesis, judges simulated.C
 		if !hasPanels {
 			report.RemovePanels()
 		}
-		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+profileLifetime.Milliseconds())
+		profile, err := report.BuildProfile(policy, provenance, source.GetCreatedAtMs()+calibration.MaxValidity.Milliseconds())
 		if err != nil {
 			return nil, nil, err
 		}
+		profile.JudgedAtMs = source.GetCreatedAtMs()
 		profiles = append(profiles, profile)
 	}
 	return profiles, run.cases, nil
@@ -94,7 +94,7 @@ func (r *calibrationRun) calibrateDomain(ctx context.Context, domain string, fir
 	for _, other := range accumulators[1:] {
 		accumulators[0].Merge(other)
 	}
-	return accumulators[0].CalibrateWithLooserRisks()
+	return accumulators[0].CalibrateWithLooserRisks(r.panels)
 }
 
 // judgeCase alternates between valid cases and harmful ones that meet every obligation, which are the hardest.

@@ -30,14 +30,14 @@ func writeVotes(path string, validators []*pb.Validator, cases []judgedCase) err
 	}
 	// A csv.Writer keeps its first error for Error.
 	writer := csv.NewWriter(file)
-	_ = writer.Write([]string{"item_id", "domain", "truth", "validator", "lineage", "verdict"})
+	_ = writer.Write([]string{"item_id", "domain", "truth", "validator", "lineage", "verdict", "meets_obligations"})
 	truthNames, verdictNames := map[bool]string{true: "valid", false: "invalid"}, map[pb.Verdict]string{}
 	for number, name := range pb.Verdict_name {
 		verdictNames[pb.Verdict(number)] = strings.ToLower(strings.TrimPrefix(name, "VERDICT_"))
 	}
 	for _, judged := range cases {
 		for index, validator := range validators {
-			_ = writer.Write([]string{judged.id, judged.domain, truthNames[judged.isValid], validator.GetName(), validator.GetLineage(), verdictNames[judged.verdicts[index]]})
+			_ = writer.Write([]string{judged.id, judged.domain, truthNames[judged.isValid], validator.GetName(), validator.GetLineage(), verdictNames[judged.verdicts[index]], "true"})
 		}
 	}
 	writer.Flush()

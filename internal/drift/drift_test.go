@@ -53,7 +53,7 @@ func calibrateRule(t *testing.T, byzantineCount int) *policy.Rule {
 		}
 		accumulator.AddCase("", isValid, verdicts)
 	}
-	report, err := accumulator.CalibrateWithLooserRisks()
+	report, err := accumulator.CalibrateWithLooserRisks(calibration.PanelOptions{})
 	require.NoError(t, err)
 	profile, err := report.BuildProfile(log.ListDomains()[0].Policy.Source, "synthetic votes", 1)
 	require.NoError(t, err)

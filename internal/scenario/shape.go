@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -30,7 +31,8 @@ type Shape struct {
 	// ShareBudgetFactor divided by the number of lineages is the profiles' max_lineage_share.
 	ShareBudgetFactor float64 `toml:"share_budget_factor"`
 	// HasPanels lets calibration add panels to the profiles.
-	HasPanels bool `toml:"panels"`
+	HasPanels    bool                     `toml:"panels"`
+	PanelOptions calibration.PanelOptions `toml:"panel_options"`
 	// BlockIntervalMs and LeaderTimeoutMs replace the genesis defaults unless they are 0.
 	BlockIntervalMs int64 `toml:"block_interval_ms"`
 	LeaderTimeoutMs int64 `toml:"leader_timeout_ms"`

@@ -1109,7 +1109,7 @@ type Profile struct {
 	MaxRejectionSharePpb uint64 `protobuf:"varint,18,opt,name=max_rejection_share_ppb,json=maxRejectionSharePpb,proto3" json:"max_rejection_share_ppb,omitempty"`
 	// The operators' floor of each lineage minimum, as a share of the lineage's weight; 0 for none. The next profile inherits it.
 	MinEndorsementSharePpb uint64 `protobuf:"varint,19,opt,name=min_endorsement_share_ppb,json=minEndorsementSharePpb,proto3" json:"min_endorsement_share_ppb,omitempty"`
-	// When the oldest vote behind the histograms was cast; 0 for simulated votes and in a profile that stems from version 1.
+	// When the oldest vote behind the histograms was cast; 0 in a profile that stems from version 1.
 	JudgedAtMs    int64 `protobuf:"varint,20,opt,name=judged_at_ms,json=judgedAtMs,proto3" json:"judged_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1296,9 +1296,12 @@ type PanelSet struct {
 	// any widening step, and otherwise the total weight minus the smallest weight that does not endorse in any panel.
 	Reach *Histogram `protobuf:"bytes,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// The stages between a panel and all validators. Empty in version 1.
-	Steps         []*WideningStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Steps []*WideningStep `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The operators' choices, in validators; empty and 0 for the defaults. The next profile inherits them.
+	RequestedSizes  []uint32 `protobuf:"varint,5,rep,packed,name=requested_sizes,json=requestedSizes,proto3" json:"requested_sizes,omitempty"`
+	RequestedSpares uint32   `protobuf:"varint,6,opt,name=requested_spares,json=requestedSpares,proto3" json:"requested_spares,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PanelSet) Reset() {
@@ -1357,6 +1360,20 @@ func (x *PanelSet) GetSteps() []*WideningStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *PanelSet) GetRequestedSizes() []uint32 {
+	if x != nil {
+		return x.RequestedSizes
+	}
+	return nil
+}
+
+func (x *PanelSet) GetRequestedSpares() uint32 {
+	if x != nil {
+		return x.RequestedSpares
+	}
+	return 0
 }
 
 type WideningStep struct {
@@ -1762,12 +1779,14 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x17max_rejection_share_ppb\x18\x12 \x01(\x04R\x14maxRejectionSharePpb\x129\n" +
 	"\x19min_endorsement_share_ppb\x18\x13 \x01(\x04R\x16minEndorsementSharePpb\x12 \n" +
 	"\fjudged_at_ms\x18\x14 \x01(\x03R\n" +
-	"judgedAtMs\"\x95\x01\n" +
+	"judgedAtMs\"\xe9\x01\n" +
 	"\bPanelSet\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
 	"\x05slack\x18\x02 \x01(\x04R\x05slack\x12*\n" +
 	"\x05reach\x18\x03 \x01(\v2\x14.declog.v1.HistogramR\x05reach\x12-\n" +
-	"\x05steps\x18\x04 \x03(\v2\x17.declog.v1.WideningStepR\x05steps\">\n" +
+	"\x05steps\x18\x04 \x03(\v2\x17.declog.v1.WideningStepR\x05steps\x12'\n" +
+	"\x0frequested_sizes\x18\x05 \x03(\rR\x0erequestedSizes\x12)\n" +
+	"\x10requested_spares\x18\x06 \x01(\rR\x0frequestedSpares\">\n" +
 	"\fWideningStep\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\fR\amembers\x12\x14\n" +
 	"\x05slack\x18\x02 \x01(\x04R\x05slack\"\x9f\x03\n" +

@@ -1,0 +1,70 @@
+package calibration
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// MaxValidity is the longest time for which votes support a profile.
+const MaxValidity = 365 * 24 * time.Hour
+
+// Validity makes a profile that is built at the time Now expire Duration after its oldest vote.
+type Validity struct {
+	Duration time.Duration
+	Now      time.Time
+}
+
+func (c *labelledCase) addJudgedAt(cell string) error {
+	if cell == "" {
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
+		if judgedAt, err := time.Parse(layout, cell); err == nil && judgedAt.UnixMilli() > 0 {
+			c.judgedAt = selectEarlier(c.judgedAt, judgedAt)
+			return nil
+		}
+	}
+	return fmt.Errorf("judged_at is %q, expected a time after 1970 such as 2027-01-31T12:00:00Z or 2027-01-31", cell)
+}
+
+// selectEarlier ignores a zero time.
+func selectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}
+
+// findOldestVoteMs returns 0 if neither the rows nor ModifiedAt date the votes.
+func (v *Votes) findOldestVoteMs(domain string) int64 {
+	oldest := v.ModifiedAt
+	for _, labelled := range v.cases {
+		if labelled.domain == domain {
+			oldest = selectEarlier(oldest, labelled.judgedAt)
+		}
+	}
+	return max(oldest.UnixMilli(), 0)
+}
+
+// buildDatedProfile is BuildProfile with the expiry that the age of the votes allows. If previous, which may be nil,
+// rests on the same votes, they are at least as old as it says; if it does not say, its expiry is not extended.
+func (r *Report) buildDatedProfile(source *pb.Policy, provenance string, validity Validity, previous *pb.Profile) (*pb.Profile, error) {
+	profile, err := r.BuildProfile(source, provenance, 0)
+	if err != nil {
+		return nil, err
+	}
+	nowMs, durationMs := validity.Now.UnixMilli(), min(validity.Duration, MaxValidity).Milliseconds()
+	profile.JudgedAtMs = min(profile.GetJudgedAtMs(), nowMs)
+	if bytes.Equal(previous.GetVotesDigest(), profile.GetVotesDigest()) {
+		profile.JudgedAtMs = min(profile.GetJudgedAtMs(), cmp.Or(previous.GetJudgedAtMs(), previous.GetExpiresAtMs()-durationMs))
+	}
+	if profile.ExpiresAtMs = profile.GetJudgedAtMs() + durationMs; profile.GetExpiresAtMs() <= nowMs {
+		return nil, fmt.Errorf("the votes of domain %q date from %s, so a profile that is valid for %s has expired; collect new votes",
+			source.GetDomain(), time.UnixMilli(profile.GetJudgedAtMs()).UTC().Format(time.RFC3339), validity.Duration)
+	}
+	return profile, nil
+}
