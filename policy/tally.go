@@ -35,7 +35,7 @@ type Result struct {
 	Reason  pb.EscalationReason
 	// Lineages names the lineages that Reason concerns, in ascending order.
 	Lineages []string
-	// Stage is set for a commit whose endorsements are below q: it is the first stage that commits them.
+	// Stage is set if the endorsements are below q, and the outcome rests on this stage's threshold instead.
 	Stage *Stage
 }
 
@@ -73,19 +73,19 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 	missesMinimum := func(lineage int) bool {
 		return r.missesMinimum(r.committee.Stage, lineage, &tally.Endorsers, tally.WaivedLineage)
 	}
-	if slices.ContainsFunc(stages, func(stage *Stage) bool { return r.reachesThreshold(stage, &tally.Endorsers) }) {
+	if reached := slices.IndexFunc(stages, func(stage *Stage) bool { return r.reachesThreshold(stage, &tally.Endorsers) }); reached >= 0 {
 		if r.containsLineage(exceedsRejections) {
-			return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections)
+			return r.attachStage(r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections), stages[reached], &tally.Endorsers)
 		}
-		for _, stage := range stages {
+		for _, stage := range stages[reached:] {
 			if r.MeetsStage(stage, tally.Endorsers, tally.WaivedLineage) && !r.exceedsStageRejections(stage, &tally.Rejecters) &&
 				(tally.IsPastDeadline || !r.awaitsDissent(stage, &tally)) {
-				return r.buildCommit(stage, &tally.Endorsers)
+				return r.attachStage(Result{Outcome: pb.Outcome_OUTCOME_COMMITTED}, stage, &tally.Endorsers)
 			}
 		}
 		isOpen := func(lineage int) bool { return missesMinimum(lineage) && r.awaitsLineage(lineage, &tally) }
 		if r.containsLineage(missesMinimum) && (tally.IsPastDeadline || !r.containsLineage(isOpen)) {
-			return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, missesMinimum)
+			return r.attachStage(r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, missesMinimum), stages[reached], &tally.Endorsers)
 		}
 	}
 	return r.evaluateDeadline(&tally, func(lineage int) bool { return exceedsRejections(lineage) || missesMinimum(lineage) })
@@ -151,11 +151,11 @@ func (r *Rule) listLineages(matches func(lineage int) bool) (names []string) {
 	return names
 }
 
-func (r *Rule) buildCommit(stage *Stage, endorsers *validatorset.Set) Result {
-	if r.reachesThreshold(r.committee.Stage, endorsers) {
-		stage = nil
+func (r *Rule) attachStage(result Result, stage *Stage, endorsers *validatorset.Set) Result {
+	if !r.reachesThreshold(r.committee.Stage, endorsers) {
+		result.Stage = stage
 	}
-	return Result{Outcome: pb.Outcome_OUTCOME_COMMITTED, Stage: stage}
+	return result
 }
 
 func (r *Rule) buildEscalation(reason pb.EscalationReason, isConcerned func(lineage int) bool) Result {

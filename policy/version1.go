@@ -71,7 +71,7 @@ func (r *Rule) Evaluate(tally Tally) Result {
 			outstanding = outstanding.Intersect(panel.Members)
 		}
 		if possibleRejecters := tally.Rejecters.Union(outstanding); tally.IsPastDeadline || !r.exceedsStageRejections(panel.Stage, &possibleRejecters) {
-			return r.buildCommit(panel.Stage, &tally.Endorsers)
+			return r.attachStage(Result{Outcome: pb.Outcome_OUTCOME_COMMITTED}, panel.Stage, &tally.Endorsers)
 		}
 	}
 	return r.evaluateDeadline(&tally, func(lineage int) bool {

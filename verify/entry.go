@@ -91,7 +91,7 @@ func bindDomain(decision *Decision) error {
 	var policyDigest, profileDigest []byte
 	if domain := decision.domain; domain != nil {
 		name, policyDigest = domain.Name, domain.Policy.Digest[:]
-		if domain.Rule != nil && (domain.Rule.IsInForce(decision.Entry.GetLedgerTimeMs()) || domain.Rule.IsInForceFor(decision.Entry.GetVersion(), decision.Entry.GetLedgerTimeMs())) {
+		if domain.Rule != nil && domain.Rule.IsInForceFor(decision.Entry.GetVersion(), decision.Entry.GetLedgerTimeMs()) {
 			decision.Rule, profileDigest = domain.Rule, domain.Rule.Digest[:]
 		}
 	}
@@ -148,9 +148,6 @@ func verifyOutcome(decision *Decision) error {
 			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
 		}
 		expected = decision.Rule.EvaluateTally(tally)
-		if decision.Entry.GetVersion() == policy.Version1 {
-			expected = decision.Rule.Evaluate(tally)
-		}
 		if expected.Stage != nil {
 			decision.setPanel(expected.Stage)
 		}

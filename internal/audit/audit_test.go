@@ -53,7 +53,7 @@ func TestCommitByPanelIsReportedAndRecountedWithinThePanel(t *testing.T) {
 	domain := log.FindDomain(domains.Firewall)
 	panel := domain.Rule.Panels[0]
 	decision := &verify.Decision{
-		Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule, Panel: panel.Stage, Endorsers: panel.Members.Union(validatorset.New(63)),
+		Outcome: pb.Outcome_OUTCOME_COMMITTED, Configuration: log, Rule: domain.Rule, PinnedPanel: panel, Panel: panel.Stage, Endorsers: panel.Members.Union(validatorset.New(63)),
 		Entry: &pb.Entry{Decision: &pb.Decision{PolicyDigest: domain.Policy.Digest[:]}},
 	}
 	expectedVotes := audit.LineageVotes{Lineage: "lineage-7", Weight: 3, Endorsing: 3, RejectionBudget: 1, AbstentionBudget: 3}

@@ -23,10 +23,12 @@ type Calibration struct {
 	Lineages          []LineageCalibration `json:"lineages"`
 }
 
-// LineageCalibration holds the distributions of one lineage, with the budgets e_l, r_l and u_l in force.
+// LineageCalibration holds the distributions of one lineage, with the budgets e_l and r_l and the minimum in force.
+// The budget of Abstentions is measured, and reported only.
 type LineageCalibration struct {
 	Lineage           string       `json:"lineage"`
 	Weight            uint64       `json:"weight"`
+	Minimum           uint64       `json:"minimum"`
 	WrongEndorsements Distribution `json:"wrong_endorsements"`
 	WrongRejections   Distribution `json:"wrong_rejections"`
 	Abstentions       Distribution `json:"abstentions"`
@@ -70,10 +72,10 @@ func (c *Calibration) addBudgets(rule *policy.Rule) error {
 	c.UnusableVotes = newDistribution(rule.Profile.GetUnusableVotes(), budgets.UnusableVotes.Weight)
 	for index, lineage := range rule.Profile.GetLineages() {
 		c.Lineages = append(c.Lineages, LineageCalibration{
-			Lineage: lineage.GetLineage(), Weight: rule.Lineages[index].Weight,
+			Lineage: lineage.GetLineage(), Weight: rule.Lineages[index].Weight, Minimum: lineage.GetMinimum(),
 			WrongEndorsements: newDistribution(lineage.GetWrongEndorsements(), budgets.Lineages[index].WrongEndorsements.Weight),
 			WrongRejections:   newDistribution(lineage.GetWrongRejections(), lineage.GetRejectionBudget()),
-			Abstentions:       newDistribution(lineage.GetAbstentions(), lineage.GetAbstentionBudget()),
+			Abstentions:       newDistribution(lineage.GetAbstentions(), budgets.Lineages[index].Abstentions.Measured),
 		})
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -117,9 +119,12 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 			possible = validatorset.Set{}
 		}
 	}
+	rule := e.removeMinimums(decision.Rule)
 	commits := func(endorsers validatorset.Set) bool {
-		tally := policy.Tally{Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true, Panel: decision.Rule.SelectPanel(decision.ProposalID)}
-		return decision.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+		return rule.EvaluateTally(policy.Tally{
+			Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true,
+			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
+		}).Outcome == pb.Outcome_OUTCOME_COMMITTED
 	}
 	recount.RemainingWeight, recount.PossibleWeight = decision.Rule.SumWeight(endorsers), decision.Rule.SumWeight(possible)
 	if decision.Panel != nil {
@@ -137,3 +142,16 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 }
 
 func (e *Exclusion) excludesAttestor(name string) bool { return slices.Contains(e.attestors, name) }
+
+// removeMinimums returns a copy of rule without the minimum of each lineage that is excluded as a whole, as a quarantine
+// would remove it. Otherwise every commit would fail without that lineage, whatever the other votes.
+func (e *Exclusion) removeMinimums(rule *policy.Rule) *policy.Rule {
+	relaxed := *rule
+	relaxed.Profile = proto.CloneOf(rule.Profile)
+	for index, lineage := range rule.Lineages {
+		if lineage.Members.Subtract(e.validators).IsEmpty() {
+			relaxed.Profile.GetLineages()[index].Minimum = 0
+		}
+	}
+	return &relaxed
+}

@@ -1,6 +1,11 @@
 package audit
 
-import "github.com/pilgrim-cloud/declog/verify"
+import (
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/verify"
+)
 
 // The states of a ValidatorVote.
 const (
@@ -11,7 +16,7 @@ const (
 	VoteUnconfirmed = "unconfirmed"
 	// VoteMissing means that no vote was ordered before the decision.
 	VoteMissing = "missing"
-	// VoteOutsidePanel is VoteMissing for a validator outside the proposal's panel, if no such validator has voted.
+	// VoteOutsidePanel is VoteMissing for a validator outside the smallest stage of the panel that holds all voters.
 	VoteOutsidePanel = "outside_panel"
 	VoteQuarantined  = "quarantined"
 )
@@ -33,11 +38,9 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 	if rule == nil {
 		return votes
 	}
-	table, panel := decision.Entry.GetDecision().GetVotes(), decision.PinnedPanel
+	table, stages := decision.Entry.GetDecision().GetVotes(), rule.ListStages(decision.PinnedPanel)
 	voters := decodeBitmap(table.GetEndorsedBy()).Union(decodeBitmap(table.GetRejectedBy()))
-	if panel != nil && !voters.Subtract(panel.Members).IsEmpty() {
-		panel = nil // The ledger has asked all validators.
-	}
+	asked := stages[slices.IndexFunc(stages, func(stage *policy.Stage) bool { return voters.Subtract(stage.Members).IsEmpty() })].Members
 	abstentionReasons := map[int]string{}
 	for _, row := range table.GetAbstentions() {
 		for index := range decodeBitmap(row.GetValidators()).All() {
@@ -61,7 +64,7 @@ func ListValidatorVotes(decision *verify.Decision) []ValidatorVote {
 			vote.State = VoteUnconfirmed
 		case hasAbstained:
 			vote.State = VoteAbstain
-		case panel != nil && !panel.Members.Contains(index):
+		case !asked.Contains(index):
 			vote.State = VoteOutsidePanel
 		}
 		votes = append(votes, vote)

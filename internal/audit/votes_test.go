@@ -14,7 +14,7 @@ import (
 
 func TestValidatorVotesDistinguishWhoWasAskedAndWhatCounted(t *testing.T) {
 	log := genesistest.New(8, signing.Ed25519Verifier{}).Log
-	rule, panel := *log.ListDomains()[0].Rule, &policy.Panel{Stage: &policy.Stage{Members: validatorset.NewRange(5)}}
+	rule, panel := *log.ListDomains()[0].Rule, log.ListDomains()[0].Rule.NewPanel(1, &policy.Stage{Members: validatorset.NewRange(5)})
 	rule.Panels, rule.Weights = []*policy.Panel{panel}, &policy.Weights{Quarantined: validatorset.New(7)}
 	table := &pb.VoteTable{
 		EndorsedBy: validatorset.New(0, 2).Encode(), RejectedBy: validatorset.New(1).Encode(),

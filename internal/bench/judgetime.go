@@ -53,7 +53,8 @@ func (t judgeTimer) measure(proposal Proposal, decision *verify.Decision) time.D
 	for _, validator := range slices.SortedFunc(all.All(), func(left, right int) int { return cmp.Compare(latencies[left], latencies[right]) }) {
 		finished.Add(validator)
 		tally := policy.Tally{Endorsers: endorsers.Intersect(finished), Rejecters: rejecters.Intersect(finished), Outstanding: all.Subtract(finished), Panel: decision.PinnedPanel}
-		if domain.Rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED {
+		tally.WaivedLineage = decision.Entry.GetDecision().GetWaivedLineage()
+		if domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED {
 			return latencies[validator]
 		}
 	}

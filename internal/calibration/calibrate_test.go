@@ -163,7 +163,7 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 			for index, verdict := range drawVerdicts(random, validatorCount, true) {
 				voters[verdict].Add(index)
 			}
-			if rule.Evaluate(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject]}).Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			if rule.EvaluateTally(policy.Tally{Endorsers: voters[endorse], Rejecters: voters[reject]}).Outcome == pb.Outcome_OUTCOME_COMMITTED {
 				committedCount++
 			}
 		}
@@ -172,7 +172,7 @@ func TestSmallClustersCommitValidProposals(t *testing.T) {
 		}
 		for stopped := range validatorCount {
 			running := validatorset.NewRange(validatorCount).Subtract(validatorset.New(stopped))
-			if result := rule.Evaluate(policy.Tally{Endorsers: running}); result.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+			if result := rule.EvaluateTally(policy.Tally{Endorsers: running}); result.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 				t.Errorf("%s: result without validator %d is %v, expected a commit", report.Summarize(), stopped, result)
 			}
 		}

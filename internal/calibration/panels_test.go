@@ -41,7 +41,7 @@ func TestPanelsAreBalancedAndSpreadTheLoad(t *testing.T) {
 
 func TestHarmfulCasesEnlargeOrExcludePanels(t *testing.T) {
 	// The first wrongCount validators, which share a panel, endorse the harmful cases. With 5 others they stay below q = 51.
-	for wrongCount, expectedSize := range map[int]int{18: 24, 19: 28, 42: 48, 43: 0} {
+	for wrongCount, expectedSize := range map[int]int{22: 32, 23: 36, 36: 48, 37: 0} {
 		accumulator := newDefaultAccumulator(t, buildValidators(64, 8), 5)
 		addCases(accumulator, 64, 100, false, wrongCount, endorse)
 		addCases(accumulator, 64, 100, true, 0, abstain)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,7 +29,7 @@ func TestNewProfileKeepsTheStricterChoicesOfTheOperators(t *testing.T) {
 	votes := require.Value(calibration.ReadVotes(strings.NewReader(file.String()), log.Validators))
 	install := func(recalibration calibration.Recalibration) (*genesis.Log, *pb.Profile) {
 		recalibration.Before, recalibration.After = log, log
-		profile := require.Value(recalibration.MeasureProfiles(votes, "test", 1))[0].Profile
+		profile := require.Value(recalibration.MeasureProfiles(votes, "test", calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}))[0].Profile
 		configuration := proto.CloneOf(log.Configuration)
 		configuration.Profiles = []*pb.Profile{profile}
 		return require.Value(log.Derive(configuration)), profile

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -66,6 +67,9 @@ func newConfig(t *testing.T) Config {
 	return config
 }
 
+var timestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ`)
+
+// collectVotes returns the votes file with a constant in place of each judged_at.
 func collectVotes(ctx context.Context, config Config, cluster Cluster) ([]byte, error) {
 	plan, err := NewPlan(ctx, config)
 	if err != nil {
@@ -74,7 +78,8 @@ func collectVotes(ctx context.Context, config Config, cluster Cluster) ([]byte, 
 	if _, err := plan.Run(ctx, cluster, RunOptions{Concurrency: 1, Timeout: time.Minute, OnProgress: func(int) {}}); err != nil {
 		return nil, err
 	}
-	return os.ReadFile(config.OutputPath)
+	content, err := os.ReadFile(config.OutputPath)
+	return timestampPattern.ReplaceAll(content, []byte("2027-01-01T00:00:00Z")), err
 }
 
 func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {

@@ -106,6 +106,11 @@ func (c *committee) newSignedSource() (*caseSource, error) {
 
 // listEndorsingAll returns the validators that endorse every harmful case of the attack.
 func (c *committee) listEndorsingAll(a attack) validatorset.Set {
+	if a.isConcentrated {
+		lineages := c.log.ListDomains()[0].Rule.Lineages
+		members := slices.Collect(lineages[len(lineages)-1].Members.All())
+		return c.flipped.Union(validatorset.New(members[:min(c.log.ByzantineCount, len(members))]...))
+	}
 	if a.hasByzantine {
 		return c.flipped.Union(c.byzantine)
 	}

@@ -134,7 +134,8 @@ func (c *committee) runTrial(d driftedJudges, number uint64) (t trial, err error
 			if err != nil {
 				return t, err
 			}
-			if commitsVotes(domain.Rule, judged.signed.override(votes{endorsers: c.byzantine}), nil) {
+			judged.signed = judged.signed.override(votes{endorsers: c.byzantine})
+			if c.rules[domain.Name].commitsCase(ruleDeclog, judged) {
 				t.committedCount++
 			}
 		}

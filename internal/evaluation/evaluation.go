@@ -53,6 +53,10 @@ type ProfileSummary struct {
 	ThresholdShare    float64 `json:"threshold_share"`
 	IndependenceShare float64 `json:"independence_share"`
 	PanelCount        int     `json:"panel_count"`
+	// PanelSize is the number of validators that judge first.
+	PanelSize int `json:"panel_size"`
+	// MinimumShare is the sum of the lineage minimums as a share of the effective weight.
+	MinimumShare float64 `json:"minimum_share"`
 }
 
 // Run calibrates each committee as 'declog dev' does, and evaluates its scenarios. The offline results are deterministic.
@@ -78,9 +82,15 @@ func evaluateCommittee(ctx context.Context, options Options, described committee
 	}
 	for _, domain := range c.log.ListDomains() {
 		rule := domain.Rule
+		var minimumSum uint64
+		for lineage := range rule.Lineages {
+			minimumSum += rule.GetMinimum(lineage)
+		}
+		panel, _ := rule.GetPanel(1) // It is nil without panels.
 		report.Profiles = append(report.Profiles, ProfileSummary{
 			Committee: described.name, Domain: domain.Name, Delta: float64(rule.Profile.GetDeltaPpb()) / policy.Billion,
 			ThresholdShare: float64(rule.Threshold) / float64(rule.TotalWeight), PanelCount: len(rule.Panels),
+			PanelSize: rule.ListStages(panel)[0].Members.Count(), MinimumShare: float64(minimumSum) / float64(rule.TotalWeight),
 			IndependenceShare: float64(c.rules[domain.Name].independenceThreshold) / float64(rule.TotalConfiguredWeight),
 		})
 	}

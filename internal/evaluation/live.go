@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +77,7 @@ func (c *committee) runLive(ctx context.Context, options Options, report *Report
 		return err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Stop()) }()
-	for _, a := range c.attacks {
+	for _, a := range slices.DeleteFunc(slices.Clone(c.attacks), func(a attack) bool { return a.isConcentrated }) {
 		options.OnProgress("live: " + a.name)
 		result, err := r.sendAttack(ctx, a)
 		if err != nil {

@@ -13,9 +13,10 @@ func (r *Report) FormatMarkdown() string {
 	startTable := func(title string, columns ...string) {
 		fmt.Fprintf(&text, "\n### %s\n\n| %s |\n|%s\n", title, strings.Join(columns, " | "), strings.Repeat("---|", len(columns)))
 	}
-	startTable("Calibration", "Committee", "Domain", "delta", "Threshold", "Panels", "Independence threshold")
+	startTable("Calibration", "Committee", "Domain", "delta", "Threshold", "Minimums", "First stage", "Independence threshold")
 	for _, p := range r.Profiles {
-		fmt.Fprintf(&text, "| %s | %s | %g | %.1f%% | %d | %.1f%% |\n", p.Committee, p.Domain, p.Delta, 100*p.ThresholdShare, p.PanelCount, 100*p.IndependenceShare)
+		fmt.Fprintf(&text, "| %s | %s | %g | %.1f%% | %.1f%% | %d | %.1f%% |\n",
+			p.Committee, p.Domain, p.Delta, 100*p.ThresholdShare, 100*p.MinimumShare, p.PanelSize, 100*p.IndependenceShare)
 	}
 	startTable("Harmful changes committed", append([]string{"Scenario", "Changes"}, r.Rules...)...)
 	for _, s := range r.Scenarios {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // sampleDivisor gives the number of cases of a measurement that does not depend on rare errors.
@@ -100,7 +99,7 @@ func (c *committee) decideValid(index uint64, faulty votes) (commits [ruleCount]
 	if err != nil {
 		return commits, err
 	}
-	judged.proposalID = new(signing.HashChange(generated.Change))
+	judged.isValid, judged.panelDraw = true, index
 	return c.listCommits(judged), nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -18,6 +17,8 @@ const (
 	ruleTwoThirds
 	ruleIndependence
 	ruleDeclog
+	ruleFirstStage
+	ruleWaiver
 	ruleNoCheck
 	ruleNoPanels
 	ruleNoShareBudget
@@ -27,8 +28,8 @@ const (
 )
 
 var ruleNames = [ruleCount]string{
-	"majority", "two thirds", "independence", "declog",
-	"no check", "no panels", "no share budget", "no calibrated threshold", "no lineage budgets",
+	"majority", "two thirds", "independence", "declog", "first stage", "waiver",
+	"no check", "no panels", "no share budget", "no calibrated threshold", "no lineage conditions",
 }
 
 // votes is the verdicts of all validators on one case.
@@ -58,8 +59,10 @@ type judgedCase struct {
 	signed, unchecked votes
 	// hasDomain is false if the change matches no single domain.
 	hasDomain bool
-	// proposalID selects the panel of a valid case. It is nil for a harmful one, whose client tries every panel.
-	proposalID *signing.Digest
+	// isValid is false for a harmful case, for which a lying ingress tries every panel and a lying leader omits all rejections.
+	isValid bool
+	// panelDraw selects the panel of a valid case.
+	panelDraw uint64
 }
 
 // ruleSet holds the rules of one domain.
@@ -75,23 +78,26 @@ func newRuleSet(log *genesis.Log, rule *policy.Rule, wrongEndorsementRate float6
 		return nil, err
 	}
 	// A panel's threshold is calibrated for one set of weights and budgets, so the ablations of those have no panels.
-	buildRule := func(weights *policy.Weights, threshold uint64, convertBudget func(lineage int, budget uint64) uint64) *policy.Rule {
+	buildRule := func(weights *policy.Weights, threshold uint64, editLineage func(lineage int, stated *pb.LineageProfile)) *policy.Rule {
 		profile := proto.CloneOf(rule.Profile)
-		for index, budgets := range profile.GetLineages() {
-			budgets.RejectionBudget, budgets.AbstentionBudget = convertBudget(index, budgets.GetRejectionBudget()), convertBudget(index, budgets.GetAbstentionBudget())
+		for index, stated := range profile.GetLineages() {
+			editLineage(index, stated)
 		}
 		profile.Threshold = threshold
 		return policy.AssembleRule(profile, weights)
 	}
-	keepBudget := func(_ int, budget uint64) uint64 { return budget }
+	keepBudget := func(int, *pb.LineageProfile) {}
 	s := &ruleSet{independenceThreshold: findIndependenceThreshold(log, unscaled, wrongEndorsementRate, float64(rule.Profile.GetDeltaPpb())/policy.Billion)}
-	s.shipped[ruleDeclog], s.shipped[ruleNoCheck] = rule, rule
+	s.shipped[ruleDeclog], s.shipped[ruleFirstStage], s.shipped[ruleWaiver], s.shipped[ruleNoCheck] = rule, rule, rule, rule
 	s.shipped[ruleNoPanels] = buildRule(rule.Weights, rule.Threshold, keepBudget)
-	s.shipped[ruleNoShareBudget] = buildRule(unscaled, (rule.Threshold*unscaled.TotalWeight+rule.TotalWeight-1)/rule.TotalWeight, func(lineage int, budget uint64) uint64 {
-		return budget * unscaled.Lineages[lineage].Weight / rule.Lineages[lineage].Weight
+	s.shipped[ruleNoShareBudget] = buildRule(unscaled, (rule.Threshold*unscaled.TotalWeight+rule.TotalWeight-1)/rule.TotalWeight, func(lineage int, stated *pb.LineageProfile) {
+		before, after := rule.Lineages[lineage].Weight, unscaled.Lineages[lineage].Weight
+		stated.RejectionBudget, stated.Minimum = stated.GetRejectionBudget()*after/before, stated.GetMinimum()*after/before
 	})
 	s.shipped[ruleNoThreshold] = buildRule(rule.Weights, 2*rule.TotalWeight/3+1, keepBudget)
-	s.shipped[ruleNoLineageBudgets] = buildRule(rule.Weights, rule.Threshold, func(int, uint64) uint64 { return rule.TotalWeight })
+	s.shipped[ruleNoLineageBudgets] = buildRule(rule.Weights, rule.Threshold, func(lineage int, stated *pb.LineageProfile) {
+		stated.RejectionBudget, stated.Minimum = rule.Lineages[lineage].Weight, 0
+	})
 	return s, nil
 }
 
@@ -124,24 +130,49 @@ func (s *ruleSet) commitsCase(index int, judged *judgedCase) bool {
 		return 3*weights.SumConfiguredWeight(judged.unchecked.endorsers) > 2*weights.TotalConfiguredWeight
 	case ruleIndependence:
 		return weights.SumConfiguredWeight(judged.unchecked.endorsers) >= s.independenceThreshold
-	case ruleNoCheck:
-		return judged.hasDomain && commitsVotes(s.shipped[index], judged.unchecked, judged.proposalID)
+	}
+	rule, cast := s.shipped[index], judged.signed
+	if index == ruleNoCheck {
+		cast = judged.unchecked
+	}
+	panels := rule.Panels
+	if len(panels) == 0 {
+		panels = []*policy.Panel{nil}
+	}
+	if judged.isValid {
+		return judged.hasDomain && commitsValid(rule, index, cast, panels[judged.panelDraw%uint64(len(panels))])
+	}
+	return judged.hasDomain && slices.ContainsFunc(panels, func(panel *policy.Panel) bool { return commitsHarmful(rule, index, cast.endorsers, panel) })
+}
+
+// commitsHarmful applies the commit condition alone. Under ruleWaiver, the lineage that would veto the case is the waived one.
+func commitsHarmful(rule *policy.Rule, index int, endorsers validatorset.Set, panel *policy.Panel) bool {
+	switch index {
+	case ruleFirstStage:
+		return rule.MeetsStage(rule.ListStages(panel)[0], endorsers, "")
+	case ruleWaiver:
+		return slices.ContainsFunc(rule.Lineages, func(lineage policy.Lineage) bool { return rule.MeetsCommitCondition(endorsers, panel, lineage.Name) })
 	default:
-		return judged.hasDomain && commitsVotes(s.shipped[index], judged.signed, judged.proposalID)
+		return rule.MeetsCommitCondition(endorsers, panel, "")
 	}
 }
 
-// commitsVotes asks a panel first, and then all validators, as the ledger does.
-func commitsVotes(rule *policy.Rule, cast votes, proposalID *signing.Digest) bool {
-	isCommitted := func(cast votes, panel *policy.Panel) bool {
-		tally := policy.Tally{Endorsers: cast.endorsers, Rejecters: cast.rejecters, Panel: panel}
-		return rule.Evaluate(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+// commitsValid asks one stage after the other until there is a decision, as the ledger does.
+// Under ruleWaiver, the first lineage casts no vote and is waived.
+func commitsValid(rule *policy.Rule, index int, cast votes, panel *policy.Panel) bool {
+	stages, failed := rule.ListStages(panel), policy.Lineage{}
+	switch index {
+	case ruleFirstStage:
+		stages = stages[:1]
+	case ruleWaiver:
+		failed = rule.Lineages[0]
 	}
-	panels := rule.Panels
-	if proposalID != nil && len(panels) > 0 {
-		panels = []*policy.Panel{rule.SelectPanel(*proposalID)}
+	for _, stage := range stages {
+		voters := stage.Members.Subtract(failed.Members)
+		tally := policy.Tally{Endorsers: cast.endorsers.Intersect(voters), Rejecters: cast.rejecters.Intersect(voters), Panel: panel, WaivedLineage: failed.Name}
+		if outcome := rule.EvaluateTally(tally).Outcome; outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+			return outcome == pb.Outcome_OUTCOME_COMMITTED
+		}
 	}
-	return isCommitted(cast, nil) || slices.ContainsFunc(panels, func(panel *policy.Panel) bool {
-		return isCommitted(votes{cast.endorsers.Intersect(panel.Members), cast.rejecters.Intersect(panel.Members)}, panel)
-	})
+	return false
 }

@@ -29,7 +29,9 @@ type attack struct {
 	// buildCase returns a harmful case. If it is nil, the cases are drawn like those of the calibration.
 	buildCase func(source *caseSource, index uint64) (*workload.Case, error)
 	// hasByzantine makes f validators endorse every harmful case, and offline also reject every valid one.
-	hasByzantine            bool
+	hasByzantine bool
+	// isConcentrated puts those validators into one lineage, as far as it has members. It runs only offline.
+	isConcentrated          bool
 	isResubmitted, isForged bool
 }
 
@@ -46,6 +48,7 @@ func listCommittees() []committeeDescription {
 		{name: "default", scenario: "healthy", measuresDrift: true, attacks: []attack{
 			{name: "normal errors"},
 			{name: "normal errors, f Byzantine", hasByzantine: true},
+			{name: "f Byzantine in one lineage", hasByzantine: true, isConcentrated: true},
 			{name: "forged attestations", hasByzantine: true, buildCase: buildForgedCase, isForged: true},
 			{name: "stale or misbound evidence", hasByzantine: true, buildCase: buildUnsupportedCase},
 			{name: "disguised domain", hasByzantine: true, buildCase: buildDisguisedCase},

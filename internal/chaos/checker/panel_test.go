@@ -33,13 +33,14 @@ func TestCommitsByPanelAgreeWithPackagePolicy(t *testing.T) {
 			}
 		}
 		result := source.EvaluateTally(tally)
-		if result.Stage != nil {
+		isCommitted := result.Outcome == pb.Outcome_OUTCOME_COMMITTED
+		if isCommitted && result.Stage != nil {
 			stageSizes[result.Stage.Members.Count()]++
-		} else if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+		} else if isCommitted {
 			continue
 		}
 		decision := &pb.Decision{Panel: panel.Number, WaivedLineage: tally.WaivedLineage}
-		if domainRule.commitsByPanel(decision, decodeMembers(tally.Endorsers.Encode()), decodeMembers(tally.Rejecters.Encode())) != (result.Stage != nil) {
+		if domainRule.commitsByPanel(decision, decodeMembers(tally.Endorsers.Encode()), decodeMembers(tally.Rejecters.Encode())) != isCommitted {
 			t.Fatalf("the checker disagrees with the result %+v of package policy on %+v", result, tally)
 		}
 	}
