@@ -20,7 +20,7 @@ const (
 	// Every receipt carries the profile, so its size is bounded: maxJointBins per joint histogram, and
 	// maxLineageBins per kind of lineage histogram over all lineages.
 	maxJointBins   = 65
-	maxLineageBins = 96
+	maxLineageBins = 72
 	// The default outage reserve covers the 99.5th percentile of the unusable weight beside a lineage outage, as far as
 	// safety allows, and at least the 90th. With the 90th alone, 4% of the valid proposals escalate in such an outage.
 	minReserveRarity, targetReserveRarity = 10, 200
