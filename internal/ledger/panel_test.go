@@ -38,18 +38,18 @@ func (h panelHarness) selectMembers(first, end int) validatorset.Set {
 	return validatorset.New(slices.Collect(h.members.All())[first:end]...)
 }
 
-func (h panelHarness) requireWidened(result *Result, isWidened bool) {
+func (h panelHarness) requireStage(result *Result, stageIndex int) {
 	h.t.Helper()
-	requireEqual(h.t, "widening in the last block", slices.Contains(result.Widened, h.id), isWidened)
+	requireEqual(h.t, "widening in the last block", slices.Contains(result.Widened, h.id), stageIndex > 0)
 	for validator := range everyone.All() {
-		requireEqual(h.t, "IsAskedOf", h.requirePending(h.id).IsAskedOf(validator), isWidened || h.members.Contains(validator))
+		requireEqual(h.t, "IsAskedOf", h.requirePending(h.id).IsAskedOf(validator), h.requirePending(h.id).GetPanel().Stages[stageIndex].Members.Contains(validator))
 	}
 }
 
 func TestPanelCommitsAtItsThreshold(t *testing.T) {
 	h := newPanelHarness(t)
 	h.queueVote(h.selectMembers(0, 21).Union(everyone.Subtract(h.members).Intersect(newSpan(0, 20))), h.id, newEndorsement(""))
-	h.requireWidened(h.executeBlock(20), false)
+	h.requireStage(h.executeBlock(20), 0)
 	h.queueVote(h.selectMembers(21, 22), h.id, newEndorsement(""))
 	h.requireDecision(h.executeBlock(20), committed, 0)
 }
@@ -57,7 +57,7 @@ func TestPanelCommitsAtItsThreshold(t *testing.T) {
 func TestPanelRefusesWithoutWidening(t *testing.T) {
 	h := newPanelHarness(t)
 	h.queueVote(h.selectMembers(0, 8), h.id, newRejection("L1"))
-	h.requireWidened(h.executeBlock(20), false)
+	h.requireStage(h.executeBlock(20), 0)
 	h.queueVote(h.selectMembers(8, 16), h.id, newRejection("L1"))
 	result := h.executeBlock(20)
 	h.requireDecision(result, refused, 0)
@@ -67,9 +67,9 @@ func TestPanelRefusesWithoutWidening(t *testing.T) {
 func TestPanelWidensOnceItCannotSucceed(t *testing.T) {
 	h := newPanelHarness(t)
 	h.queueVote(h.selectMembers(0, 2), h.id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
-	h.requireWidened(h.executeBlock(20), false)
+	h.requireStage(h.executeBlock(20), 0)
 	h.queueVote(h.selectMembers(2, 3), h.id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
-	h.requireWidened(h.executeBlock(20), true)
+	h.requireStage(h.executeBlock(20), 1)
 	h.queueVote(everyone.Subtract(h.selectMembers(0, 3)), h.id, newEndorsement(""))
 	result := h.executeBlock(20)
 	h.requireDecision(result, committed, 0)
@@ -83,8 +83,8 @@ func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h.runFor(2_000)
 	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
 	h.executeBlock(0)
-	h.requireWidened(h.runFor(3_000+panelGraceMs-1), false)
-	h.requireWidened(h.executeBlock(1), true)
+	h.requireStage(h.runFor(3_000+panelGraceMs-1), 0)
+	h.requireStage(h.executeBlock(1), 1)
 }
 
 func TestBacklogPostponesTheWideningOfALatePanel(t *testing.T) {
@@ -97,14 +97,14 @@ func TestBacklogPostponesTheWideningOfALatePanel(t *testing.T) {
 	firstHalfMs := h.ledger.evidenceMs - h.requirePending(h.id).admittedAtMs
 	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
 	h.executeBlock(0)
-	h.requireWidened(h.runFor(firstHalfMs*3/2+panelGraceMs+backlogDelayMs-1), false)
-	h.requireWidened(h.executeBlock(1), true)
+	h.requireStage(h.runFor(firstHalfMs*3/2+panelGraceMs+backlogDelayMs-1), 0)
+	h.requireStage(h.executeBlock(1), 1)
 }
 
 func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {
 	h := newPanelHarness(t)
-	h.requireWidened(h.runFor(h.Log.Parameters.GetJudgeTimeoutMs()-1), false)
-	h.requireWidened(h.executeBlock(1), true)
+	h.requireStage(h.runFor(h.Log.Parameters.GetJudgeTimeoutMs()-1), 0)
+	h.requireStage(h.executeBlock(1), 4)
 }
 
 func TestSlowLineageIsHeardInEveryStage(t *testing.T) {
