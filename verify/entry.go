@@ -24,11 +24,13 @@ func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
 }
 
 func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision *Decision, err error) {
-	// A configuration change names no configuration, so verifyChange checks its epoch.
-	isChange := entry.GetGovernance().GetInstalled() != nil
+	// A claim and a configuration change name no configuration. verifyChange checks the epoch of the latter.
+	namesConfiguration := entry.GetGovernance().GetInstalled() == nil && entry.GetClaim() == nil
 	switch {
-	case entry.GetVersion() != policy.Version && entry.GetVersion() != policy.Version1 || entry.GetEpoch() != log.Committee.Epoch && !isChange:
+	case entry.GetVersion() != policy.Version && entry.GetVersion() != policy.Version1 || entry.GetEpoch() != log.Committee.Epoch && namesConfiguration:
 		err = fmt.Errorf("version is %d and epoch is %d, expected 1 to %d and %d", entry.GetVersion(), entry.GetEpoch(), policy.Version, log.Committee.Epoch)
+	case entry.GetClaim() != nil:
+		decision, err = verifyClaim(log, entry)
 	case entry.GetGovernance() != nil:
 		decision, err = v.verifyGovernance(log, entry)
 	default:
