@@ -87,11 +87,14 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 	}
 	entry := certificate.GetEntry()
 	proposal := cmp.Or(entry.GetDecision().GetSignedProposal().GetProposal(), entry.GetGovernance().GetAction().GetResolution().GetProposal())
-	if !isReader && proposal.GetClient() != client.Name {
+	if !isReader && cmp.Or(proposal.GetClient(), entry.GetClaim().GetClaim().GetClient()) != client.Name {
 		return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decision", client.Name)
 	}
 	if request.GetFull() && entry.GetDecision() != nil {
 		if err := s.completeCertificate(ctx, backend, certificate); err != nil {
+			return nil, err
+		}
+		if err := backend.checkNotRedacted(index, certificate.GetEvidence().GetManifest().GetItems()...); err != nil {
 			return nil, err
 		}
 	}

@@ -32,7 +32,13 @@ func (s *service) GetRationale(ctx context.Context, request *pb.GetRationaleRequ
 	if errors.Is(err, storage.ErrNotFound) && view.HasAllEntries {
 		return nil, newError(connect.CodeNotFound, "this validator holds no rationale with digest %s", digest)
 	}
-	return &pb.GetRationaleResponse{Text: text}, err
+	if err == nil {
+		err = s.checkRationaleNotRedacted(ctx, backend, digest, request.Index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetRationaleResponse{Text: text}, nil
 }
 
 // findArchivedRationale returns storage.ErrNotFound only if the validator signed no such digest for the entry.

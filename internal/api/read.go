@@ -88,16 +88,20 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 		return nil, err
 	}
 	response := &pb.GetEvidenceResponse{Manifest: evidence.GetManifest()}
+	var items []*pb.Item
 	switch name := request.GetItemName(); {
 	case request.GetManifestOnly():
 	case name == "":
-		response.Contents = evidence.GetContents()
+		response.Contents, items = evidence.GetContents(), evidence.GetManifest().GetItems()
 	default:
 		position := slices.IndexFunc(evidence.GetManifest().GetItems(), func(item *pb.Item) bool { return item.GetName() == name })
 		if position < 0 {
 			return nil, newError(connect.CodeNotFound, "the evidence of entry %d has no item named %q", entry.GetIndex(), name)
 		}
-		response.Contents = evidence.GetContents()[position : position+1]
+		response.Contents, items = evidence.GetContents()[position:position+1], evidence.GetManifest().GetItems()[position:position+1]
+	}
+	if err := backend.checkNotRedacted(entry.GetIndex(), items...); err != nil {
+		return nil, err
 	}
 	return response, nil
 }
@@ -105,7 +109,7 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 // retrieveEvidence restores an entry's bundle. The caller pays for its packed size during the retrieval.
 func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*pb.Evidence, error) {
 	if entry.GetDecision() == nil {
-		return nil, newError(connect.CodeInvalidArgument, "entry %d is a governance action and has no evidence", entry.GetIndex())
+		return nil, newError(connect.CodeInvalidArgument, "entry %d is a claim or a governance action and has no evidence", entry.GetIndex())
 	}
 	lease := getCaller(ctx).lease
 	if err := lease.addBytes(int64(entry.GetDecision().GetEncoding().GetPackedSize())); err != nil {
