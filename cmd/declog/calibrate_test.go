@@ -57,7 +57,7 @@ func TestCalibratePrintsBudgets(t *testing.T) {
 		}
 	}
 	text := runCalibrate(t, exitSuccess, votesPath)
-	for _, expected := range []string{"firewall: threshold 7 of 8", "access: uncalibrated, too few cases", "at delta 0.26", "never exceeded", "not a lifetime guarantee"} {
+	for _, expected := range []string{"firewall: threshold 7 of 8", "access: uncalibrated, too few cases", "at delta 0.26", "no guaranteed veto", "not a lifetime guarantee"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("output lacks %q:\n%s", expected, text)
 		}

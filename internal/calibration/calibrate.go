@@ -22,7 +22,7 @@ const (
 	maxJointBins   = 65
 	maxLineageBins = 72
 	// The default outage reserve covers the 99.5th percentile of the unusable weight beside a lineage outage, as far as
-	// safety allows, and at least the 90th. With the 90th alone, 4% of the valid proposals escalate in such an outage.
+	// safety allows, down to findLowestReserve. With the 90th alone, 4% of the valid proposals escalate in such an outage.
 	minReserveRarity, targetReserveRarity = 10, 200
 )
 
@@ -60,7 +60,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 		MaxLineageSharePpb:     a.maxSharePPB,
 		MaxRejectionSharePpb:   options.MaxRejectionSharePPB,
 		MinEndorsementSharePpb: options.MinEndorsementSharePPB,
-		OutageReserve:          a.measureOutageReserve(minReserveRarity),
+		OutageReserve:          a.findLowestReserve(),
 		WrongEndorsements:      a.wrongEndorsements.buildMessage(),
 		UnusableVotes:          a.unusableVotes.buildMessage(),
 	}
@@ -95,6 +95,15 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 	return report, nil
 }
 
+// findLowestReserve returns the weight down to which the default outage reserve yields to safety. With enough harmful
+// cases for the default delta, further cases rarely help, so it yields down to the largest lineage alone.
+func (a *Accumulator) findLowestReserve() uint64 {
+	if policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), NewDefaultOptions().DeltaPPB, policy.Billion) >= 0 {
+		return a.getMaxLineageWeight()
+	}
+	return a.measureOutageReserve(minReserveRarity)
+}
+
 // raiseOutageReserve returns the default reserve of a feasible domain whose budget e is wrongWeight.
 func (a *Accumulator) raiseOutageReserve(wrongWeight uint64) uint64 {
 	lowest, highest := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, wrongWeight, 0)
@@ -106,7 +115,7 @@ func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
 	if options.OutageReserve != nil {
 		return thinOperatingPoints(a.listOperatingPoints(*options.OutageReserve))
 	}
-	points := thinOperatingPoints(a.listOperatingPoints(a.measureOutageReserve(minReserveRarity)))
+	points := thinOperatingPoints(a.listOperatingPoints(a.findLowestReserve()))
 	for index := range points {
 		point := &points[index]
 		allowedCount := policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), ConvertToPPB(point.Delta), policy.Billion)
@@ -124,6 +133,9 @@ func (a *Accumulator) addDiagnostics(report *Report, options Options) {
 	report.PlainQuorum = a.boundRisks(plainThreshold)
 	report.WrongEndorsementCorrelation = a.wrongEndorsementMoments.buildCorrelations()
 	report.UnusableVoteCorrelation = a.unusableVoteMoments.buildCorrelations()
+	if report.IsFeasible && *report.U < a.measureOutageReserve(minReserveRarity) {
+		report.Warnings = append(report.Warnings, "with the largest lineage down and f validators lying, more than 10% of the valid proposals escalate")
+	}
 	if report.IsFeasible {
 		report.Failures = countFailures(a.validators, a.weights, 0, *report.Threshold)
 		report.FailuresWithByzantine = countFailures(a.validators, a.weights, a.byzantineCount, *report.Threshold)
