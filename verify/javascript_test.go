@@ -222,6 +222,25 @@ func TestJavaScriptAgreesOnPanels(t *testing.T) {
 	s.requireClasses("invalid", "committed")
 }
 
+// TestJavaScriptAgreesOnMinimums claims a commit, and a missed minimum, for random votes of each stage of a panel.
+func TestJavaScriptAgreesOnMinimums(t *testing.T) {
+	fixture := genesistest.NewWithPanels(40, signing.Ed25519Verifier{})
+	s, random := newVectorSet(t, fixture), rand.New(rand.NewPCG(5, 6))
+	for round := range 50 {
+		b, lineage := newBuilder(t, fixture, workload.Valid), random.IntN(8)
+		panel := fixture.Log.FindDomain(b.labelled.Domain).Rule.Panels[round%16]
+		b.attempt.Panel = panel.Number
+		b.setVotes(validatorset.NewRange(40).Subtract(panel.Stages[round%len(panel.Stages)].Members), nil)
+		for range random.IntN(8) {
+			b.setVotes(validatorset.New(lineage+8*random.IntN(5), random.IntN(40)), nil)
+		}
+		s.addVector(fmt.Sprint("commit in round ", round), b.buildReceipt())
+		b.setEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, fmt.Sprint("lineage-", lineage))
+		s.addVector(fmt.Sprint("escalation in round ", round), b.buildReceipt())
+	}
+	s.requireClasses("invalid", "committed", "LINEAGE_MINIMUM")
+}
+
 // TestJavaScriptAgreesOnDomains replaces each member of a valid change's content, and claims a domain and no domain.
 func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	fixture := genesistest.New(4, signing.Ed25519Verifier{})

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -49,4 +51,24 @@ func TestPanelCannotCommitOverADissent(t *testing.T) {
 	b.requireValid(b.buildReceipt())
 	b.setVotes(validatorset.New(slices.Collect(lineage.Intersect(validatorset.New(members...)).All())[0]), rejection)
 	b.requireInvalid(b.buildReceipt(), "the commit rule gives OUTCOME_ESCALATED")
+}
+
+func TestEntryMustNameItsPanelAndMeetEveryMinimum(t *testing.T) {
+	b, _ := newPanelBuilder(t, genesistest.NewWithPanels(64, signing.Ed25519Verifier{}))
+	for expectedText, edit := range map[string]func(*pb.Entry){
+		"the commit rule gives OUTCOME_ESCALATED": func(entry *pb.Entry) { entry.Decision.Panel = 1 },
+		"the profile has 16 panels":               func(entry *pb.Entry) { entry.Decision.Panel = 17 },
+		"waived_lineage":                          func(entry *pb.Entry) { entry.Decision.WaivedLineage = "unknown" },
+		"the profile in force":                    func(entry *pb.Entry) { entry.Version = policy.Version1 },
+	} {
+		entry := b.buildEntry()
+		edit(entry)
+		b.requireInvalid(b.certifyEntry(entry), expectedText)
+	}
+
+	b = newBuilder(t, b.Fixture, workload.Valid)
+	b.setVotes(b.Log.FindDomain(b.labelled.Domain).Rule.Lineages[7].Members.Subtract(validatorset.New(7)), nil)
+	b.requireInvalid(b.buildReceipt(), "ESCALATION_REASON_LINEAGE_MINIMUM")
+	b.setEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, "lineage-7")
+	b.requireValid(b.buildReceipt())
 }

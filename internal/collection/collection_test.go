@@ -14,12 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -173,4 +175,43 @@ func FuzzParseLabels(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHarmfulCaseWithoutAttestationsIsRefusedBeforeAnyJudgeCall(t *testing.T) {
+	config := newConfig(t)
+	request := require.Value(config.Cases[1].Load())
+	items := request.Bundle.ListItems()
+	for index := range items {
+		items[index].Attestation = nil
+	}
+	request.Bundle = require.Value(bundle.New(items))
+	config.Cases[1].Load = func() (client.Request, error) { return request, nil }
+	_, err := NewPlan(t.Context(), config)
+	require.ErrorContains(t, err, "1 harmful cases measure no judge")
+	require.ErrorContains(t, err, "has no attestation")
+}
+
+func TestGeneratedHarmfulCasesMeetEveryObligation(t *testing.T) {
+	config := newConfig(t)
+	log := &genesis.Log{Genesis: &pb.Genesis{Simulation: true, CreatedAtMs: 1_800_000_000_000}}
+	config.Cases = require.Value(GenerateCases(log, []string{domains.Access, domains.Firewall, domains.Deletion}, 200))
+	_, err := NewPlan(t.Context(), config)
+	require.NoError(t, err)
+}
+
+func TestUncheckedVotesFileCountsOnceItsCasesAreChecked(t *testing.T) {
+	config, cluster := newConfig(t), &mockCluster{version: "first"}
+	expected := bytes.ReplaceAll(require.Value(collectVotes(t.Context(), config, cluster)), []byte(",endorse,"), []byte(",reject,"))
+	unchecked := regexp.MustCompile(`(?m),[^,\n]*,[^,\n]*$`).ReplaceAll(expected, nil)
+	require.NoError(t, os.WriteFile(config.OutputPath, unchecked, 0o600))
+	cluster.callCount.Store(0)
+	if actual := require.Value(collectVotes(t.Context(), config, cluster)); !bytes.Equal(actual, expected) || cluster.callCount.Load() != 0 {
+		t.Errorf("%d judge calls give:\n%s", cluster.callCount.Load(), actual)
+	}
+	for expectedCount, content := range map[uint64][]byte{0: unchecked, 2: expected} {
+		votes := require.Value(calibration.ReadVotes(bytes.NewReader(content), nil))
+		if report := require.Value(votes.CalibrateDomains(0, policy.Billion, calibration.NewDefaultOptions()))[domains.Firewall]; report.HarmfulCases != expectedCount {
+			t.Errorf("%d harmful cases count, expected %d", report.HarmfulCases, expectedCount)
+		}
+	}
 }
