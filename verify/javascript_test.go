@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/justification"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -239,6 +240,34 @@ func TestJavaScriptAgreesOnMinimums(t *testing.T) {
 		s.addVector(fmt.Sprint("escalation in round ", round), b.buildReceipt())
 	}
 	s.requireClasses("invalid", "committed", "LINEAGE_MINIMUM")
+}
+
+// TestJavaScriptAgreesOnVersion1 claims a commit for random votes of the panel that the proposal ID selects, or of all validators.
+func TestJavaScriptAgreesOnVersion1(t *testing.T) {
+	fixture := genesistest.NewWithPanels(32, signing.Ed25519Verifier{})
+	source := proto.CloneOf(fixture.Log.Genesis)
+	for _, profile := range source.Configuration.Profiles {
+		profile.Version, profile.Panels.Steps = policy.Version1, nil
+		for index, lineage := range profile.Lineages {
+			lineage.Minimum, lineage.UnusableRemainder, lineage.AbstentionBudget = 0, nil, uint64(1+index%4)
+		}
+	}
+	fixture.Log = require.Value(genesis.New(source, signing.Ed25519Verifier{}))
+	s, random := newVectorSet(t, fixture), rand.New(rand.NewPCG(7, 8))
+	for round := range 40 {
+		b, lineage := newBuilder(t, fixture, workload.Valid), random.IntN(8)
+		if round%2 == 0 {
+			panel := fixture.Log.FindDomain(b.labelled.Domain).Rule.SelectPanel(signing.HashProposal(b.attempt.GetSignedProposal().GetProposal()))
+			b.setVotes(validatorset.NewRange(32).Subtract(panel.Members), nil)
+		}
+		for range random.IntN(6) {
+			b.setVotes(validatorset.New(lineage+8*random.IntN(4)), abstention)
+		}
+		entry := b.buildEntry()
+		entry.Version = policy.Version1
+		s.addVector(fmt.Sprint("round ", round), b.certifyEntry(entry))
+	}
+	s.requireClasses("invalid", "committed")
 }
 
 // TestJavaScriptAgreesOnDomains replaces each member of a valid change's content, and claims a domain and no domain.
