@@ -16,6 +16,8 @@ func DescribeAction(action *pb.Action) []string {
 	switch body := action.GetBody().(type) {
 	case *pb.Action_Suspension:
 		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}
+	case *pb.Action_Redaction:
+		return describeRedaction(body.Redaction)
 	case *pb.Action_Label:
 		return []string{fmt.Sprintf("Label entry %d, with proposal %x, as %s.", body.Label.GetEntryIndex(), body.Label.GetProposalId(), verify.DescribeLabel(body.Label))}
 	case *pb.Action_Resolution:
