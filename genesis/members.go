@@ -94,7 +94,7 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 		}
 		isUnknown := func(role pb.Role) bool { return role == pb.Role_ROLE_UNSPECIFIED || pb.Role_name[int32(role)] == "" }
 		if len(source.GetRoles()) == 0 || slices.ContainsFunc(source.GetRoles(), isUnknown) {
-			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER, ROLE_OPERATOR and ROLE_CANARY",
+			return fmt.Errorf("client %q has roles %v, expected one or more of ROLE_PROPOSER, ROLE_READER, ROLE_EXECUTOR, ROLE_OPERATOR and ROLE_CANARY",
 				source.GetName(), source.GetRoles())
 		}
 		for _, pattern := range source.GetResources() {
@@ -103,6 +103,9 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 			}
 		}
 		client := &Client{Name: source.GetName(), Key: key, Roles: source.GetRoles(), Resources: source.GetResources()}
+		if client.HasRole(pb.Role_ROLE_EXECUTOR) && !client.HasRole(pb.Role_ROLE_READER) {
+			return fmt.Errorf("client %q has ROLE_EXECUTOR, which requires ROLE_READER", client.Name)
+		}
 		l.clientsByName[client.Name], l.clientsByKey[string(key.Bytes)] = client, client
 	}
 	l.attestorKeys = map[string]*signing.PublicKey{}
