@@ -140,6 +140,8 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		Attempts:     attempts,
 		SignedAction: action,
 		Segment:      segment,
+
+		UnusableValidators: o.prober.getReport().Encode(),
 	}, statements)
 	o.inFlight = append(o.inFlight, sentBallot{
 		sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.getFinalizedHeight(), hasContent: !isEmpty, signature: signed.GetSignature(),

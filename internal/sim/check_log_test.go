@@ -125,6 +125,9 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 		c.failf("the log has an invalid entry: %v", err)
 	}
 	c.entries = append(c.entries, decision)
+	if decision.GetAction().GetOutage() != nil {
+		return
+	}
 	if entry.GetGovernance() != nil {
 		c.operator.applyEntry(entry)
 		return

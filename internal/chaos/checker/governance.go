@@ -12,6 +12,7 @@ type governanceState struct {
 	suspensions      map[string]*Suspension
 	resumedAtHeights map[string]uint64
 	resolved         map[uint64]bool
+	waivers          waivers
 }
 
 // Suspension is a period in which a domain was suspended, in ledger time.
@@ -32,6 +33,7 @@ func (c *checker) replayLog() {
 		summary := &c.log[index]
 		summary.current, summary.resumedAtHeight = c.getLatestConfiguration(), state.resumedAtHeights[summary.domain]
 		_, summary.isSuspended = state.suspensions[summary.domain]
+		summary.waivers = state.waivers
 		if summary.encoded == nil {
 			continue
 		}
@@ -68,6 +70,11 @@ func (c *checker) applyAction(state *governanceState, entry *pb.Entry) {
 		c.assertTrue(Governed, isOpen && c.log[target].id == HashProposal(body.Resolution.GetProposal()),
 			"entry %d resolves entry %d, which is no open escalation of its proposal", index, target)
 		state.resolved[target] = true
+	case *pb.Action_Outage:
+		requiredCount = 0
+		c.applyOutage(&state.waivers, index, body.Outage)
+	case *pb.Action_Waiver:
+		state.waivers.signed = body.Waiver
 	case *pb.Action_Label:
 		requiredCount = 1
 		target := body.Label.GetEntryIndex()

@@ -151,6 +151,11 @@ func TestWrongGovernanceIsAViolation(t *testing.T) {
 			e[resumedCommit].Decision, e[resumedCommit].Governance = nil, e[resolution].Governance
 		}},
 		{Governed, "which decides another proposal", func(e entries) { e[resolution].Governance.Action.Body = &pb.Action_Label{Label: &pb.AuditLabel{}} }},
+		{Certified, "no earlier entry allows that", func(e entries) { e[laterCommit].Decision.WaivedLineage = "lineage-0" }},
+		{Certified, "entry 8 waives lineage", func(e entries) {
+			e[resolution].Governance.Action.Body = &pb.Action_Waiver{Waiver: &pb.Waiver{Lineage: "lineage-0", ExpiresAtMs: e[resumedCommit].LedgerTimeMs}}
+			e[resumedCommit].Decision.WaivedLineage = "lineage-0"
+		}},
 		{Governed, "names configuration 0", func(e entries) { e[laterCommit].Configuration = nil }},
 		{Governed, "names configuration 1", func(e entries) { e[pinnedCommit].Configuration = e[laterCommit].Configuration }},
 		{WithinBudgets, "without a profile in force", func(e entries) { e[laterCommit].Decision.ProfileDigest = e[firstCommit].Decision.ProfileDigest }},

@@ -35,6 +35,7 @@ type logEntry struct {
 	// replayLog sets these. current is the configuration in force before the entry.
 	current     *configuration
 	isSuspended bool
+	waivers     waivers
 	// resumedAtHeight is the height at which the domain's latest suspension ended, or 0.
 	resumedAtHeight uint64
 
@@ -98,6 +99,12 @@ func getActionOutcome(action *pb.Action) pb.Outcome {
 		return pb.Outcome_OUTCOME_CONFIGURED
 	case action.GetSuspension() != nil:
 		return pb.Outcome_OUTCOME_SUSPENDED
+	case action.GetOutage() != nil && len(action.GetOutage().GetDomains()) == 0:
+		return pb.Outcome_OUTCOME_OUTAGE_ENDED
+	case action.GetOutage() != nil:
+		return pb.Outcome_OUTCOME_OUTAGE
+	case action.GetWaiver() != nil:
+		return pb.Outcome_OUTCOME_WAIVER
 	case action.GetLabel() != nil:
 		return pb.Outcome_OUTCOME_LABELLED
 	case action.GetResolution().GetApproved():

@@ -847,10 +847,13 @@ type Policy struct {
 	// Values of Change.action that the domain covers.
 	Actions []string `protobuf:"bytes,4,rep,name=actions,proto3" json:"actions,omitempty"`
 	// CEL predicate over the change. A change that fails it is outside the domain.
-	Match         string        `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
-	Obligations   []*Obligation `protobuf:"bytes,6,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Match       string        `protobuf:"bytes,5,opt,name=match,proto3" json:"match,omitempty"`
+	Obligations []*Obligation `protobuf:"bytes,6,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	// Whether proposals commit under the automatic waiver of a lineage in an outage. By default they wait for the lineage,
+	// which keeps its veto. Set it where a delay does more harm than that loss; see journal/lineage-outages.md.
+	ContinueInOutage bool `protobuf:"varint,30,opt,name=continue_in_outage,json=continueInOutage,proto3" json:"continue_in_outage,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -923,6 +926,13 @@ func (x *Policy) GetObligations() []*Obligation {
 		return x.Obligations
 	}
 	return nil
+}
+
+func (x *Policy) GetContinueInOutage() bool {
+	if x != nil {
+		return x.ContinueInOutage
+	}
+	return false
 }
 
 type Obligation struct {
@@ -1733,14 +1743,15 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\x11block_interval_ms\x18\v \x01(\x03R\x0fblockIntervalMs\x12*\n" +
 	"\x11leader_timeout_ms\x18\f \x01(\x03R\x0fleaderTimeoutMs\x12.\n" +
 	"\x13execution_window_ms\x18\r \x01(\x03R\x11executionWindowMs\x126\n" +
-	"\aarchive\x18\x14 \x01(\v2\x1c.declog.v1.ArchiveParametersR\aarchive\"\xc7\x01\n" +
+	"\aarchive\x18\x14 \x01(\v2\x1c.declog.v1.ArchiveParametersR\aarchive\"\xf5\x01\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x18\n" +
 	"\aactions\x18\x04 \x03(\tR\aactions\x12\x14\n" +
 	"\x05match\x18\x05 \x01(\tR\x05match\x127\n" +
-	"\vobligations\x18\x06 \x03(\v2\x15.declog.v1.ObligationR\vobligations\"\xe5\x01\n" +
+	"\vobligations\x18\x06 \x03(\v2\x15.declog.v1.ObligationR\vobligations\x12,\n" +
+	"\x12continue_in_outage\x18\x1e \x01(\bR\x10continueInOutage\"\xe5\x01\n" +
 	"\n" +
 	"Obligation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
