@@ -21,6 +21,7 @@ type Batch struct {
 	verifyOnce sync.Once
 	// candidates holds the results of the stateless checks, indexed like Attempts.
 	candidates []candidate
+	claims     []InspectedClaim
 	// sequence is that of the configuration under which they ran.
 	sequence uint64
 }
@@ -85,7 +86,7 @@ func (b *Batch) VerifySignatures(log *genesis.Log) {
 		for index, isValid := range log.Committee.Verifier.Verify(claims...) {
 			records[index].IsValid = isValid
 		}
-		b.candidates, b.sequence = b.inspectAttempts(log), log.Sequence
+		b.candidates, b.claims, b.sequence = b.inspectAttempts(log), b.inspectClaims(log), log.Sequence
 	})
 }
 

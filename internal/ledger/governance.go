@@ -38,7 +38,7 @@ type RejectedAction struct {
 
 // GetGovernance returns the configuration and the suspensions in force.
 func (l *Ledger) GetGovernance() governance.State {
-	return governance.State{Log: l.log, Suspensions: l.suspensions}
+	return governance.State{Log: l.log, Suspensions: l.suspensions, RedactedItems: l.redactedItems}
 }
 
 // FindConfiguration returns the configuration with the given sequence if it is in force or pinned, or nil.
@@ -123,6 +123,8 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	label := signed.GetAction().GetLabel()
 	if label != nil || signed.GetAction().GetResolution() != nil {
 		l.resolutions.addDigest(keyID, l.timeMs)
+	} else if signed.GetAction().GetRedaction() != nil {
+		l.redactedItems = next.RedactedItems
 	} else {
 		l.enterState(next)
 	}
@@ -167,11 +169,15 @@ func isAttestorRevoked(p *proposal, log *genesis.Log) bool {
 		if key := log.FindAttestorKey(attestor.GetName()); key != nil && bytes.Equal(key.Bytes, attestor.GetPublicKey()) {
 			return false
 		}
-		return slices.ContainsFunc(p.domain.Policy.Source.GetObligations(), func(obligation *pb.Obligation) bool {
-			if len(obligation.GetAttestors()) == 0 {
-				return obligation.GetBoundToResource() || obligation.GetMaxAgeMs() > 0
-			}
-			return slices.Contains(obligation.GetAttestors(), attestor.GetName())
-		})
+		return acceptsAttestor(p.domain.Domain, attestor.GetName())
+	})
+}
+
+func acceptsAttestor(domain *genesis.Domain, name string) bool {
+	return slices.ContainsFunc(domain.Policy.Source.GetObligations(), func(obligation *pb.Obligation) bool {
+		if len(obligation.GetAttestors()) == 0 {
+			return obligation.GetBoundToResource() || obligation.GetMaxAgeMs() > 0
+		}
+		return slices.Contains(obligation.GetAttestors(), name)
 	})
 }

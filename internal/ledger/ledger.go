@@ -44,6 +44,9 @@ type Ledger struct {
 	monitors  []*monitor
 	throttle  throttle
 
+	authorizations authorizations
+	redactedItems  []*pb.RedactedItem
+
 	clocks
 	// domains holds the domains of all configurations.
 	domains []*domain
@@ -91,6 +94,7 @@ type Result struct {
 	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
 	NeedConfirmation []signing.Digest
 	RejectedActions  []RejectedAction
+	RejectedClaims   []InspectedClaim
 	// Widened lists available attempts that further validators must now judge.
 	Widened []signing.Digest
 	Panels  PanelActivity
@@ -128,6 +132,7 @@ func New(log *genesis.Log) *Ledger {
 	}
 	l.addConfiguration(log)
 	l.updateMonitors()
+	l.restoreAuthorizations(nil)
 	return l
 }
 
@@ -153,6 +158,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.decideCanaries()
 	l.evaluateChanged()
 	l.advanceDrain()
+	l.applyClaims(batch)
 	l.applyAcknowledgements(batch)
 	l.positions.prune(l.steadyMs)
 	l.pruneConfigurations()

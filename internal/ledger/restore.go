@@ -79,6 +79,8 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	if err := errors.Join(l.restoreClocks(state), l.restoreArchiveState(state.GetArchive())); err != nil {
 		return err
 	}
+	l.restoreAuthorizations(state.GetAuthorizations())
+	l.redactedItems = state.GetRedactedItems()
 	l.throttle = restoreThrottle(state.GetThrottle())
 	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors())); err != nil {
 		return err
@@ -135,7 +137,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 
 func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error {
 	expected := len(state.GetKeyBuckets()) + len(state.GetCooldownBuckets()) + len(state.GetPositionBuckets()) +
-		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries())
+		len(state.GetResolutionBuckets()) + len(state.GetCooldownSummaries()) + len(state.GetAuthorizationBuckets())
 	if len(buckets) != expected {
 		return fmt.Errorf("index lists %d bucket parts, expected %d", len(buckets), expected)
 	}
@@ -148,6 +150,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 		{state.GetPositionBuckets(), l.positions.restoreBucket},
 		{state.GetResolutionBuckets(), l.resolutions.restoreBucket},
 		{state.GetCooldownSummaries(), l.cooldown.restoreSummary},
+		{state.GetAuthorizationBuckets(), l.authorizations.pages.restoreBucket},
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()

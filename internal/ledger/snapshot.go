@@ -77,6 +77,9 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	for _, b := range l.cooldown.summaries {
 		addBucket(&state.CooldownSummaries, b)
 	}
+	for _, b := range l.authorizations.pages.listBuckets() {
+		addBucket(&state.AuthorizationBuckets, b)
+	}
 
 	index := &pb.SnapshotIndex{Version: signing.FormatVersion, LogId: l.log.ID[:]}
 	parts := make([][]byte, 1)
@@ -114,6 +117,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Configurations = append(state.Configurations, message)
 	}
 	state.Archive = l.buildArchiveState()
+	state.Authorizations, state.RedactedItems = l.authorizations.AuthorizationState, l.redactedItems
 	for _, validator := range l.validators {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,

@@ -122,6 +122,12 @@ type SnapshotState struct {
 	TimeHistory   *SnapshotTimeHistory  `protobuf:"bytes,42,opt,name=time_history,json=timeHistory,proto3" json:"time_history,omitempty"`
 	// The timestamp up to which the steady clock has counted or skipped the progress of the trailing timestamp.
 	CountedTimestampMs int64 `protobuf:"varint,43,opt,name=counted_timestamp_ms,json=countedTimestampMs,proto3" json:"counted_timestamp_ms,omitempty"`
+	// Absent in version 1.
+	Authorizations *AuthorizationState `protobuf:"bytes,47,opt,name=authorizations,proto3" json:"authorizations,omitempty"`
+	// Two for each page: its records, and its bitmap of claimed entries.
+	AuthorizationBuckets []*SnapshotBucket `protobuf:"bytes,48,rep,name=authorization_buckets,json=authorizationBuckets,proto3" json:"authorization_buckets,omitempty"`
+	// In ascending order of digest.
+	RedactedItems []*RedactedItem `protobuf:"bytes,49,rep,name=redacted_items,json=redactedItems,proto3" json:"redacted_items,omitempty"`
 	// In ascending order of first position. It must remain the last field, because the ledger appends it to the others.
 	Proposals     []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -310,6 +316,27 @@ func (x *SnapshotState) GetCountedTimestampMs() int64 {
 		return x.CountedTimestampMs
 	}
 	return 0
+}
+
+func (x *SnapshotState) GetAuthorizations() *AuthorizationState {
+	if x != nil {
+		return x.Authorizations
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetAuthorizationBuckets() []*SnapshotBucket {
+	if x != nil {
+		return x.AuthorizationBuckets
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetRedactedItems() []*RedactedItem {
+	if x != nil {
+		return x.RedactedItems
+	}
+	return nil
 }
 
 func (x *SnapshotState) GetProposals() []*SnapshotProposal {
@@ -1038,13 +1065,12 @@ var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\"\x8d\x01\n" +
+	"\x18declog/v1/snapshot.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\x8d\x01\n" +
 	"\rSnapshotIndex\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\x90\n" +
-	"\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe7\v\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1071,7 +1097,10 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x0edrift_monitors\x18( \x03(\v2\x1c.declog.v1.DriftMonitorStateR\rdriftMonitors\x124\n" +
 	"\bthrottle\x18) \x01(\v2\x18.declog.v1.ThrottleStateR\bthrottle\x12A\n" +
 	"\ftime_history\x18* \x01(\v2\x1e.declog.v1.SnapshotTimeHistoryR\vtimeHistory\x120\n" +
-	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x129\n" +
+	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x12E\n" +
+	"\x0eauthorizations\x18/ \x01(\v2\x1d.declog.v1.AuthorizationStateR\x0eauthorizations\x12N\n" +
+	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12>\n" +
+	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\x82\x02\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
@@ -1171,11 +1200,13 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*OutageState)(nil),           // 14: declog.v1.OutageState
 	(*DriftMonitorState)(nil),     // 15: declog.v1.DriftMonitorState
 	(*ThrottleState)(nil),         // 16: declog.v1.ThrottleState
-	(*SignedAction)(nil),          // 17: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 18: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 19: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 20: declog.v1.VoteTable
-	(*Encoding)(nil),              // 21: declog.v1.Encoding
+	(*AuthorizationState)(nil),    // 17: declog.v1.AuthorizationState
+	(*RedactedItem)(nil),          // 18: declog.v1.RedactedItem
+	(*SignedAction)(nil),          // 19: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 20: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 21: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 22: declog.v1.VoteTable
+	(*Encoding)(nil),              // 23: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -1194,21 +1225,24 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	15, // 13: declog.v1.SnapshotState.drift_monitors:type_name -> declog.v1.DriftMonitorState
 	16, // 14: declog.v1.SnapshotState.throttle:type_name -> declog.v1.ThrottleState
 	2,  // 15: declog.v1.SnapshotState.time_history:type_name -> declog.v1.SnapshotTimeHistory
-	8,  // 16: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	3,  // 17: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	17, // 18: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 19: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	18, // 20: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	19, // 21: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	20, // 22: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 23: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	19, // 24: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	21, // 25: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
+	7,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
+	18, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
+	8,  // 19: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	3,  // 20: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	19, // 21: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 22: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	20, // 23: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	21, // 24: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	22, // 25: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 26: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	21, // 27: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	23, // 28: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
@@ -1217,11 +1251,13 @@ func file_declog_v1_snapshot_proto_init() {
 		return
 	}
 	file_declog_v1_archive_proto_init()
+	file_declog_v1_claim_proto_init()
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
+	file_declog_v1_redaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

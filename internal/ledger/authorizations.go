@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// untrackedGroup is the group of the entries of format version 1, whose clients and domains the ledger does not know.
+	untrackedGroup = 0
+	// maxUntrackedEntries is more than four hours at 2,000 entries/s. It bounds their pages to 4 MiB.
+	maxUntrackedEntries = 1 << 25
+)
+
+// authorizations holds the commits and approved resolutions of the execution window.
+type authorizations struct {
+	*pb.AuthorizationState
+	pages authorizationPages
+	// latestGroups holds the number of the group with the latest commit of each client and domain.
+	latestGroups map[groupKey]int
+	// configuration is the one in force after the last tracked entry.
+	configuration *pb.Configuration
+}
+
+type groupKey struct{ client, domain string }
+
+// restoreAuthorizations takes nil at genesis and for a state of format version 1. It keeps the pages.
+func (l *Ledger) restoreAuthorizations(state *pb.AuthorizationState) {
+	a := &l.authorizations
+	a.AuthorizationState, a.configuration = state, l.log.Configuration
+	if state == nil {
+		// The latest configuration change may have revoked the client of any earlier entry.
+		logSize := l.frontier.End()
+		a.AuthorizationState = &pb.AuthorizationState{
+			FloorIndex: max(l.log.Reference.GetEntryIndex(), logSize-min(logSize, maxUntrackedEntries)), FirstTrackedIndex: logSize,
+			Groups: []*pb.AuthorizationGroup{untrackedGroup: {}},
+		}
+		for _, suspension := range l.suspensions {
+			a.withdrawDomain(suspension.GetDomain(), suspension.GetEntryIndex())
+		}
+	}
+	a.indexGroups()
+}
+
+func (a *authorizations) indexGroups() {
+	a.latestGroups = map[groupKey]int{}
+	for number, group := range a.Groups {
+		key := groupKey{group.GetClient(), group.GetDomain()}
+		if group.EscalationIndex == nil && group.GetLastIndex() >= a.Groups[a.latestGroups[key]].GetLastIndex() {
+			a.latestGroups[key] = number
+		}
+	}
+}
+
+// addGroup uses the lowest free slot, and returns its number.
+func (a *authorizations) addGroup(group *pb.AuthorizationGroup) int {
+	for number, other := range a.Groups {
+		if number != untrackedGroup && other.GetClient() == "" && !isWithdrawn(other) {
+			a.Groups[number] = group
+			return number
+		}
+	}
+	a.Groups = append(a.Groups, group)
+	return len(a.Groups) - 1
+}
+
+// trackAuthorizations adds and withdraws authorizations for the block's entries, in log order.
+func (l *Ledger) trackAuthorizations() {
+	for _, appended := range l.result.Entries {
+		entry := appended.Entry
+		switch action := entry.GetGovernance().GetAction(); {
+		case entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
+			l.trackCommit(entry)
+		case action.GetResolution().GetApproved():
+			l.trackApproval(action.GetResolution(), entry.GetIndex())
+		case action.GetSuspension() != nil:
+			l.authorizations.withdrawDomain(action.GetSuspension().GetDomain(), entry.GetIndex())
+		case action.GetChange() != nil:
+			l.authorizations.withdrawRevoked(entry.GetGovernance().GetInstalled().GetConfiguration(), entry.GetIndex())
+		case action.GetLabel().GetHarmful():
+			l.withdrawLabelled(action.GetLabel().GetEntryIndex(), entry.GetIndex())
+		}
+	}
+	l.pruneAuthorizations()
+}
+
+func (l *Ledger) trackCommit(entry *pb.Entry) {
+	a, decision, sequence := &l.authorizations, entry.GetDecision(), entry.GetConfiguration().GetSequence()
+	key := groupKey{decision.GetSignedProposal().GetProposal().GetClient(), decision.GetDomain()}
+	number, hasGroup := a.latestGroups[key]
+	if isOpen := hasGroup && !isWithdrawn(a.Groups[number]); !isOpen || a.Groups[number].GetConfigurationSequence() != sequence {
+		pinned := l.FindConfiguration(sequence)
+		if attestors := listAcceptedAttestors(pinned, pinned.FindDomain(key.domain)); !isOpen || !slices.Equal(attestors, a.Groups[number].GetAttestors()) {
+			key.client = strings.Clone(key.client) // The name shares the memory of its whole attempt.
+			number = a.addGroup(&pb.AuthorizationGroup{Client: key.client, Domain: key.domain, Attestors: attestors})
+			a.latestGroups[key] = number
+		}
+	}
+	a.Groups[number].ConfigurationSequence, a.Groups[number].LastIndex = sequence, entry.GetIndex()
+	a.pages.setGroup(entry.GetIndex(), number, l.getMinTimeMs())
+}
+
+func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
+	group := &pb.AuthorizationGroup{Client: resolution.GetProposal().GetClient(), LastIndex: index, EscalationIndex: new(resolution.GetEscalationIndex())}
+	if change, err := genesis.ValidateProposal(resolution.GetProposal()); err == nil {
+		if domain := l.log.MatchDomain(change); domain != nil {
+			group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(l.log, domain)
+		}
+	}
+	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMinTimeMs())
+	if l.resolutions.getCount(hashHarmfulKey(resolution.GetEscalationIndex())) > 0 {
+		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
+	}
+}
+
+// pruneAuthorizations drops the full pages whose execution windows have passed.
+// The floor never decreases, so no error of the clocks can make a claimed authorization claimable again.
+func (l *Ledger) pruneAuthorizations() {
+	a := &l.authorizations
+	previousFloor := a.FloorIndex
+	for len(a.pages) > 0 && a.pages[0].getEndIndex() <= l.frontier.End() && l.getMinTimeMs()-a.pages[0].records.usedAtMs > l.log.Parameters.GetExecutionWindowMs() {
+		a.FloorIndex = a.pages[0].getEndIndex()
+		a.pages = slices.Delete(a.pages, 0, 1)
+	}
+	if a.FloorIndex == previousFloor {
+		return
+	}
+	for number, group := range a.Groups {
+		if number != untrackedGroup && group.GetLastIndex() < a.FloorIndex {
+			group.Reset()
+		}
+	}
+	a.indexGroups()
+}

@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// A withdrawal applies to the authorizations before its entry, and is final: resuming a domain or registering a client again restores none.
+
+func isWithdrawn(group *pb.AuthorizationGroup) bool {
+	return group.GetWithdrawal() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED
+}
+
+// withdrawGroups also withdraws untrackedGroup, because any of its entries could match.
+func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex uint64, matches func(*pb.AuthorizationGroup) bool) {
+	for number, group := range a.Groups {
+		if !isWithdrawn(group) && (number == untrackedGroup || matches(group)) {
+			group.Withdrawal, group.WithdrawalIndex = reason, &withdrawalIndex
+		}
+	}
+}
+
+func (a *authorizations) withdrawDomain(domain string, withdrawalIndex uint64) {
+	a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool { return group.GetDomain() == domain })
+}
+
+// withdrawRevoked withdraws what rests on a client or an attestor that the next configuration revokes.
+func (a *authorizations) withdrawRevoked(next *pb.Configuration, withdrawalIndex uint64) {
+	if revoked := findRevoked(a.configuration.GetClients(), next.GetClients(), losesPermission); len(revoked) > 0 {
+		a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool { return revoked[group.GetClient()] })
+	}
+	losesKey := func(before, after *pb.Attestor) bool { return !bytes.Equal(before.GetPublicKey(), after.GetPublicKey()) }
+	if revoked := findRevoked(a.configuration.GetAttestors(), next.GetAttestors(), losesKey); len(revoked) > 0 {
+		a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool {
+			return slices.ContainsFunc(group.GetAttestors(), func(name string) bool { return revoked[name] })
+		})
+	}
+	a.configuration = next
+}
+
+// findRevoked returns the names in previous for which isRevoked holds. Its argument after is nil if next lacks the name.
+func findRevoked[T interface{ GetName() string }](previous, next []T, isRevoked func(before, after T) bool) map[string]bool {
+	nextByName, revoked := map[string]T{}, map[string]bool{}
+	for _, member := range next {
+		nextByName[member.GetName()] = member
+	}
+	for _, member := range previous {
+		if isRevoked(member, nextByName[member.GetName()]) {
+			revoked[member.GetName()] = true
+		}
+	}
+	return revoked
+}
+
+// losesPermission reports whether a proposer loses its key, its role or any part of its scope.
+func losesPermission(before, after *pb.Client) bool {
+	isDropped := func(pattern string) bool {
+		return !slices.ContainsFunc(after.GetResources(), func(kept string) bool {
+			prefix, isPrefix := strings.CutSuffix(kept, "*")
+			return pattern == kept || isPrefix && strings.HasPrefix(pattern, prefix)
+		})
+	}
+	isNarrowed := len(after.GetResources()) > 0 && (len(before.GetResources()) == 0 && isDropped("*") || slices.ContainsFunc(before.GetResources(), isDropped))
+	return slices.Contains(before.GetRoles(), pb.Role_ROLE_PROPOSER) &&
+		(isNarrowed || !slices.Contains(after.GetRoles(), pb.Role_ROLE_PROPOSER) || !bytes.Equal(before.GetPublicKey(), after.GetPublicKey()))
+}
+
+// listAcceptedAttestors returns the names of the attestors whose signature can support a proposal of the domain.
+func listAcceptedAttestors(log *genesis.Log, domain *genesis.Domain) []string {
+	var names []string
+	for _, attestor := range log.Configuration.GetAttestors() {
+		if acceptsAttestor(domain, attestor.GetName()) {
+			names = append(names, attestor.GetName())
+		}
+	}
+	return names
+}
+
+// hashHarmfulKey returns the key in Ledger.resolutions by which a later approval finds the harmful label of its escalation.
+func hashHarmfulKey(index uint64) signing.Digest {
+	return signing.Hash("harmful-key", binary.BigEndian.AppendUint64(nil, index))
+}
+
+// withdrawLabelled withdraws the commit at index, or the approval of the escalation at index.
+func (l *Ledger) withdrawLabelled(index, withdrawalIndex uint64) {
+	const reason = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
+	a := &l.authorizations
+	l.resolutions.addDigest(hashHarmfulKey(index), l.timeMs)
+	if l.resolutions.getCount(signing.HashResolutionKey(index)) > 0 {
+		for number, group := range a.Groups {
+			if group.EscalationIndex != nil && group.GetEscalationIndex() == index || number == untrackedGroup && index < a.FirstTrackedIndex {
+				group.Withdrawal, group.WithdrawalIndex = reason, &withdrawalIndex
+			}
+		}
+	}
+	if number, _ := a.pages.findEntry(index); index >= a.FloorIndex && (number != untrackedGroup || index < a.FirstTrackedIndex) {
+		a.pages.setGroup(index, a.addGroup(&pb.AuthorizationGroup{LastIndex: index, Withdrawal: reason, WithdrawalIndex: &withdrawalIndex}), l.getMinTimeMs())
+	}
+}
+
+// isLabelled reports whether the entry at index has a label. A state of format version 1 does not say which label.
+func (l *Ledger) isLabelled(index uint64) bool {
+	return l.resolutions.getCount(signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: index}}})) > 0
+}
