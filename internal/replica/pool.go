@@ -53,7 +53,7 @@ func newBallotPool(validatorCount int) *ballotPool {
 }
 
 func hasContent(body *pb.Ballot) bool {
-	return len(body.GetAttempts()) > 0 || len(body.GetStatements()) > 0 || len(body.GetSignedAction()) > 0 || len(body.GetSegment()) > 0
+	return len(body.GetAttempts()) > 0 || len(body.GetStatements()) > 0 || len(body.GetSignedAction()) > 0 || len(body.GetSegment()) > 0 || len(body.GetClaims()) > 0
 }
 
 // add queues a ballot that author sent itself.

@@ -17,6 +17,8 @@ const (
 	invalidAttemptCostBytes = 64 << 10
 	maxFreshDebtBytes       = 4 << 20
 	maxStaleDebtBytes       = 1 << 20
+	// forgedClaimCostBytes is charged per claim, because every ledger has verified its signature in vain.
+	forgedClaimCostBytes = 2 << 10
 	// blameDelayBlocks exceeds the blocks that are proposed but not yet executed. After it, no ballot that an
 	// honest leader accepted before it saw a debt can still be in a block.
 	blameDelayBlocks = 8
@@ -120,6 +122,11 @@ func (q *quotas) chargeBlock(state *ledger.Ledger, block *pb.Block, batch *ledge
 		if ignored.Ingress != ledger.UnknownIngress && !penalized.Contains(ignored.Ingress) && errors.Is(ignored.Err, ledger.ErrInvalidAttempt) {
 			penalized.Add(ignored.Ingress)
 			q.accounts[ignored.Ingress].fresh.bytes += invalidAttemptCostBytes
+		}
+	}
+	for _, rejected := range result.RejectedClaims {
+		if errors.Is(rejected.Err, ledger.ErrClaimant) {
+			q.accounts[rejected.Ingress].fresh.bytes += forgedClaimCostBytes
 		}
 	}
 	creditBytes := getCreditBytes(state, result)

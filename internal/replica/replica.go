@@ -83,6 +83,7 @@ type Replica struct {
 	voter       *voter
 	ingress     *ingress
 	governor    *governor
+	claims      *claimQueue
 	snapshots   *snapshots
 	transfer    *transfer
 	history     *historyRepair
@@ -111,6 +112,7 @@ func Start(config Config) (*Replica, error) {
 	r.voter = newVoter(r)
 	r.ingress = newIngress(r)
 	r.governor = &governor{Replica: r}
+	r.claims = newClaimQueue(r.outbox.isSettled)
 	r.snapshots = &snapshots{Replica: r}
 	r.transfer = newTransfer(r)
 	r.history = &historyRepair{Replica: r}
@@ -264,6 +266,7 @@ func (r *Replica) runMaintenance() {
 	r.voter.reconcile()
 	r.ingress.reconcile()
 	r.governor.reconcile()
+	r.claims.dropOlderThan(r.getElapsed() - 4*r.getOrderingTimeout())
 	r.checkLeaderSpeed()
 	r.prober.runTick()
 	r.outbox.checkTimeouts()
