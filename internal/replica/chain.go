@@ -186,6 +186,9 @@ func (c *chain) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	c.outbox.handleExecuted(batch)
 	c.watcher.dropSatisfied()
 	c.governor.handleExecuted(result)
+	if c.claims.handleExecuted(result, c.config.Self); c.claims.hasUnsent() {
+		c.outbox.requestBallot()
+	}
 	c.voter.handleExecuted(id, result)
 	c.ingress.handleExecuted(result)
 	if c.config.ObserveEntries != nil && c.GetView() != nil {
