@@ -142,6 +142,16 @@ var mutants = []mutant{
 		simPackage, "TestOutageBelowTheThresholdDoesNotEscalate", "is OUTCOME_ESCALATED",
 	},
 	{
+		"only an authentic attempt is judged",
+		[]patch{{"internal/replica/judging.go", " || !t.isAuthentic", ""}},
+		simPackage, "TestFaultyIngressObtainsOnlyCountedVerdicts", "times, expected 0",
+	},
+	{
+		"a change is judged ahead of its finalization once",
+		[]patch{{"internal/replica/predicteddraws.go", "isChangeCharged || isKeyCharged", "isChangeCharged && isKeyCharged"}},
+		simPackage, "TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll", "called 28 times, expected 14",
+	},
+	{
 		"record checksum",
 		[]patch{{"internal/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
 		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong|fork",

@@ -213,7 +213,7 @@ type Ballot struct {
 	SignedAction []byte `protobuf:"bytes,8,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
 	// An encoded Segment of which the validator has stored its shard, or empty.
 	Segment []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
-	// Bitmap of the awaited validators to which the connection was lost, and from which nothing has arrived since.
+	// Only in version 1: the awaited validators to which the author had lost its connection.
 	DisconnectedValidators []byte `protobuf:"bytes,10,opt,name=disconnected_validators,json=disconnectedValidators,proto3" json:"disconnected_validators,omitempty"`
 	// The validator's wall clock is more than 10 s behind its ledger time.
 	ClockBehind bool `protobuf:"varint,11,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
