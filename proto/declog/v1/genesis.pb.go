@@ -172,10 +172,12 @@ type Configuration struct {
 	Profiles       []*Profile  `protobuf:"bytes,6,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Parameters     *Parameters `protobuf:"bytes,7,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	// Without operators, the configuration never changes.
-	Operators     *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
-	LegalHolds    []*LegalHold `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operators  *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
+	LegalHolds []*LegalHold `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	// The rules under which proposals are decided. Absent in version 1.
+	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -269,6 +271,13 @@ func (x *Configuration) GetLegalHolds() []*LegalHold {
 		return x.LegalHolds
 	}
 	return nil
+}
+
+func (x *Configuration) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // OperatorSet holds the n keys of which m sign a governance action.
@@ -495,10 +504,13 @@ type Membership struct {
 	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Validators     []*Validator           `protobuf:"bytes,2,rep,name=validators,proto3" json:"validators,omitempty"`
 	ByzantineCount uint32                 `protobuf:"varint,3,opt,name=byzantine_count,json=byzantineCount,proto3" json:"byzantine_count,omitempty"`
-	// The distinct sizes of all earlier committees, in ascending order. They determine the shard counts of old data.
-	EarlierSizes  []uint32 `protobuf:"varint,4,rep,packed,name=earlier_sizes,json=earlierSizes,proto3" json:"earlier_sizes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The distinct sizes of the committees that membership changes have replaced, in ascending order. They determine the shard counts of old data.
+	EarlierSizes []uint32 `protobuf:"varint,4,rep,packed,name=earlier_sizes,json=earlierSizes,proto3" json:"earlier_sizes,omitempty"`
+	// The values that hold throughout the epoch. Each is absent if it equals that of genesis.
+	ProtocolVersion uint32      `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Parameters      *Parameters `protobuf:"bytes,51,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -555,6 +567,20 @@ func (x *Membership) GetByzantineCount() uint32 {
 func (x *Membership) GetEarlierSizes() []uint32 {
 	if x != nil {
 		return x.EarlierSizes
+	}
+	return nil
+}
+
+func (x *Membership) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Membership) GetParameters() *Parameters {
+	if x != nil {
+		return x.Parameters
 	}
 	return nil
 }
@@ -1673,7 +1699,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xd1\x03\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xfc\x03\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -1688,7 +1714,8 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"parameters\x124\n" +
 	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\x125\n" +
 	"\vlegal_holds\x18\x14 \x03(\v2\x14.declog.v1.LegalHoldR\n" +
-	"legalHolds\"Z\n" +
+	"legalHolds\x12)\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"=\n" +
@@ -1707,7 +1734,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\vquarantined\x18\a \x01(\bR\vquarantined\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x1f\n" +
 	"\vapi_address\x18\t \x01(\tR\n" +
-	"apiAddress\"\xa6\x01\n" +
+	"apiAddress\"\x88\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
@@ -1715,7 +1742,11 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"validators\x18\x02 \x03(\v2\x14.declog.v1.ValidatorR\n" +
 	"validators\x12'\n" +
 	"\x0fbyzantine_count\x18\x03 \x01(\rR\x0ebyzantineCount\x12#\n" +
-	"\rearlier_sizes\x18\x04 \x03(\rR\fearlierSizes\"\x80\x01\n" +
+	"\rearlier_sizes\x18\x04 \x03(\rR\fearlierSizes\x12)\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x125\n" +
+	"\n" +
+	"parameters\x183 \x01(\v2\x15.declog.v1.ParametersR\n" +
+	"parameters\"\x80\x01\n" +
 	"\x06Client\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1875,24 +1906,25 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	18, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
 	4,  // 9: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
 	5,  // 10: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	0,  // 11: declog.v1.Client.roles:type_name -> declog.v1.Role
-	17, // 12: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	11, // 13: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	12, // 14: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 15: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	16, // 16: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	14, // 17: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	12, // 18: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	15, // 19: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	12, // 20: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 21: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 22: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	12, // 23: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 11: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 12: declog.v1.Client.roles:type_name -> declog.v1.Role
+	17, // 13: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	11, // 14: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	12, // 15: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 16: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	16, // 17: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	14, // 18: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	12, // 19: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	15, // 20: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	12, // 21: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 22: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 23: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	12, // 24: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
