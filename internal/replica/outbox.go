@@ -91,7 +91,7 @@ func (o *outbox) expectsBlock() bool {
 }
 
 func (o *outbox) hasQueuedContent() bool {
-	return o.voter.hasUnsent() || o.governor.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
+	return o.voter.hasUnsent() || o.governor.hasUnsent() || o.claims.hasUnsent() || (o.ingress.hasUnsent() && o.chain.quotas.allowsAttempts(o.config.Self))
 }
 
 func (o *outbox) canSend() bool { return o.overdue == nil && o.isParticipating() && !o.isCutOff() }
@@ -119,14 +119,15 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	sequence := max(o.sequence, o.ledger.GetSequence(o.config.Self)) + 1
 	action := o.governor.takeUnsent(sequence)
 	segment := o.archiver.takeUnsent(sequence)
-	contentBytes := ballotContentBytes - len(action) - len(segment)
+	claims, claimBytes := o.claims.takeUnsent(sequence)
+	contentBytes := ballotContentBytes - claimBytes - len(action) - len(segment)
 	maxAttemptBytes := contentBytes / 2
 	if !o.chain.quotas.allowsAttempts(o.config.Self) {
 		maxAttemptBytes = 0
 	}
 	attempts, attemptBytes := o.ingress.takeUnsent(sequence, maxAttemptBytes)
 	statements := o.voter.takeStatements(sequence, contentBytes-attemptBytes)
-	isEmpty := len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && len(segment) == 0
+	isEmpty := len(attempts) == 0 && len(statements) == 0 && len(action) == 0 && len(segment) == 0 && len(claims) == 0
 	if isEmpty && !allowsEmpty {
 		return nil
 	}
@@ -139,6 +140,7 @@ func (o *outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 		RequestsSeal: o.archiver.service.NeedsSeal(),
 		Attempts:     attempts,
 		SignedAction: action,
+		Claims:       claims,
 		Segment:      segment,
 
 		UnusableValidators: o.prober.getReport().Encode(),
