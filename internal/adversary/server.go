@@ -43,6 +43,7 @@ var unfinishedResponses = map[string]func() connect.AnyResponse{
 	declogv1connect.DecisionServiceGetDecisionProcedure: func() connect.AnyResponse {
 		return connect.NewResponse(&pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED})
 	},
+	declogv1connect.DecisionServiceSubmitClaimProcedure:  func() connect.AnyResponse { return connect.NewResponse(&pb.SubmitClaimResponse{}) },
 	declogv1connect.DecisionServiceReadLogProcedure:      func() connect.AnyResponse { return connect.NewResponse(&pb.ReadLogResponse{}) },
 	declogv1connect.DecisionServiceGetEvidenceProcedure:  func() connect.AnyResponse { return connect.NewResponse(&pb.GetEvidenceResponse{}) },
 	declogv1connect.DecisionServiceGetRationaleProcedure: func() connect.AnyResponse { return connect.NewResponse(&pb.GetRationaleResponse{}) },
@@ -119,6 +120,8 @@ func (l *lyingServer) recallAnswer(procedure string, answer proto.Message) proto
 
 func alterAnswer(answer proto.Message) {
 	switch answer := answer.(type) {
+	case *pb.SubmitClaimResponse:
+		answer.GetCertificate().GetEntry().GetClaim().Denial = pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED
 	case interface{ GetCertificate() *pb.Certificate }:
 		decision := answer.GetCertificate().GetEntry().GetDecision()
 		if decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {

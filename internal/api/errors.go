@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/archive"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -19,6 +20,7 @@ var errorCodes = []struct {
 }{
 	{replica.ErrInvalid, connect.CodeInvalidArgument},
 	{replica.ErrInvalidAction, connect.CodeInvalidArgument},
+	{ledger.ErrInvalidClaim, connect.CodeInvalidArgument},
 	{replica.ErrSuperseded, connect.CodeAlreadyExists},
 	{replica.ErrTooLarge, connect.CodeInvalidArgument},
 	{replica.ErrPermission, connect.CodePermissionDenied},

@@ -79,6 +79,12 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if err != nil {
 		return nil, err
 	}
+	certificate, err := s.waitForReceipt(ctx, index)
+	return &pb.SubmitActionResponse{Certificate: certificate}, err
+}
+
+// waitForReceipt returns the receipt of a finalized entry, once a signed checkpoint covers it.
+func (s *service) waitForReceipt(ctx context.Context, index uint64) (*pb.Certificate, error) {
 	backend, view, err := waitForLogSize(ctx, s.config, index+1, uint32(rpc.MaxWait.Milliseconds()))
 	if err != nil {
 		return nil, err
@@ -86,11 +92,7 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if index >= getLogSize(view) {
 		return nil, fmt.Errorf("no signed checkpoint covers entry %d yet", index)
 	}
-	certificate, err := s.buildReceipt(ctx, backend, view, index)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.SubmitActionResponse{Certificate: certificate}, nil
+	return s.buildReceipt(ctx, backend, view, index)
 }
 
 func (s *service) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {

@@ -1936,7 +1936,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\x85\a\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xd3\a\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
@@ -1944,7 +1944,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x06Search\x12\x18.declog.v1.SearchRequest\x1a\x19.declog.v1.SearchResponse\x12L\n" +
 	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
 	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12O\n" +
-	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12[\n" +
+	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12L\n" +
+	"\vSubmitClaim\x12\x1d.declog.v1.SubmitClaimRequest\x1a\x1e.declog.v1.SubmitClaimResponse\x12[\n" +
 	"\x10GetConfiguration\x12\".declog.v1.GetConfigurationRequest\x1a#.declog.v1.GetConfigurationResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.declog.v1.GetStatusRequest\x1a\x1c.declog.v1.GetStatusResponse\x12F\n" +
 	"\tJudgeCase\x12\x1b.declog.v1.JudgeCaseRequest\x1a\x1c.declog.v1.JudgeCaseResponse\x12?\n" +
@@ -2048,25 +2049,27 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	15, // 29: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
 	17, // 30: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
 	3,  // 31: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	7,  // 32: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 33: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 34: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 35: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 36: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 37: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 38: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 39: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 40: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	16, // 41: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 42: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 43: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	8,  // 44: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 45: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 46: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	45, // 47: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 48: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	37, // [37:49] is the sub-list for method output_type
-	25, // [25:37] is the sub-list for method input_type
+	5,  // 32: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 33: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 34: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 35: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 36: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 37: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 38: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 39: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 40: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 41: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	16, // 42: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 43: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 44: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 45: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 46: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 47: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 48: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	45, // 49: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 50: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name

@@ -51,6 +51,9 @@ const (
 	// DecisionServiceSubmitActionProcedure is the fully-qualified name of the DecisionService's
 	// SubmitAction RPC.
 	DecisionServiceSubmitActionProcedure = "/declog.v1.DecisionService/SubmitAction"
+	// DecisionServiceSubmitClaimProcedure is the fully-qualified name of the DecisionService's
+	// SubmitClaim RPC.
+	DecisionServiceSubmitClaimProcedure = "/declog.v1.DecisionService/SubmitClaim"
 	// DecisionServiceGetConfigurationProcedure is the fully-qualified name of the DecisionService's
 	// GetConfiguration RPC.
 	DecisionServiceGetConfigurationProcedure = "/declog.v1.DecisionService/GetConfiguration"
@@ -84,6 +87,8 @@ type DecisionServiceClient interface {
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
 	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
+	// SubmitClaim orders a claim or its result, and returns the receipt of the answer. Repeating it is safe.
+	SubmitClaim(context.Context, *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error)
 	// GetConfiguration returns the configuration and the suspensions in force at this validator.
 	GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
@@ -150,6 +155,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(decisionServiceMethods.ByName("SubmitAction")),
 			connect.WithClientOptions(opts...),
 		),
+		submitClaim: connect.NewClient[v1.SubmitClaimRequest, v1.SubmitClaimResponse](
+			httpClient,
+			baseURL+DecisionServiceSubmitClaimProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("SubmitClaim")),
+			connect.WithClientOptions(opts...),
+		),
 		getConfiguration: connect.NewClient[v1.GetConfigurationRequest, v1.GetConfigurationResponse](
 			httpClient,
 			baseURL+DecisionServiceGetConfigurationProcedure,
@@ -192,6 +203,7 @@ type decisionServiceClient struct {
 	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
 	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
+	submitClaim      *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
 	getConfiguration *connect.Client[v1.GetConfigurationRequest, v1.GetConfigurationResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	judgeCase        *connect.Client[v1.JudgeCaseRequest, v1.JudgeCaseResponse]
@@ -262,6 +274,15 @@ func (c *decisionServiceClient) SubmitAction(ctx context.Context, req *v1.Submit
 	return nil, err
 }
 
+// SubmitClaim calls declog.v1.DecisionService.SubmitClaim.
+func (c *decisionServiceClient) SubmitClaim(ctx context.Context, req *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error) {
+	response, err := c.submitClaim.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetConfiguration calls declog.v1.DecisionService.GetConfiguration.
 func (c *decisionServiceClient) GetConfiguration(ctx context.Context, req *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error) {
 	response, err := c.getConfiguration.CallUnary(ctx, connect.NewRequest(req))
@@ -323,6 +344,8 @@ type DecisionServiceHandler interface {
 	GetRationale(context.Context, *v1.GetRationaleRequest) (*v1.GetRationaleResponse, error)
 	// SubmitAction orders a governance action and returns its receipt. Repeating it is safe.
 	SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error)
+	// SubmitClaim orders a claim or its result, and returns the receipt of the answer. Repeating it is safe.
+	SubmitClaim(context.Context, *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error)
 	// GetConfiguration returns the configuration and the suspensions in force at this validator.
 	GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error)
 	// GetStatus returns the validator's own, unverified account of its state.
@@ -385,6 +408,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		connect.WithSchema(decisionServiceMethods.ByName("SubmitAction")),
 		connect.WithHandlerOptions(opts...),
 	)
+	decisionServiceSubmitClaimHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceSubmitClaimProcedure,
+		svc.SubmitClaim,
+		connect.WithSchema(decisionServiceMethods.ByName("SubmitClaim")),
+		connect.WithHandlerOptions(opts...),
+	)
 	decisionServiceGetConfigurationHandler := connect.NewUnaryHandlerSimple(
 		DecisionServiceGetConfigurationProcedure,
 		svc.GetConfiguration,
@@ -431,6 +460,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceGetRationaleHandler.ServeHTTP(w, r)
 		case DecisionServiceSubmitActionProcedure:
 			decisionServiceSubmitActionHandler.ServeHTTP(w, r)
+		case DecisionServiceSubmitClaimProcedure:
+			decisionServiceSubmitClaimHandler.ServeHTTP(w, r)
 		case DecisionServiceGetConfigurationProcedure:
 			decisionServiceGetConfigurationHandler.ServeHTTP(w, r)
 		case DecisionServiceGetStatusProcedure:
@@ -476,6 +507,10 @@ func (UnimplementedDecisionServiceHandler) GetRationale(context.Context, *v1.Get
 
 func (UnimplementedDecisionServiceHandler) SubmitAction(context.Context, *v1.SubmitActionRequest) (*v1.SubmitActionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.SubmitAction is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) SubmitClaim(context.Context, *v1.SubmitClaimRequest) (*v1.SubmitClaimResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.SubmitClaim is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetConfiguration(context.Context, *v1.GetConfigurationRequest) (*v1.GetConfigurationResponse, error) {
