@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -59,4 +61,20 @@ func (c *Client) GetRationale(ctx context.Context, reference RationaleReference)
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
 	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.listEndpoints())})
+}
+
+// FindRationale returns the rationale of one of voters, or ErrNotFound if none has signed one.
+func (c *Client) FindRationale(ctx context.Context, decision *verify.Decision, voters validatorset.Set) (string, error) {
+	references, err := c.ListRationales(ctx, decision)
+	if err != nil {
+		return "", err
+	}
+	err = fmt.Errorf("%w: no such vote of entry %d has a rationale", ErrNotFound, decision.Index)
+	var text []byte
+	for _, reference := range references {
+		if err != nil && voters.Contains(reference.Validator) {
+			text, err = c.GetRationale(ctx, reference)
+		}
+	}
+	return string(text), err
 }

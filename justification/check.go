@@ -15,6 +15,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+const millisecondsPerHour = 3_600_000
+
 // CheckVote checks the form of vote and each of its citations.
 func CheckVote(c *Case, vote *pb.Vote) error {
 	if err := checkVoteForm(vote, len(c.Policy.predicates)); err != nil {
@@ -135,7 +137,8 @@ func CheckItem(c *Case, obligation *pb.Obligation, item *pb.Item) error {
 	}
 	// The unsigned difference is exact for every pair of int64 values in this order.
 	if ageMs := uint64(c.ExpiresAtMs) - uint64(issuedAtMs); ageMs > uint64(maxAgeMs) {
-		return fmt.Errorf("item %q is stale: its attestation is %d ms old at the proposal's expiry, max_age_ms is %d", item.GetName(), ageMs, maxAgeMs)
+		return fmt.Errorf("item %q is stale: its attestation is %.2f hours old at the proposal's expiry, and max_age_ms allows %.2f hours",
+			item.GetName(), float64(ageMs)/millisecondsPerHour, float64(maxAgeMs)/millisecondsPerHour)
 	}
 	return nil
 }

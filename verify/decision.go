@@ -150,7 +150,7 @@ func (d *Decision) Describe() string {
 func (d *Decision) describeMissingRule() string {
 	switch {
 	case d.domain == nil:
-		return fmt.Sprintf("no single domain covers this %q change", d.change.GetAction())
+		return d.Configuration.DescribeMismatch(d.change)
 	case d.domain.Rule == nil:
 		return fmt.Sprintf("domain %q has no profile in force for the current policy and validators", d.domain.Name)
 	default:

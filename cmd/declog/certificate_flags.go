@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -17,6 +19,8 @@ import (
 type certificateFlags struct {
 	outputPath string
 	full       bool
+	// evidence is the bundle of the decision, if the command has submitted it.
+	evidence *bundle.Bundle
 }
 
 func (f *certificateFlags) addOutputFlag(command *cobra.Command) {
@@ -55,5 +59,10 @@ func (f *certificateFlags) deliverDecision(ctx context.Context, app *application
 	if f.outputPath != "" {
 		writeErr = verify.WriteCertificateFile(f.outputPath, decision.Certificate)
 	}
-	return errors.Join(app.printDecision(decision), writeErr)
+	report := audit.BuildReport(decision)
+	if f.evidence != nil {
+		report.Objections = audit.ListObjections(decision, f.evidence)
+		report.AddRationale(ctx, cluster, decision)
+	}
+	return errors.Join(app.printReport(decision, report), writeErr)
 }

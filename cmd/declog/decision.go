@@ -32,7 +32,10 @@ func convertOutcome(outcome pb.Outcome) error {
 
 // printDecision prints a verified decision with its reason, its votes by lineage and the objections.
 func (app *application) printDecision(decision *verify.Decision) error {
-	report := audit.BuildReport(decision)
+	return app.printReport(decision, audit.BuildReport(decision))
+}
+
+func (app *application) printReport(decision *verify.Decision, report audit.Report) error {
 	if app.jsonOutput {
 		return app.printJSON(report)
 	}
@@ -70,7 +73,10 @@ func (app *application) printDecision(decision *verify.Decision) error {
 		fmt.Fprintln(table)
 	}
 	for _, objection := range report.Objections {
-		fmt.Fprintf(table, "  %d rejecting: %s\n", objection.ValidatorCount, escapeText(objection.Describe()))
+		fmt.Fprintf(table, "  %d rejecting: %s\n", objection.ValidatorCount, escapeText(objection.Cause))
+		if objection.Rationale != "" {
+			fmt.Fprintf(table, "    a judge's rationale: %s\n", escapeText(objection.Rationale))
+		}
 	}
 	for _, abstention := range report.Abstentions {
 		fmt.Fprintf(table, "  %d abstaining: %s\n", abstention.ValidatorCount, strings.ReplaceAll(abstention.Reason, "_", " "))

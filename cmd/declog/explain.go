@@ -40,10 +40,13 @@ func (app *application) explainEntry(ctx context.Context, cluster *client.Client
 	if err != nil {
 		return err
 	}
+	if !omitsEvidence {
+		explanation.AddRationale(ctx, cluster, decision)
+	}
 	if app.jsonOutput {
 		return app.printJSON(explanation)
 	}
-	if err := app.printDecision(decision); err != nil {
+	if err := app.printReport(decision, explanation.Report); err != nil {
 		return err
 	}
 	app.printRules(explanation)
@@ -88,7 +91,7 @@ func (app *application) printCitation(citation audit.Citation) {
 	}
 	app.printText("\n%d %s votes on %s, from %s:", len(citation.Validators), citation.Verdict, escapeText(subject), escapeText(strings.Join(citation.Lineages, ", ")))
 	if citation.Item == 0 {
-		app.printText("  no evidence supports it")
+		app.printText("  they cite no item; the objection above gives the cause")
 		return
 	}
 	source := audit.DescribeLocation(citation.Item, citation.ItemName, citation.Location)

@@ -191,6 +191,8 @@ func (r *Reader) FindIndexed(query *pb.SearchQuery, logSize uint64) (index uint6
 		index, err = r.store.FindProposal(id)
 	case query.ResolutionOf != nil:
 		index, err = r.store.FindKey(signing.HashResolutionKey(query.GetResolutionOf()))
+	case query.LabelOf != nil:
+		index, err = r.store.FindKey(signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: query.GetLabelOf()}}}))
 	default:
 		return logSize, false, nil
 	}

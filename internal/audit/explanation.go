@@ -1,4 +1,4 @@
-// Package audit explains and recounts verified decisions. It does no I/O, and its results encode as JSON.
+// Package audit explains and recounts verified decisions. Its results encode as JSON.
 // Their strings may come from clients, so a caller must escape them for its output.
 package audit
 
@@ -83,6 +83,7 @@ func ExplainDecision(decision *verify.Decision, evidence *bundle.Bundle) (*Expla
 	if domain == nil {
 		return explanation, nil
 	}
+	explanation.Objections = ListObjections(decision, evidence)
 	explanation.Policy = describePolicy(domain.Policy)
 	if decision.Rule != nil {
 		explanation.Profile = describeProfile(log, decision.Rule)

@@ -3,7 +3,6 @@ package audit
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -76,18 +75,6 @@ type LineageVotes struct {
 	AbstentionBudget uint64 `json:"abstention_budget"`
 }
 
-// Objection is a citation of valid rejections.
-type Objection struct {
-	ValidatorCount int    `json:"validator_count"`
-	Obligation     string `json:"obligation,omitempty"`
-	Item           uint32 `json:"item,omitempty"`
-	// ItemName is known only in a full certificate.
-	ItemName string `json:"item_name,omitempty"`
-	Location string `json:"location,omitempty"`
-
-	obligationDescription string
-}
-
 // Abstention counts the validators that abstained for one reason.
 type Abstention struct {
 	ValidatorCount int    `json:"validator_count"`
@@ -147,7 +134,7 @@ func BuildReport(decision *verify.Decision) Report {
 	report := Report{
 		Summary:     SummarizeDecision(decision),
 		Votes:       listLineageVotes(decision),
-		Objections:  listObjections(decision),
+		Objections:  ListObjections(decision, nil),
 		Abstentions: []Abstention{},
 		LogID:       decision.Configuration.ID.String(),
 		LogSize:     decision.Certificate.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(),
@@ -188,48 +175,12 @@ func listLineageVotes(decision *verify.Decision) []LineageVotes {
 	return votes
 }
 
-// listObjections returns the citations of the valid rejections, the most frequent first.
-func listObjections(decision *verify.Decision) []Objection {
-	objections, record := []Objection{}, decision.Entry.GetDecision()
-	domain := decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest())
-	if domain == nil {
-		return objections
-	}
-	for _, row := range record.GetVotes().GetCitations() {
-		citation := row.GetCitation()
-		count := decodeBitmap(row.GetCitedBy()).Intersect(decision.Rejecters).Count()
-		if count == 0 {
-			continue
-		}
-		obligation := getByNumber(domain.Policy.Source.GetObligations(), citation.GetObligation())
-		item := getByNumber(decision.Certificate.GetEvidence().GetManifest().GetItems(), citation.GetItem())
-		objections = append(objections, Objection{
-			ValidatorCount: count, Obligation: obligation.GetName(), obligationDescription: obligation.GetDescription(),
-			Item: citation.GetItem(), ItemName: item.GetName(), Location: citation.GetLocation(),
-		})
-	}
-	slices.SortStableFunc(objections, func(a, b Objection) int { return b.ValidatorCount - a.ValidatorCount })
-	return objections
-}
-
 // getByNumber returns the element with the given 1-based number, or nil.
 func getByNumber[T any](elements []*T, number uint32) *T {
 	if number == 0 || uint64(number) > uint64(len(elements)) {
 		return nil
 	}
 	return elements[number-1]
-}
-
-// Describe returns the objection in one line.
-func (o Objection) Describe() string {
-	subject := "the change"
-	if o.Obligation != "" {
-		subject = fmt.Sprintf("%s (%s)", o.Obligation, strings.TrimSuffix(o.obligationDescription, "."))
-	}
-	if o.Item == 0 {
-		return "no evidence supports " + subject
-	}
-	return DescribeLocation(o.Item, o.ItemName, o.Location) + " is cited against " + subject
 }
 
 // DescribeLocation names a cited location. itemName and location may be empty.

@@ -42,6 +42,9 @@ func listKeys(query *pb.SearchQuery, isEntry bool) [][]byte {
 	if query != nil && query.ResolutionOf != nil {
 		addKey('e', binary.BigEndian.AppendUint64(nil, query.GetResolutionOf()))
 	}
+	if query != nil && query.LabelOf != nil {
+		addKey('o', []byte{byte(pb.Outcome_OUTCOME_LABELLED)})
+	}
 	if query.GetWaived() && (!isEntry || query.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED) {
 		addKey('w', []byte{1})
 	}
@@ -73,6 +76,9 @@ func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 		return false
 	}
 	if pattern, change := query.GetResource(), getProposal(entry).GetChange(); pattern != "" && (change == nil || !genesis.MatchResource(pattern, change.GetResource())) {
+		return false
+	}
+	if label := entry.GetGovernance().GetAction().GetLabel(); query != nil && query.LabelOf != nil && (label == nil || label.GetEntryIndex() != query.GetLabelOf()) {
 		return false
 	}
 	entryKeys := ListEntryKeys(entry)

@@ -1268,6 +1268,8 @@ type SearchQuery struct {
 	EndTimeMs   int64 `protobuf:"varint,6,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
 	// The index of an escalation.
 	ResolutionOf *uint64 `protobuf:"varint,7,opt,name=resolution_of,json=resolutionOf,proto3,oneof" json:"resolution_of,omitempty"`
+	// The index of a decision, whose label is requested.
+	LabelOf *uint64 `protobuf:"varint,8,opt,name=label_of,json=labelOf,proto3,oneof" json:"label_of,omitempty"`
 	// Only commits that were made while a lineage's minimum was waived.
 	Waived        bool `protobuf:"varint,30,opt,name=waived,proto3" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1349,6 +1351,13 @@ func (x *SearchQuery) GetEndTimeMs() int64 {
 func (x *SearchQuery) GetResolutionOf() uint64 {
 	if x != nil && x.ResolutionOf != nil {
 		return *x.ResolutionOf
+	}
+	return 0
+}
+
+func (x *SearchQuery) GetLabelOf() uint64 {
+	if x != nil && x.LabelOf != nil {
+		return *x.LabelOf
 	}
 	return 0
 }
@@ -1464,7 +1473,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
 	"\x0fhot_window_full\x18\n" +
 	" \x01(\bR\rhotWindowFullB\x13\n" +
-	"\x11_least_redundancy\"\xa8\x02\n" +
+	"\x11_least_redundancy\"\xd5\x02\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -1473,9 +1482,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x12.declog.v1.OutcomeR\aoutcome\x12\"\n" +
 	"\rfirst_time_ms\x18\x05 \x01(\x03R\vfirstTimeMs\x12\x1e\n" +
 	"\vend_time_ms\x18\x06 \x01(\x03R\tendTimeMs\x12(\n" +
-	"\rresolution_of\x18\a \x01(\x04H\x00R\fresolutionOf\x88\x01\x01\x12\x16\n" +
+	"\rresolution_of\x18\a \x01(\x04H\x00R\fresolutionOf\x88\x01\x01\x12\x1e\n" +
+	"\blabel_of\x18\b \x01(\x04H\x01R\alabelOf\x88\x01\x01\x12\x16\n" +
 	"\x06waived\x18\x1e \x01(\bR\x06waivedB\x10\n" +
-	"\x0e_resolution_ofB\x9c\x01\n" +
+	"\x0e_resolution_ofB\v\n" +
+	"\t_label_ofB\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

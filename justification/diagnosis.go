@@ -1,0 +1,119 @@
+package justification
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// These bound a diagnosis, which people read.
+const maxDiagnosedItems, maxDiagnosedElements = 5, 64
+
+// BreaksRule reports whether the obligation with the given 1-based number fails for change whatever the evidence.
+func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
+	predicate, err := p.predicates[obligation-1]()
+	return err == nil && errors.Is(predicate.evaluate(&activation{policy: p, change: change}), errPredicateFalse)
+}
+
+// ListFaults tells why the cited location does not satisfy the citation's obligation, or returns nil if it does.
+// For a citation without an item, it examines the items of the obligation's kind.
+// The citation must name an obligation, and be a rejection's that passes CheckCitation.
+func ListFaults(c *Case, citation *pb.Citation) (faults []error) {
+	obligation, items := c.Policy.Source.GetObligations()[citation.GetObligation()-1], c.Bundle.Manifest.GetItems()
+	terms, err := splitObligation(c, obligation)
+	if err != nil {
+		return []error{err}
+	}
+	examinedCount := 0
+	for index, item := range items {
+		number, locations := uint32(index+1), []string{citation.GetLocation()}
+		if citation.GetItem() == 0 && item.GetKind() == obligation.GetItemKind() && examinedCount < maxDiagnosedItems {
+			locations = listRecordLocations(c, number)
+		} else if citation.GetItem() != number {
+			continue
+		}
+		examinedCount++
+		if err := CheckItem(c, obligation, item); err != nil {
+			faults = append(faults, err)
+		} else if err := findFailedTerm(terms, number, locations); err != nil {
+			faults = append(faults, fmt.Errorf("item %q %w", item.GetName(), err))
+		}
+	}
+	if examinedCount == 0 {
+		return []error{fmt.Errorf("the evidence has no item of kind %q", obligation.GetItemKind())}
+	}
+	return faults
+}
+
+// splitObligation returns a copy of c whose policy has one obligation for each operand of the predicate's outermost "&&".
+func splitObligation(c *Case, obligation *pb.Obligation) (*Case, error) {
+	environment, err := cel.NewEnv(cel.EnableMacroCallTracking())
+	if err != nil {
+		return nil, err
+	}
+	parsed, issues := environment.Parse(obligation.GetPredicate())
+	if issues.Err() != nil {
+		return nil, issues.Err()
+	}
+	terms := c.WithBundle(c.Bundle)
+	terms.Policy = &Policy{Source: &pb.Policy{}, digestValue: c.Policy.digestValue}
+	for _, operand := range listConjuncts(parsed.NativeRep().Expr()) {
+		text, err := cel.ExprToString(operand, parsed.NativeRep().SourceInfo())
+		if err != nil {
+			return nil, err
+		}
+		terms.Policy.Source.Obligations = append(terms.Policy.Source.Obligations, &pb.Obligation{Predicate: strings.ReplaceAll(text, "\n", " ")})
+		terms.Policy.predicates = append(terms.Policy.predicates, sync.OnceValues(func() (*expression, error) { return compileExpression(loadPredicateEnvironment, text) }))
+	}
+	return terms, nil
+}
+
+func listConjuncts(node ast.Expr) []ast.Expr {
+	if call := node.AsCall(); call.FunctionName() == operators.LogicalAnd {
+		return append(listConjuncts(call.Args()[0]), listConjuncts(call.Args()[1])...)
+	}
+	return []ast.Expr{node}
+}
+
+// listRecordLocations returns the elements of an item that is a JSON array, followed by the whole item.
+func listRecordLocations(c *Case, item uint32) (locations []string) {
+	if document, _ := c.ParseItem(item); document.IsArray() {
+		for index := range min(document.Get("#").Int(), maxDiagnosedElements) {
+			locations = append(locations, "/"+strconv.FormatInt(index, 10))
+		}
+	}
+	return append(locations, "")
+}
+
+// findFailedTerm describes the location that passes the most terms before one fails, or returns nil if one passes all.
+func findFailedTerm(terms *Case, item uint32, locations []string) (fault error) {
+	obligations, maxPassedCount := terms.Policy.Source.GetObligations(), -1
+	for _, location := range locations {
+		var err error
+		passedCount := 0
+		for ; err == nil; passedCount++ {
+			if passedCount == len(obligations) {
+				return nil
+			}
+			err = terms.checkLocation(citationKey{isEndorsement: true, obligation: uint32(passedCount + 1), item: item, location: location})
+		}
+		if passedCount--; passedCount > maxPassedCount {
+			maxPassedCount, fault = passedCount, fmt.Errorf("does not satisfy %s", obligations[passedCount].GetPredicate())
+			if location != "" {
+				fault = fmt.Errorf("at %s %w", location, fault)
+			}
+			if !errors.Is(err, errPredicateFalse) {
+				fault = fmt.Errorf("%w: %w", fault, err)
+			}
+		}
+	}
+	return fault
+}
