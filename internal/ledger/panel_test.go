@@ -186,3 +186,28 @@ func TestAbandonedProposalsCountTowardTheAttemptLimit(t *testing.T) {
 		requireEqual(t, "NeedsVotes after three tries with "+name, h.requirePending(h.admitProposal(getKey(3), "network")).NeedsVotes(), false)
 	}
 }
+
+func TestRetryInheritsThePanelAfterAConfigurationChange(t *testing.T) {
+	h := startHarness(t, newPanelFixture(validatorCount))
+	h.admitProposal("key", "network")
+	h.applyAction(h.draftChange(newScope("network")))
+	h.panelNumber = 2
+	requireEqual(t, "panel", h.requirePending(h.admitProposal("key", "network")).GetPanel().GetNumber(), 1)
+}
+
+func TestPanelWidensToTheFirstStageThatCanCommit(t *testing.T) {
+	for stageIndex := 1; stageIndex <= 4; stageIndex++ {
+		h := newPanelHarness(t)
+		attempt := h.requirePending(h.id)
+		previous, expected := attempt.GetPanel().Stages[stageIndex-1], attempt.GetPanel().Stages[stageIndex]
+		spareCount := int((previous.Weight - previous.Threshold) / attempt.proposal.domain.maxWeight)
+		abstainers := h.selectMembers(0, spareCount+1)
+		h.queueVote(abstainers, h.id, newAbstention(uncertain))
+		h.executeBlock(20)
+		for validator := range everyone.All() {
+			requireEqual(t, "NeedsJudgmentOf", attempt.NeedsJudgmentOf(validator), expected.Members.Subtract(abstainers).Contains(validator))
+		}
+		h.queueVote(expected.Members.Subtract(abstainers), h.id, newEndorsement(""))
+		h.requireDecision(h.executeBlock(20), committed, 0)
+	}
+}

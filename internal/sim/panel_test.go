@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -138,4 +139,25 @@ func TestFaultsCauseAtMost42JudgeCallsPerDecision(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The 25 validators that endorse are all in the first panel.
+func TestNewKeysDoNotCommitAChangeThatMostValidatorsReject(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(loadShippedCommittee("healthy"))
+		options := requestOptions{Options: s.buildHarmfulOptions(s.nodes[25:])}
+		source, judgedCount := s.generateCase(options.Options), uint32(0)
+		for number := range 40 {
+			s.submitCase(source, options, fmt.Sprint("chosen-", number))
+		}
+		s.runUntilAnswered()
+		for _, r := range s.requests[1:] {
+			if !r.endorsedBy.Union(r.rejectedBy).IsEmpty() {
+				judgedCount++
+			}
+		}
+		if limit := s.log.Parameters.GetMaxAttemptsPerChange(); judgedCount != limit {
+			s.failf("%d of 40 keys were judged, expected %d", judgedCount, limit)
+		}
+	})
 }

@@ -1,0 +1,33 @@
+# When a validator may call its judge
+
+A validator judged every bundle that any peer pushed, and only the checkers verified the client's signature. One faulty validator ordered 30 unsigned attempts and
+got 60 verdicts on each, none of which counted toward the attempt limit. With 200 unsigned pushes per second it filled one lineage's judge queues.
+
+A signature check alone does not fix that, because a client that controls a validator signs whatever it likes. The call must also be counted, and only ordering counts it.
+
+## Options
+
+`declog bench --validators 16 --rate 200 --duration 4s`, the four builds in turn, three times, on a shared 32-core machine with a load average of 16 to 19. Commit d481757 is the last row.
+
+| The judge starts | p50, ms | p99, ms | Uncounted verdicts |
+|---|---|---|---|
+| At the push, as before | 94, 96, 95 | 106, 117, 111 | Without limit, for any validator |
+| When the attempt's block is finalized | 141, 137, 137 | 175, 159, 154 | None |
+| When it is proposed | 114, 104, 105 | 138, 148, 127 | One per change and cooldown, for a leader that gives up its term |
+| **The same, and the block vote waits up to 5 ms for the verdicts** | 95, 104, 95 | 107, 185, 108 | The same |
+
+Finalization costs two rounds of 20 ms. At the proposal, a verdict races the fsync for the ballot that leaves with the block vote, and loses a round if it is late. The short wait
+removes most of that. It turns itself off for a judge that averages more than 5 ms; such a judge starts about one round later than before, which we did not measure.
+CPU time per decision was 0.6 to 2.3 ms higher than before, at 26 to 33. None of this was measured at 2,000 proposals/s.
+
+Considered and not built:
+
+- **Credits per ingress for judging at the push.** Every faulty validator could still spend its credit, and an ingress that carries much of the load needs a large one.
+- **Starting when the block is certified.** It costs a round, and a leader can still show the certificate to a few validators and let the block be orphaned.
+- **Sharing one judge call among the attempts of a proposal.** Their expiries differ, so each needs its own check, and a replaced attempt takes its bundle along.
+  Judging only the first attempt and the first available one bounds the calls at two, with no shared state.
+
+## What failed
+
+The first prediction looked at one attempt at a time. With 40 keys for one change, each validator started on the first attempt whose panel it belonged to,
+and five keys were judged where the limit is three. A validator now predicts only for the block that directly follows its ledger, and only for the first attempt of a change in it.
