@@ -48,11 +48,17 @@ func listKeys(query *pb.SearchQuery, isEntry bool) [][]byte {
 	if query.GetWaived() && (!isEntry || query.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED) {
 		addKey('w', []byte{1})
 	}
+	if query != nil && query.ClaimOf != nil {
+		addKey('a', binary.BigEndian.AppendUint64(nil, query.GetClaimOf()))
+	}
 	return keys
 }
 
 // ListEntryKeys returns every key by which entry is found. A resolution has the resource and client of its proposal.
 func ListEntryKeys(entry *pb.Entry) [][]byte {
+	if entry.GetClaim() != nil {
+		return listClaimKeys(entry)
+	}
 	resolution := entry.GetGovernance().GetAction().GetResolution()
 	proposal := getProposal(entry)
 	id, _ := signing.IdentifyEntry(entry)

@@ -1271,7 +1271,9 @@ type SearchQuery struct {
 	// The index of a decision, whose label is requested.
 	LabelOf *uint64 `protobuf:"varint,8,opt,name=label_of,json=labelOf,proto3,oneof" json:"label_of,omitempty"`
 	// Only commits that were made while a lineage's minimum was waived.
-	Waived        bool `protobuf:"varint,30,opt,name=waived,proto3" json:"waived,omitempty"`
+	Waived bool `protobuf:"varint,30,opt,name=waived,proto3" json:"waived,omitempty"`
+	// The index of an authorization, whose granted claim and recorded results are selected.
+	ClaimOf       *uint64 `protobuf:"varint,40,opt,name=claim_of,json=claimOf,proto3,oneof" json:"claim_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *SearchQuery) GetWaived() bool {
 		return x.Waived
 	}
 	return false
+}
+
+func (x *SearchQuery) GetClaimOf() uint64 {
+	if x != nil && x.ClaimOf != nil {
+		return *x.ClaimOf
+	}
+	return 0
 }
 
 var File_declog_v1_archive_proto protoreflect.FileDescriptor
@@ -1473,7 +1482,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
 	"\x0fhot_window_full\x18\n" +
 	" \x01(\bR\rhotWindowFullB\x13\n" +
-	"\x11_least_redundancy\"\xd5\x02\n" +
+	"\x11_least_redundancy\"\x82\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -1484,9 +1493,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vend_time_ms\x18\x06 \x01(\x03R\tendTimeMs\x12(\n" +
 	"\rresolution_of\x18\a \x01(\x04H\x00R\fresolutionOf\x88\x01\x01\x12\x1e\n" +
 	"\blabel_of\x18\b \x01(\x04H\x01R\alabelOf\x88\x01\x01\x12\x16\n" +
-	"\x06waived\x18\x1e \x01(\bR\x06waivedB\x10\n" +
+	"\x06waived\x18\x1e \x01(\bR\x06waived\x12\x1e\n" +
+	"\bclaim_of\x18( \x01(\x04H\x02R\aclaimOf\x88\x01\x01B\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
-	"\t_label_ofB\x9c\x01\n" +
+	"\t_label_ofB\v\n" +
+	"\t_claim_ofB\x9c\x01\n" +
 	"\rcom.declog.v1B\fArchiveProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
