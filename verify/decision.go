@@ -16,7 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// Decision is a verified entry: the decision on a proposal, or a governance action.
+// Decision is a verified entry: the decision on a proposal, a governance action, or the answer to a claim.
 // Only the outcome OUTCOME_COMMITTED means that the validators authorized a change.
 type Decision struct {
 	Index uint64
@@ -95,7 +95,7 @@ func (d *Decision) CheckProposal(proposal *pb.Proposal) error {
 func (d *Decision) CheckChange(change *pb.Change) error {
 	decided := d.GetProposal().GetChange()
 	if decided == nil {
-		return fmt.Errorf("entry %d is a governance action that concerns no change", d.Index)
+		return fmt.Errorf("entry %d is a claim or a governance action that concerns no change", d.Index)
 	}
 	if decided.GetAction() != change.GetAction() || decided.GetResource() != change.GetResource() {
 		return fmt.Errorf("decision is about another change: %q on %q, expected %q on %q",
@@ -111,6 +111,9 @@ func (d *Decision) CheckChange(change *pb.Change) error {
 func (d *Decision) Describe() string {
 	if d.GetAction() != nil {
 		return d.describeAction()
+	}
+	if d.GetClaim() != nil {
+		return d.describeClaim()
 	}
 	record := d.Entry.GetDecision()
 	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
