@@ -4,23 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // RationaleReference names the free text behind one vote. Only the validator that voted stores the text.
-type RationaleReference struct {
-	// Index is the entry that the vote is about.
-	Index     uint64
-	Validator int
-	Verdict   pb.Verdict
-	Digest    signing.Digest
-}
+type RationaleReference = verify.RationaleReference
 
 // ListRationales returns the rationale digests that validators signed with their votes on a decision.
 // It fetches the full certificate.
@@ -29,25 +20,7 @@ func (c *Client) ListRationales(ctx context.Context, decision *verify.Decision) 
 	if err != nil {
 		return nil, err
 	}
-	isOwnAttempt := map[signing.Digest]bool{}
-	for _, attempt := range decision.Certificate.GetAttempts() {
-		isOwnAttempt[signing.HashAttempt(attempt)] = true
-	}
-	var references []RationaleReference
-	for _, encoded := range decision.Certificate.GetBallots() {
-		proof, err := ballot.DecodeProof(encoded)
-		if err != nil {
-			return nil, err
-		}
-		for _, statement := range slices.Concat(proof.Groups...) {
-			digest, err := signing.DecodeDigest(statement.Vote.GetRationaleDigest())
-			reference := RationaleReference{Index: decision.Index, Validator: int(proof.Body.GetValidator()), Verdict: statement.Vote.GetVerdict(), Digest: digest}
-			if err == nil && isOwnAttempt[statement.AttemptID] && !slices.Contains(references, reference) {
-				references = append(references, reference)
-			}
-		}
-	}
-	return references, nil
+	return verify.ListRationales(decision.Certificate)
 }
 
 // GetRationale returns the verified text. The voter is asked first if the endpoints are in the order of genesis.
@@ -57,7 +30,7 @@ func (c *Client) GetRationale(ctx context.Context, reference RationaleReference)
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
 			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}
-		return response.GetText(), err
+		return response.GetText(), c.confirmRedaction(ctx, err, reference.Index, "")
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
 	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.listEndpoints())})
