@@ -113,7 +113,7 @@ func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) erro
 	if asJSON {
 		return writeJSON(output, summary)
 	}
-	if summary.Governance != nil {
+	if summary.Governance != nil || summary.Claim != nil {
 		_, err := fmt.Fprintf(output, "%d  %s  %-9s  %s\n", summary.Index, summary.Time, summary.Outcome, escapeText(summary.Reason))
 		return err
 	}

@@ -42,6 +42,8 @@ type Summary struct {
 	ConfigurationSequence uint64 `json:"configuration_sequence"`
 	// Governance is nil for a decision.
 	Governance *Governance `json:"governance,omitempty"`
+	// Claim is set in the answer to a claim.
+	Claim *Claim `json:"claim,omitempty"`
 }
 
 // Governance describes the action of an entry that operators signed.
@@ -125,6 +127,9 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		if resolution := action.GetResolution(); resolution != nil {
 			summary.Governance.EscalationIndex = new(resolution.GetEscalationIndex())
 		}
+	}
+	if claim := decision.GetClaim(); claim != nil {
+		summary.Client, summary.Claim = claim.GetClient(), describeClaim(decision.Entry.GetClaim())
 	}
 	return summary
 }
