@@ -108,7 +108,7 @@ func TestSignedStatementsRoundTripWithinMaxSize(t *testing.T) {
 		}
 		ballot, err := Verify(testCommittee, Sign(testCommittee.Scope, testSigner, &pb.Ballot{Validator: 1}, statements))
 		require.NoError(t, err)
-		decoded, err := DecodeStatements(ballot)
+		decoded, err := decodeStatements(ballot)
 		if err != nil || !slices.EqualFunc(decoded, statements, isEqualStatement) {
 			t.Fatalf("decoded %v with error %v, expected %v", decoded, err, statements)
 		}
@@ -227,11 +227,11 @@ func TestDecodePayloadIsBounded(t *testing.T) {
 func FuzzDecodeStatements(f *testing.F) {
 	f.Add(encodeStatements(listExampleStatements()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		statements, err := DecodeStatements(&pb.Ballot{Statements: encoded})
+		statements, err := decodeStatements(&pb.Ballot{Statements: encoded})
 		if err != nil {
 			return
 		}
-		again, err := DecodeStatements(&pb.Ballot{Statements: encodeStatements(statements)})
+		again, err := decodeStatements(&pb.Ballot{Statements: encodeStatements(statements)})
 		if err != nil || !slices.EqualFunc(again, statements, isEqualStatement) {
 			t.Fatalf("statements %v decode again as %v with error %v", statements, again, err)
 		}
@@ -255,4 +255,11 @@ func FuzzDecodePayload(f *testing.F) {
 			}
 		}
 	})
+}
+
+// decodeStatements returns a ballot's statements without their AttemptID, which the ballot does not carry.
+func decodeStatements(ballot *pb.Ballot) ([]Statement, error) {
+	var reader Reader
+	records, err := reader.Read(ballot.GetStatements())
+	return reader.BuildStatements(records, make([]signing.Digest, len(records))), err
 }

@@ -244,16 +244,6 @@ func (r *Reader) setError(err error) {
 	r.cursor = len(r.encoded)
 }
 
-// DecodeStatements returns a ballot's statements without their AttemptID, which the ballot does not carry.
-func DecodeStatements(ballot *pb.Ballot) ([]Statement, error) {
-	var reader Reader
-	records, err := reader.Read(ballot.GetStatements())
-	if err != nil {
-		return nil, err
-	}
-	return reader.BuildStatements(records, make([]signing.Digest, len(records))), nil
-}
-
 // BuildStatements returns copies of records that outlive the next Read. attemptIDs has one element per record.
 func (r *Reader) BuildStatements(records []Record, attemptIDs []signing.Digest) []Statement {
 	statements := make([]Statement, len(records))

@@ -87,12 +87,12 @@ var mutants = []mutant{
 	},
 	{
 		"lineage rejection budget",
-		[]patch{{"policy/rule.go", "r.Profile.GetLineages()[lineage].GetRejectionBudget()", "r.TotalWeight"}},
+		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> r.TotalWeight"}},
 		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
 	},
 	{
 		"wait for a slow lineage",
-		[]patch{{"policy/rule.go", "tally.Rejecters.Union(tally.Outstanding.Subtract(tally.Endorsers))", "tally.Rejecters"}},
+		[]patch{{"policy/tally.go", "return r.GetMinimum(lineage) == 0 &&", "return false &&"}},
 		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
 	},
 	{
@@ -122,7 +122,7 @@ var mutants = []mutant{
 	},
 	{
 		"a correction of ledger time revokes signatures",
-		[]patch{{"internal/ledger/correction.go", "isRevoked = true", "isRevoked = false"}},
+		[]patch{{"internal/ledger/correction.go", "isRevoked: true", "isRevoked: false"}},
 		"./internal/ledger", "TestSignatureFromDuringAJumpDecidesOnce", `ignored attempts are \[\]`,
 	},
 	{
@@ -175,8 +175,38 @@ var mutants = []mutant{
 	},
 	{
 		"lineage rejection budget of a panel",
-		[]patch{{"policy/panel.go", "r.sumCommonWeight(&part.Members, rejecters) > part.RejectionBudget ||", "part == nil ||"}},
+		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
 		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds a budget of lineage-3",
+	},
+	{
+		"the origin has no certificate",
+		[]patch{{"internal/consensus/verification.go", " && c.highest.certificate != nil", ""}},
+		simPackage, "TestUnsignedOriginCertificateGetsNoVote", "parent certificate has no signature",
+	},
+	{
+		"a group for each unfinalized block",
+		[]patch{{"internal/replica/statements.go", "return t.proposedIn", "return signing.Digest{}"}},
+		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
+	},
+	{
+		"statements follow the attempt to another block",
+		[]patch{{"internal/replica/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0", "t.proposedIn = blockID"}},
+		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
+	},
+	{
+		"a forged attempt has no valid expiry",
+		[]patch{{"verify/full.go", "decision.verifyClientSignature(signed) == nil", "true"}},
+		"./verify", "TestForgedAttemptDoesNotMakeEvidenceFresh", "fails the check",
+	},
+	{
+		"the read barrier needs a ballot of this run",
+		[]patch{{"internal/replica/barrier.go", "r.outbox.executedSequence > earlierSequence", "r.ledger.GetSequence(r.config.Self) > earlierSequence"}},
+		simPackage, "TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier", "the read barrier completed",
+	},
+	{
+		"the ingress searches before a late retry",
+		[]patch{{"internal/replica/submission.go", "r.planRetrySearch(submission, request)", "nil"}},
+		simPackage, "TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision", "two decisions|is decided at index",
 	},
 }
 
