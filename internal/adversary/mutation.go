@@ -29,9 +29,9 @@ func newMutatedMessages(a *Adversary) strategy {
 			mutator.RecordMessage(message)
 			return false
 		},
-		// All victims of a broadcast get the same mutation, so that it can gather a quorum.
+		// All victims get the same mutation of a proposal, so that it can gather a quorum.
 		rewriteSent: func(peer int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
-			if message != original {
+			if message != original || getProposedBlock(message) == nil {
 				mutator.RecordMessage(message)
 				original, replacement = message, message
 				changesTerm := message.GetConsensus().GetTimeout() != nil || message.GetConsensus().GetProposal().GetTimeoutCertificate() != nil

@@ -16,6 +16,8 @@ func fillMessage(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		switch field := fields.Get(index); {
+		case field.IsList() && field.Kind() == protoreflect.BytesKind:
+			message.Mutable(field).List().Append(protoreflect.ValueOfBytes([]byte(field.Name())))
 		case field.IsList():
 			fillMessage(message.Mutable(field).List().AppendMutable().Message())
 		case field.Message() != nil:

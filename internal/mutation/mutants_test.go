@@ -123,7 +123,7 @@ var mutants = []mutant{
 	{
 		"a correction of ledger time revokes signatures",
 		[]patch{{"internal/ledger/correction.go", "isRevoked: true", "isRevoked: false"}},
-		"./internal/ledger", "TestSignatureFromDuringAJumpDecidesOnce", `ignored attempts are \[\]`,
+		"./internal/ledger", "TestCorrectionRevokesTheExpiriesOfForgottenKeys", `ignored attempts are \[\]`,
 	},
 	{
 		"first verdict is final",

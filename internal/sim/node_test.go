@@ -90,7 +90,8 @@ type process struct {
 
 func (s *simulation) addNode(validator int) *node {
 	n := &node{simulation: s, index: len(s.nodes), validator: validator, disk: disk{files: vfs.NewCrashableMem()}, bucket: bucket{files: vfs.NewMem()}}
-	n.logger, n.mutator = s.newLogger(n), adversary.NewMutator(s.seed+uint64(n.index), []byte{1})
+	n.logger = slog.New(slog.NewMultiHandler(s.newLogger(n).Handler(), penaltyChecker{slog.DiscardHandler, n}))
+	n.mutator = adversary.NewMutator(s.seed+uint64(n.index), []byte{1})
 	s.nodes = append(s.nodes, n)
 	s.nodesByValidator[validator] = append(s.nodesByValidator[validator], n)
 	return n
