@@ -18,6 +18,10 @@ func DescribeAction(action *pb.Action) []string {
 		return []string{fmt.Sprintf("Suspend domain %q: its pending and future proposals escalate.", body.Suspension.GetDomain())}
 	case *pb.Action_Redaction:
 		return describeRedaction(body.Redaction)
+	case *pb.Action_Outage:
+		return []string{fmt.Sprintf("Record the state of lineage %q. Its unusable members: %q.", body.Outage.GetLineage(), body.Outage.GetUnusableValidators())}
+	case *pb.Action_Waiver:
+		return []string{describeWaiver(body.Waiver)}
 	case *pb.Action_Label:
 		return []string{fmt.Sprintf("Label entry %d, with proposal %x, as %s.", body.Label.GetEntryIndex(), body.Label.GetProposalId(), verify.DescribeLabel(body.Label))}
 	case *pb.Action_Resolution:

@@ -35,7 +35,7 @@ var (
 )
 
 // CheckAdmission returns the error with which the current state would refuse a well-formed attempt of the proposal,
-// the limit per ingress aside, or ErrUnresponsive. It returns nil if the proposal is pending.
+// the limit per ingress aside, or ErrUnresponsive or ErrLineageUnavailable. It returns nil if the proposal is pending.
 func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Digest) error {
 	if l.IsPending(proposalID) {
 		return nil
@@ -49,12 +49,16 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
 		return err
 	}
-	if l.isDegraded {
+	if l.isDegraded || len(l.outage.logged) > 0 {
 		change, err := genesis.ValidateProposal(signed.GetProposal())
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidAttempt, err)
 		}
-		if !l.hasResponsiveSupport(l.current.findDomain(l.log.MatchDomain(change))) {
+		d := l.current.findDomain(l.log.MatchDomain(change))
+		if err := l.checkLineages(d); err != nil {
+			return err
+		}
+		if !l.hasResponsiveSupport(d) {
 			return fmt.Errorf("%w: %d of %d", ErrUnresponsive, l.responsive.Count(), len(l.validators))
 		}
 	}

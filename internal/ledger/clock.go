@@ -81,6 +81,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 			l.validators[validator].timestampMs = record.Ballot.GetTimestampMs()
 			l.validators[validator].isBehind = record.Ballot.GetClockBehind()
 			heard.Add(validator)
+			l.outage.recordReport(record.Ballot)
 		}
 	}
 	if heard.IsEmpty() {

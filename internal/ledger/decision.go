@@ -140,6 +140,7 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally) bool {
 func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
 	l.appendDecision(p, result)
 	l.rememberKey(p)
+	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED {
 		l.observeRefusal(p)
 	}

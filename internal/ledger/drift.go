@@ -8,7 +8,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/drift"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // monitor is the drift test of one profile of the configuration in force.
@@ -85,8 +84,7 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 		panic(fmt.Sprintf("suspend domain %q for drift at height %d: %v", m.domain.Name, l.header.GetHeight(), err))
 	}
 	suspension := &pb.Suspension{Sequence: l.log.Sequence, Domain: m.domain.Name, Drift: m.test.GetEvidence()}
-	action := &pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Suspension{Suspension: suspension}}
-	l.appendGovernance(&pb.Entry{Governance: &pb.Governance{Action: action}, Configuration: l.log.Reference}, signing.HashAction(action), signing.HashActionKey(action))
+	l.appendUnsignedAction(&pb.Action{Body: &pb.Action_Suspension{Suspension: suspension}})
 	l.enterState(next)
 }
 

@@ -99,6 +99,9 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 		return &EpochError{Epoch: state.GetHeader().GetEpoch(), LogSize: state.GetLogSize()}
 	}
 	state.Successor = nil
+	if state.Outage != nil {
+		state.Outage.Reports = nil
+	}
 	if state.Archive != nil {
 		state.Archive.Acknowledgements = nil
 	}

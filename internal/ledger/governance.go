@@ -102,7 +102,7 @@ func (l *Ledger) applyActions(batch *Batch) {
 func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	keyID := signing.HashActionKey(signed.GetAction())
 	if l.resolutions.getCount(keyID) > 0 {
-		return fmt.Errorf("%w: the entry is already resolved or labelled", governance.ErrSuperseded)
+		return fmt.Errorf("%w: the entry is already resolved or labelled, or the log already has the waiver", governance.ErrSuperseded)
 	}
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
@@ -120,8 +120,11 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 		entry.Configuration = l.log.Reference
 	}
 	l.appendGovernance(entry, signing.HashAction(signed.GetAction()), keyID)
-	label := signed.GetAction().GetLabel()
-	if label != nil || signed.GetAction().GetResolution() != nil {
+	label, waiver := signed.GetAction().GetLabel(), signed.GetAction().GetWaiver()
+	if waiver != nil {
+		l.setWaiver(waiver)
+	}
+	if label != nil || waiver != nil || signed.GetAction().GetResolution() != nil {
 		l.resolutions.addDigest(keyID, l.timeMs)
 	} else if signed.GetAction().GetRedaction() != nil {
 		l.redactedItems = next.RedactedItems

@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/drift"
 	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -43,6 +44,7 @@ type Ledger struct {
 	successor *pb.ConfigurationVersion
 	monitors  []*monitor
 	throttle  throttle
+	outage    outageState
 
 	authorizations authorizations
 	redactedItems  []*pb.RedactedItem
@@ -122,6 +124,7 @@ func New(log *genesis.Log) *Ledger {
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
 		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
 		positions:         newPositionTable(),
+		outage:            outageState{reports: make([]validatorset.Set, len(log.Validators)), blocking: drift.Scores{}},
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
 		pending:           map[signing.Digest]*proposal{},
@@ -146,8 +149,10 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	l.header, l.result = header, result
 
+	previousTimeMs := l.timeMs
 	l.advanceTime(batch)
 	l.applyActions(batch)
+	l.updateOutages(l.timeMs - previousTimeMs)
 	for _, record := range batch.Ballots {
 		if record.IsValid {
 			l.applyStatements(record.Ballot)

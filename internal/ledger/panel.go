@@ -72,7 +72,7 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	rule, votes, voters := p.domain.Rule, &p.votes, p.votes.getVoters()
 	valid := policy.Tally{Endorsers: tally.Endorsers, Rejecters: votes.rejectedBy, WaivedLineage: tally.WaivedLineage}
 	expected := valid
-	expected.Endorsers, expected.Outstanding = votes.endorsedBy, l.awaited.Subtract(voters)
+	expected.Endorsers, expected.Outstanding = votes.endorsedBy, l.awaited.Subtract(l.outage.unusable).Subtract(voters)
 	afterOutage := expected
 	afterOutage.Outstanding = validatorset.NewRange(len(l.validators)).Subtract(voters)
 

@@ -82,7 +82,7 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 	l.restoreAuthorizations(state.GetAuthorizations())
 	l.redactedItems = state.GetRedactedItems()
 	l.throttle = restoreThrottle(state.GetThrottle())
-	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors())); err != nil {
+	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors()), l.restoreOutages(state.GetOutage())); err != nil {
 		return err
 	}
 	var attempts []*Attempt

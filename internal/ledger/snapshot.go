@@ -107,7 +107,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		Header: l.header, LogSize: l.frontier.End(), Frontier: l.frontier.Hashes(),
 		LedgerTimeMs: l.timeMs, SteadyClockMs: l.steadyMs, EvidenceClockMs: l.evidenceMs, Suspensions: l.suspensions,
 		Drain: l.drain, Successor: l.successor, DriftMonitors: l.buildMonitorStates(), Throttle: l.throttle.buildState(),
-		TimeHistory: l.history.buildState(), CountedTimestampMs: l.countedTimestampMs,
+		Outage: l.outage.buildState(), TimeHistory: l.history.buildState(), CountedTimestampMs: l.countedTimestampMs,
 	}
 	for _, c := range l.configurations {
 		message := &pb.SnapshotConfiguration{Version: c.Version}

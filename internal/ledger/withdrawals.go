@@ -35,7 +35,9 @@ func (a *authorizations) withdrawRevoked(next *pb.Configuration, withdrawalIndex
 	if revoked := findRevoked(a.configuration.GetClients(), next.GetClients(), losesPermission); len(revoked) > 0 {
 		a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool { return revoked[group.GetClient()] })
 	}
-	losesKey := func(before, after *pb.Attestor) bool { return !bytes.Equal(before.GetPublicKey(), after.GetPublicKey()) }
+	losesKey := func(before, after *pb.Attestor) bool {
+		return !bytes.Equal(before.GetPublicKey(), after.GetPublicKey())
+	}
 	if revoked := findRevoked(a.configuration.GetAttestors(), next.GetAttestors(), losesKey); len(revoked) > 0 {
 		a.withdrawGroups(pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED, withdrawalIndex, func(group *pb.AuthorizationGroup) bool {
 			return slices.ContainsFunc(group.GetAttestors(), func(name string) bool { return revoked[name] })

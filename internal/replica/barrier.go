@@ -14,8 +14,7 @@ import (
 // of those blocks, and they are finalized here even if its own execution is speculative. No clocks are compared.
 func (r *Replica) RunReadBarrier(done func(error)) {
 	earlierSequence, timeout, startedAt := r.outbox.sequence, 4*r.getOrderingTimeout(), r.getElapsed()
-	r.outbox.sentAt = min(r.outbox.sentAt, startedAt-r.outbox.getHeartbeatInterval()) // A heartbeat is due now.
-	r.outbox.requestBallot()
+	r.requestHeartbeat()
 	var checkProgress func()
 	checkProgress = func() {
 		if r.chain.speculated != nil {

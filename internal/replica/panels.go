@@ -11,7 +11,7 @@ func (in *ingress) pushEvidence(entered *admission) {
 	log := in.ledger.GetGovernance().Log
 	domain := log.FindDomainByPolicy(entered.attempt.GetPolicyDigest())
 	if domain != nil && domain.Rule != nil && log.Sequence == entered.attempt.GetConfigurationSequence() {
-		forecast := panelForecast{rule: domain.Rule, healthy: in.ledger.GetResponsive().Subtract(in.panels.suspects), waivedLineage: in.ledger.GetWaivedLineage(domain)}
+		forecast := panelForecast{rule: domain.Rule, healthy: in.ledger.GetResponsive().Subtract(in.ledger.GetUnusable()).Subtract(in.panels.suspects), waivedLineage: in.ledger.GetWaivedLineage(domain)}
 		number, isPinned := in.ledger.FindPinnedPanel(entered.keyID)
 		panel := domain.FindPanel(number)
 		if !isPinned {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -18,7 +19,7 @@ func (s *simulation) listLineageOf(member *node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return s.log.Validators[n.validator].GetLineage() != lineage })
 }
 
-func TestKilledLineageWithTheLeaderIsAwaitedForOneWindow(t *testing.T) {
+func TestKilledLineageWithTheLeaderIsWaivedWithinOneWindow(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 40, byzantineCount: 3})
 		term := s.getTerm()
@@ -28,8 +29,9 @@ func TestKilledLineageWithTheLeaderIsAwaitedForOneWindow(t *testing.T) {
 		}
 		window := time.Duration(s.log.Parameters.GetResponsiveWindowMs()) * time.Millisecond
 		s.startSteadyLoad(100 * time.Millisecond)
-		if delay := s.checkCommitResumes(); delay < window-time.Second || delay > window+time.Second/2 {
-			s.failf("the first commit took %v, expected about the responsive window of %v", delay, window)
+		probe := s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}})
+		if outcome := probe.waitForOutcome(window); outcome != pb.Outcome_OUTCOME_COMMITTED || probe.receipt.GetEntry().GetDecision().GetWaivedLineage() == "" {
+			s.failf("%v has %v after the responsive window of %v, expected a commit under a waiver", probe, outcome, window)
 		}
 	})
 }
