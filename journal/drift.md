@@ -85,3 +85,10 @@ correlation until plain two thirds was measurable:
 The ratio stays near 5, below the target of 10. Liveness limits `q` to 48 or 49 against 43, and with a heavy common factor six votes buy no more. The
 large gains come from the justification check, the derived domain and the share budget. The lineage budgets added almost nothing in any scenario
 (35 against 33), and panels added no harmful commit.
+
+## Drift that liars hide, and drift without canaries
+
+With three lying members, a flipped lineage has five endorsers, and 100,000 canaries suspended nothing. Lowering the allowance is unsound:
+five liars among three sound members cast the same votes, and could then stop any domain. So a second test without an allowance reports and does not suspend.
+Because it only reports, it can also use refused proposals, which clients choose. A second Shiryaev-Roberts test would put big integers on the path of every refusal,
+so it is an integer CUSUM. With the shipped profile it reports within 15 cases with 0 to 5 lying members, and made no false report in 200,000 synthetic calibrated cases.

@@ -43,3 +43,10 @@ A review then found two ways in which a faulty leader and `f` validators could u
 | Order 17 new ballots, and raise the 5 faulty timestamps by 500 ms per block | The steady clock ran through the whole outage in 60 blocks, and an omitted lineage was no longer awaited | The steady clock also needs progress of the timestamp `f` ranks lower. `f` validators can select one of the two, but not both |
 
 Counting the validators whose timestamp has gone back would need no new field, but `f` faulty validators could then block a correction in a small committee.
+
+## Clocks that run ahead in small steps
+
+A jump of 3 h ended every cooldown, and after 30 steps of 6 s no correction was possible, so nothing committed for 120 s. Cooldowns now age by the steady clock,
+and a correction may undo any progress. That alone would not have resumed commits, because a correction revoked every expiry up to the wrong time,
+which includes those of all new signatures. Keys now stay until their window has also passed on the steady clock, and only the expiries of forgotten keys are revoked.
+Revoking only the expiries that were admitted would also cover clocks that move the steady clock. It was rejected: a checker may have looked up a renewed signature's key before the decision.

@@ -30,7 +30,7 @@ func measureWeightShare(t *testing.T, s *Scenario, validatorCount int, isInclude
 }
 
 func TestBuiltinScenariosLoad(t *testing.T) {
-	expected := []string{"byzantine", "byzantine-lineage-down", "faulty-leaders", "healthy", "leader-crash", "lineage-flip", "partition", "poisoned-source", "slow-evidence", "slow-judges",
+	expected := []string{"byzantine", "byzantine-lineage-down", "faulty-leaders", "healthy", "leader-crash", "lineage-flip", "lineage-killed", "models-down", "partition", "poisoned-source", "slow-evidence", "slow-judges",
 		"veto-censored", "veto-flooded", "veto-rate-limited", "veto-slow-evidence", "veto-slow-judges"}
 	if names := ListNames(); !slices.Equal(names, expected) {
 		t.Fatalf("names are %q, expected %q", names, expected)
