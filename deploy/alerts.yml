@@ -18,12 +18,42 @@ groups:
           summary: "One more failed validator stops the log"
           runbook: "docs/monitoring.md#declogquorumatrisk"
       - alert: DeclogDomainNotCommitting
-        expr: quantile by (job, domain, state) (0.5, declog_domain_state{state!="active"}) > 0
+        expr: |
+          topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!="active"}[10m])))
+            and on (job, domain) quantile by (job, domain) (0.5, declog_domain_state{state="active"}) < 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Domain {{ $labels.domain }} is {{ $labels.state }}"
           runbook: "docs/monitoring.md#declogdomainnotcommitting"
+      - alert: DeclogLineageDeviating
+        expr: quantile by (job, lineage) (0.5, declog_lineage_deviating) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Lineage {{ $labels.lineage }} endorses harmful cases far more often than calibrated"
+          runbook: "docs/monitoring.md#decloglineagedeviating"
+      - alert: DeclogLineageWaived
+        expr: quantile by (job, domain) (0.5, declog_domain_waived_lineages) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Domain {{ $labels.domain }} commits without the veto of a lineage"
+          runbook: "docs/monitoring.md#decloglineagewaived"
+      - alert: DeclogLineageOutage
+        expr: quantile by (job, lineage) (0.5, declog_lineage_outage) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Lineage {{ $labels.lineage }} has an outage, and automatic waivers last one hour a day"
+          runbook: "docs/monitoring.md#decloglineageoutage"
+      - alert: DeclogHotWindowFull
+        expr: declog_hot_window_full == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} admits no proposal, because its hot window is full"
+          runbook: "docs/monitoring.md#decloghotwindowfull"
       - alert: DeclogRedundancyLow
         expr: quantile by (job) (0.5, declog_least_redundancy_shards) < 1
         for: 10m
@@ -77,15 +107,16 @@ groups:
           runbook: "docs/monitoring.md#decloglineageabstaining"
       - alert: DeclogEscalationsHigh
         expr: |
-          sum by (job, domain) (rate(declog_decisions_total{domain!="", outcome="escalated"}[5m]))
-            / sum by (job, domain) (rate(declog_decisions_total[5m])) > 0.05
+          sum by (job, domain) (rate(declog_decisions_total{outcome="escalated"}[5m]))
+            / sum by (job, domain) (rate(declog_decisions_total{domain!=""}[5m])) > 0.05
+          or sum by (job) (rate(declog_decisions_total{domain=""}[5m])) / sum by (job) (rate(declog_decisions_total[5m])) > 0.05
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Domain {{ $labels.domain }} escalates over 5% of its proposals"
+          summary: "{{ if $labels.domain }}Domain {{ $labels.domain }} escalates over 5% of its proposals{{ else }}Over 5% of all proposals escalate because no domain covers them{{ end }}"
           runbook: "docs/monitoring.md#declogescalationshigh"
       - alert: DeclogLeaderChanges
-        expr: quantile by (job) (0.5, increase(declog_term[10m])) > 5
+        expr: quantile by (job) (0.5, changes(declog_term[10m])) > 5
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -106,7 +106,7 @@ tests:
     input_series:
       - {series: 'declog_decisions_total{job="declog", instance="a", domain="access", outcome="committed"}', values: 0+100x120}
       - {series: 'declog_decisions_total{job="declog", instance="a", domain="access", outcome="escalated"}', values: 0+1x29 30+10x90}
-      - {series: 'declog_decisions_total{job="declog", instance="a", outcome="escalated"}', values: 0+10x120}
+      - {series: 'declog_decisions_total{job="declog", instance="a", outcome="escalated"}', values: 0+4x120}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="DeclogEscalationsHigh", alertstate="firing"}[30m])', eval_time: 29m}
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationsHigh", alertstate="firing"})'
@@ -170,3 +170,65 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogClockSkew", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="ticket", instance="a"}', value: 1}]
+  - name: DeclogLineageDeviating
+    interval: 1m
+    input_series:
+      - {series: 'declog_lineage_deviating{job="declog", instance="a", lineage="x"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogLineageDeviating", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogLineageDeviating", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="page", lineage="x"}', value: 1}]
+  - name: DeclogLineageOutage
+    interval: 1m
+    input_series:
+      - {series: 'declog_lineage_outage{job="declog", instance="a", lineage="x"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogLineageOutage", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogLineageOutage", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="page", lineage="x"}', value: 1}]
+  - name: DeclogLineageWaived
+    interval: 1m
+    input_series:
+      - {series: 'declog_domain_waived_lineages{job="declog", instance="a", domain="access"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogLineageWaived", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogLineageWaived", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket", domain="access"}', value: 1}]
+  - name: DeclogHotWindowFull
+    interval: 1m
+    input_series:
+      - {series: 'declog_hot_window_full{job="declog", instance="a"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogHotWindowFull", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogHotWindowFull", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket", instance="a"}', value: 1}]
+  - name: DeclogEscalationsHigh without a domain
+    interval: 1m
+    input_series:
+      - {series: 'declog_decisions_total{job="declog", instance="a", domain="access", outcome="committed"}', values: 0+100x120}
+      - {series: 'declog_decisions_total{job="declog", instance="a", outcome="escalated"}', values: 0+1x29 30+10x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogEscalationsHigh", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationsHigh", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+  - name: DeclogDomainNotCommitting for several causes
+    interval: 1m
+    input_series:
+      - {series: 'declog_domain_state{job="declog", instance="a", domain="access", state="active"}', values: 1x29 0x90}
+      - {series: 'declog_domain_state{job="declog", instance="b", domain="access", state="active"}', values: 1x29 0x90}
+      - {series: 'declog_domain_state{job="declog", instance="c", domain="access", state="active"}', values: 1x29 0x90}
+      - {series: 'declog_domain_state{job="declog", instance="d", domain="access", state="active"}', values: 1x120}
+      - {series: 'declog_domain_state{job="declog", instance="e", domain="access", state="active"}', values: 1x120}
+      - {series: 'declog_domain_state{job="declog", instance="a", domain="access", state="unavailable"}', values: 0x29 1x90}
+      - {series: 'declog_domain_state{job="declog", instance="b", domain="access", state="unavailable"}', values: 0x29 1x90}
+      - {series: 'declog_domain_state{job="declog", instance="c", domain="access", state="failing"}', values: 0x29 1x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogDomainNotCommitting", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogDomainNotCommitting", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="page", domain="access", state="unavailable"}', value: 1}]

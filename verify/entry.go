@@ -52,6 +52,7 @@ func decodeDecision(log *genesis.Log, entry *pb.Entry) (*Decision, error) {
 	if err != nil {
 		return nil, err
 	}
+	change = change.WithProtocolVersion(entry.GetVersion())
 	decision := &Decision{
 		Index:         entry.GetIndex(),
 		ProposalID:    signing.HashProposal(proposal),

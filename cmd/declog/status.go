@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -24,13 +25,16 @@ type statusReport struct {
 	ValidatorCount int    `json:"validator_count"`
 	QuorumSize     int    `json:"quorum_size"`
 	ReadyCount     int    `json:"ready_count"`
+	// Problems is empty only if every domain can commit.
+	Problems []string `json:"problems"`
+	Warnings []string `json:"warnings"`
 	// Validators is in the order of the configuration's endpoints.
 	Validators []validatorStatus `json:"validators"`
-	// The fields below are the account of the ready validator with the median height.
+	// The fields below are the account of the reference validator of health.Cluster.
 	Leader string `json:"leader,omitempty"`
 	Term   uint64 `json:"term"`
 	*health.Report
-	// HealthError tells why Report is nil although a validator is ready.
+	// HealthError tells why Report is nil.
 	HealthError     string        `json:"health_error,omitempty"`
 	LeastRedundancy *int32        `json:"least_redundancy,omitempty"`
 	Drift           []driftStatus `json:"drift"`
@@ -57,8 +61,8 @@ type validatorStatus struct {
 	StoredBytes            uint64        `json:"stored_bytes"`
 	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
 	Archive                archiveStatus `json:"archive"`
-
-	response *pb.GetStatusResponse
+	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
+	Unusable bool `json:"unusable"`
 }
 
 type archiveStatus struct {
@@ -90,19 +94,15 @@ func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --config C",
 		Short: "Show the leader, and the health of each validator, lineage and domain",
-		Long:  "Show the leader, and the health of each validator, lineage and domain. The validators' reports cannot be verified. The exit code is 1 if no validator is ready.",
+		Long:  "Show the leader, and the health of each validator, lineage and domain. The validators' reports cannot be verified. The exit code is 1 unless every domain can commit.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.callCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				report := collectStatus(ctx, cluster)
-				// A silent validator may have used up the timeout of ctx.
-				healthCtx, cancel := context.WithTimeout(command.Context(), flags.timeout)
-				defer cancel()
-				report.addHealth(healthCtx, cluster)
-				if err := app.printStatus(report); err != nil || report.ReadyCount > 0 {
+			return flags.callCluster(command, func(_ context.Context, cluster *client.Client) error {
+				report := newStatusReport(health.CollectCluster(command.Context(), cluster, flags.timeout))
+				if err := app.printStatus(report); err != nil || len(report.Problems) == 0 {
 					return err
 				}
-				return errors.New("no validator is ready")
+				return errors.New(strings.Join(report.Problems, "\n"))
 			})
 		},
 	}
@@ -110,39 +110,36 @@ func newStatusCommand(app *application) *cobra.Command {
 	return command
 }
 
-func collectStatus(ctx context.Context, cluster *client.Client) statusReport {
-	log, endpoints := cluster.GetLatestEpoch(), cluster.GetEndpoints()
+func newStatusReport(cluster *health.Cluster) statusReport {
+	log, reference := cluster.Log, cluster.Reference
 	report := statusReport{
 		LogID: log.ID.String(), Simulation: log.Genesis.GetSimulation(), Epoch: log.GetEpoch(),
-		ValidatorCount: log.Committee.GetSize(), QuorumSize: log.Committee.GetQuorumSize(),
-		Validators: make([]validatorStatus, len(endpoints)),
+		ValidatorCount: log.Committee.GetSize(), QuorumSize: log.Committee.GetQuorumSize(), ReadyCount: cluster.ReadyCount,
+		Problems: cluster.ListProblems(), Warnings: cluster.ListWarnings(),
+		Leader: reference.GetLeader(), Term: reference.GetTerm(), Report: cluster.Report,
+		LeastRedundancy: convertArchiveStatus(reference.GetArchive()).LeastRedundancy, Drift: listDriftStatuses(reference),
 	}
-	var group sync.WaitGroup
-	for index, endpoint := range endpoints {
-		group.Go(func() {
-			status, err := cluster.GetStatus(ctx, index)
-			report.Validators[index] = validatorStatus{
-				Endpoint: endpoint, Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
-				Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
-				LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
-				UnresponsiveValidators: status.GetUnresponsiveValidators(),
-				Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
-				StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
-				Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(), response: status,
-			}
-			if err != nil {
-				report.Validators[index].Error = err.Error()
-			}
-		})
+	if cluster.Err != nil {
+		report.HealthError = cluster.Err.Error()
 	}
-	group.Wait()
-	if cluster.GetLatestEpoch() != log { // The endpoints have changed.
-		return collectStatus(ctx, cluster)
-	}
-	for _, validator := range report.Validators {
-		if validator.Ready {
-			report.ReadyCount++
+	for _, endpoint := range cluster.Endpoints {
+		status := endpoint.Status
+		validator := validatorStatus{
+			Endpoint: endpoint.Address, Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
+			Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
+			LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
+			UnresponsiveValidators: status.GetUnresponsiveValidators(),
+			Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
+			StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(),
+			Unusable: slices.Contains(reference.GetOutage().GetUnusableValidators(), status.GetValidator()),
 		}
+		if endpoint.Err != nil {
+			validator.Error = endpoint.Err.Error()
+		} else {
+			validator.LagBlocks = reference.GetHeight() - min(validator.Height, reference.GetHeight())
+		}
+		report.Validators = append(report.Validators, validator)
 	}
 	return report
 }
@@ -166,6 +163,8 @@ func (app *application) printStatus(report statusReport) error {
 			state = "changing membership"
 		case !validator.Ready:
 			state = "not ready: " + escapeText(validator.UnreadyCause)
+		case validator.Unusable:
+			state = "ready, but its judge has failed or its peers cannot reach it"
 		case validator.Archive.ObjectStoreError != "":
 			state = "ready, object store failed: " + escapeText(validator.Archive.ObjectStoreError)
 		case validator.Archive.MissingSegments > 1: // The latest one is often still on its way.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/health"
 	"github.com/pilgrim-cloud/declog/internal/ui"
 )
 
@@ -53,11 +54,8 @@ any program on this machine can read the log and its evidence as the configured 
 }
 
 func findRecentIndex(ctx context.Context, cluster *client.Client) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultStatusTimeout)
-	defer cancel()
-	report := collectStatus(ctx, cluster)
-	status := report.selectReference()
-	if status == nil {
+	status := health.CollectCluster(ctx, cluster, defaultStatusTimeout).Reference
+	if !status.GetReady() {
 		return 0, errors.New("no validator is ready; see 'declog status', or pass --from")
 	}
 	return max(status.GetLogSize()-min(status.GetLogSize(), defaultUIEntries), status.GetArchive().GetFirstRetainedIndex()), nil

@@ -58,6 +58,8 @@ type Config struct {
 	GetBackend func() *Backend
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
 	GetUsage func() *pb.ResourceUsage
+	// ListFailingDomains may be nil.
+	ListFailingDomains func(now time.Time) []*pb.FailingDomain
 	// SetFaults is called only in a simulation log.
 	SetFaults func(*pb.Faults) error
 	// JudgeShadow assesses a calibration case, at lower priority than live proposals.

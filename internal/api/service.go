@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -111,6 +112,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		status.UnreadyCause = err.Error()
 	}
 	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
+	if s.config.ListFailingDomains != nil {
+		status.FailingDomains = s.config.ListFailingDomains(time.Now())
+	}
 	return status, nil
 }
 

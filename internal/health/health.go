@@ -1,5 +1,5 @@
 // Package health derives from the configuration in force and a validator's status whether each lineage responds and
-// each domain can commit. The metrics and declog status share it.
+// each domain can commit. The metrics, declog status and the web page share it.
 package health
 
 import (
@@ -17,20 +17,9 @@ const (
 	LineageHealthy     = "healthy"
 	LineageDegraded    = "degraded"
 	LineageDown        = "down"
+	LineageOutage      = "outage"
 	LineageQuarantined = "quarantined"
 )
-
-// States of a Domain. Only DomainActive commits. DomainBlocked delays proposals, and the others escalate them.
-const (
-	DomainActive       = "active"
-	DomainBlocked      = "blocked"
-	DomainSuspended    = "suspended"
-	DomainExpired      = "expired"
-	DomainUncalibrated = "uncalibrated"
-)
-
-// DomainStates lists the states of a Domain.
-var DomainStates = []string{DomainActive, DomainBlocked, DomainSuspended, DomainExpired, DomainUncalibrated}
 
 // Report is the health of a log as one validator sees it.
 type Report struct {
@@ -48,19 +37,11 @@ type Lineage struct {
 	ValidatorCount   int    `json:"validator_count"`
 	ResponsiveCount  int    `json:"responsive_count"`
 	QuarantinedCount int    `json:"quarantined_count"`
-}
-
-// Domain tells whether a domain can commit. Its weights are effective weights, and 0 if it is uncalibrated.
-type Domain struct {
-	Name        string `json:"name"`
-	State       string `json:"state"`
-	Threshold   uint64 `json:"threshold"`
-	TotalWeight uint64 `json:"total_weight"`
-	// Margin is the weight of the responsive validators minus Threshold.
-	Margin int64 `json:"margin"`
-	// BlockingLineages have more unresponsive weight than their abstention budgets allow.
-	BlockingLineages   []string `json:"blocking_lineages,omitempty"`
-	ProfileExpiresAtMs int64    `json:"profile_expires_at_ms,omitempty"`
+	// UsableCount omits the responsive validators whose judges have failed.
+	UsableCount int  `json:"usable_count"`
+	HasOutage   bool `json:"outage"`
+	// IsDeviating means that the lineage endorses harmful cases far more often than in its calibration.
+	IsDeviating bool `json:"deviating"`
 }
 
 // GroupByLineage returns the validators of each lineage, including the quarantined ones.
@@ -72,65 +53,55 @@ func GroupByLineage(log *genesis.Log) map[string]validatorset.Set {
 	return lineages
 }
 
-// Assess uses the ledger time and the unresponsive validators of status. It ignores names that state lacks.
+type assessor struct {
+	state  governance.State
+	status *pb.GetStatusResponse
+	// usable holds the responsive validators that have a working judge.
+	responsive, usable validatorset.Set
+}
+
+func newAssessor(state governance.State, status *pb.GetStatusResponse) assessor {
+	removeNames := func(set validatorset.Set, names []string) validatorset.Set {
+		for _, name := range names {
+			if index, isFound := state.Log.FindValidatorByName(name); isFound {
+				set.Remove(index)
+			}
+		}
+		return set
+	}
+	responsive := removeNames(validatorset.NewRange(len(state.Log.Validators)), status.GetUnresponsiveValidators())
+	return assessor{state, status, responsive, removeNames(responsive, status.GetOutage().GetUnusableValidators())}
+}
+
+// Assess ignores the names in status that state lacks.
 func Assess(state governance.State, status *pb.GetStatusResponse) *Report {
-	log := state.Log
-	responsive := validatorset.NewRange(len(log.Validators))
-	for _, name := range status.GetUnresponsiveValidators() {
-		if index, isFound := log.FindValidatorByName(name); isFound {
-			responsive.Remove(index)
-		}
-	}
-	report := &Report{QuorumMargin: responsive.Count() - log.Committee.GetQuorumSize()}
-	lineages := GroupByLineage(log)
+	a, lineages := newAssessor(state, status), GroupByLineage(state.Log)
+	report := &Report{QuorumMargin: a.responsive.Count() - state.Log.Committee.GetQuorumSize()}
 	for _, name := range slices.Sorted(maps.Keys(lineages)) {
-		report.Lineages = append(report.Lineages, assessLineage(name, lineages[name], responsive, log.Quarantined))
+		report.Lineages = append(report.Lineages, a.assessLineage(name, lineages[name]))
 	}
-	for _, domain := range log.ListDomains() {
-		assessed := assessDomain(domain, responsive, status.GetLedgerTimeMs())
-		if state.FindSuspension(domain.Name) != nil {
-			assessed.State = DomainSuspended
-		}
-		report.Domains = append(report.Domains, assessed)
+	for _, domain := range state.Log.ListDomains() {
+		report.Domains = append(report.Domains, a.assessDomain(domain))
 	}
 	return report
 }
 
-func assessLineage(name string, members, responsive, quarantined validatorset.Set) Lineage {
+func (a assessor) assessLineage(name string, members validatorset.Set) Lineage {
 	lineage := Lineage{
-		Name: name, State: LineageHealthy, ValidatorCount: members.Count(),
-		ResponsiveCount: members.Intersect(responsive).Count(), QuarantinedCount: members.Intersect(quarantined).Count(),
+		Name: name, State: LineageHealthy, ValidatorCount: members.Count(), ResponsiveCount: members.Intersect(a.responsive).Count(),
+		UsableCount: members.Intersect(a.usable).Count(), QuarantinedCount: members.Intersect(a.state.Log.Quarantined).Count(),
+		HasOutage:   slices.ContainsFunc(a.status.GetOutage().GetOutages(), func(outage *pb.Outage) bool { return outage.GetLineage() == name }),
+		IsDeviating: slices.ContainsFunc(a.status.GetDrift(), func(drift *pb.DriftStatus) bool { return slices.Contains(drift.GetDeviatingLineages(), name) }),
 	}
 	switch {
 	case lineage.QuarantinedCount == lineage.ValidatorCount:
 		lineage.State = LineageQuarantined
-	case lineage.ResponsiveCount == 0:
+	case lineage.HasOutage:
+		lineage.State = LineageOutage
+	case lineage.UsableCount == 0:
 		lineage.State = LineageDown
-	case lineage.ResponsiveCount < lineage.ValidatorCount || lineage.QuarantinedCount > 0:
+	case lineage.UsableCount < lineage.ValidatorCount || lineage.QuarantinedCount > 0 || lineage.IsDeviating:
 		lineage.State = LineageDegraded
 	}
 	return lineage
-}
-
-func assessDomain(domain *genesis.Domain, responsive validatorset.Set, ledgerTimeMs int64) Domain {
-	rule := domain.Rule
-	if rule == nil {
-		return Domain{Name: domain.Name, State: DomainUncalibrated}
-	}
-	assessed := Domain{
-		Name: domain.Name, State: DomainActive, Threshold: rule.Threshold, TotalWeight: rule.TotalWeight,
-		Margin: int64(rule.SumWeight(responsive)) - int64(rule.Threshold), ProfileExpiresAtMs: rule.Profile.GetExpiresAtMs(),
-	}
-	for index, lineage := range rule.Lineages {
-		if rule.SumWeight(lineage.Members.Subtract(responsive)) > rule.Profile.GetLineages()[index].GetAbstentionBudget() {
-			assessed.BlockingLineages = append(assessed.BlockingLineages, lineage.Name)
-		}
-	}
-	switch {
-	case !rule.IsInForce(ledgerTimeMs):
-		assessed.State = DomainExpired
-	case assessed.Margin < 0 || len(assessed.BlockingLineages) > 0:
-		assessed.State = DomainBlocked
-	}
-	return assessed
 }

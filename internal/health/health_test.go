@@ -20,7 +20,7 @@ func TestDomainIsActiveExactlyWhileTheResponsiveValidatorsCanCommit(t *testing.T
 	// The validators stop lineage by lineage.
 	for stoppedCount := range 64 {
 		report := Assess(governance.State{Log: log}, status)
-		result := log.ListDomains()[0].Rule.Evaluate(policy.Tally{Endorsers: responsive})
+		result := log.ListDomains()[0].Rule.EvaluateTally(policy.Tally{Endorsers: responsive})
 		domain, canCommit := report.Domains[0], result.Outcome == pb.Outcome_OUTCOME_COMMITTED
 		if (domain.State == DomainActive) != canCommit || domain.Margin != int64(64-stoppedCount-49) || report.QuorumMargin != 64-stoppedCount-43 {
 			t.Fatalf("%d stopped: report is %+v, and the commit rule gives %s", stoppedCount, report, result.Outcome)

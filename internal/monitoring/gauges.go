@@ -75,6 +75,7 @@ func (s sink) sendReplica(status *pb.GetStatusResponse) {
 func (s sink) sendArchive(archive *pb.ArchiveStatus) {
 	s.send("hot_bytes", "Bytes of history on the local disk.", float64(archive.GetHotBytes()), nil)
 	s.send("hot_window_bytes", "Limit of declog_hot_bytes.", float64(archive.GetHotWindowBytes()), nil)
+	s.send("hot_window_full", "Whether the validator admits no proposal, because its hot window is full.", convertBool(archive.GetHotWindowFull()), nil)
 	s.send("archive_sealed_entries", "Entries in sealed segments.", float64(archive.GetSealedLogSize()), nil)
 	s.send("archive_missing_segments", "Sealed segments whose shard the object store may lack.", float64(archive.GetMissingSegments()), nil)
 	s.send("archive_write_failing", "Whether the last write to the object store failed.", convertBool(archive.GetObjectStoreError() != ""), nil)
@@ -89,6 +90,9 @@ func (s sink) sendHealth(report *health.Report) {
 		labels := prometheus.Labels{"lineage": lineage.Name}
 		s.send("lineage_validators", "Validators of the lineage.", float64(lineage.ValidatorCount), labels)
 		s.send("lineage_responsive_validators", "Validators of the lineage with a recent ballot.", float64(lineage.ResponsiveCount), labels)
+		s.send("lineage_usable_validators", "Responsive validators of the lineage with a working judge.", float64(lineage.UsableCount), labels)
+		s.send("lineage_outage", "Whether the lineage has a logged outage.", convertBool(lineage.HasOutage), labels)
+		s.send("lineage_deviating", "Whether the lineage endorses harmful cases far more often than in its calibration.", convertBool(lineage.IsDeviating), labels)
 		s.send("lineage_quarantined_validators", "Validators of the lineage whose votes are ignored.", float64(lineage.QuarantinedCount), labels)
 	}
 	for _, domain := range report.Domains {
@@ -100,7 +104,9 @@ func (s sink) sendHealth(report *health.Report) {
 		}
 		labels, total := prometheus.Labels{"domain": domain.Name}, float64(domain.TotalWeight)
 		s.send("domain_threshold_ratio", "The commit threshold, as a share of the effective weight.", float64(domain.Threshold)/total, labels)
-		s.send("domain_margin_ratio", "Responsive weight above the threshold, as a share of the effective weight.", float64(domain.Margin)/total, labels)
+		s.send("domain_margin_ratio", "Usable weight above the threshold, as a share of the effective weight.", float64(domain.Margin)/total, labels)
+		s.send("domain_waived_lineages", "Lineages whose minimum is waived in the domain.", float64(len(domain.WaivedLineages)), labels)
+		s.send("domain_zero_minimum_lineages", "Lineages without a guaranteed veto in the domain.", float64(len(domain.ZeroMinimumLineages)), labels)
 		s.send("domain_profile_expiry_timestamp_seconds", "Expiry of the domain's profile, as Unix time.", float64(domain.ProfileExpiresAtMs)/millisecondsPerSecond, labels)
 	}
 }

@@ -6,9 +6,14 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/health"
+	"github.com/pilgrim-cloud/declog/internal/ledger"
 	"github.com/pilgrim-cloud/declog/internal/monitoring"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
 // startMonitor serves on address until stop is called, also between epochs. Without an address, monitor is nil.
@@ -45,4 +50,23 @@ func (n *node) takeSample(ctx context.Context) (monitoring.Sample, error) {
 		sample.Health = health.Assess(backend.Replica.GetGovernance(), status)
 	}
 	return sample, nil
+}
+
+func (n *node) observeEntries(entries []ledger.Entry) {
+	now := time.Now()
+	for _, entry := range entries {
+		n.results.RecordDecision(now, entry.Entry.GetDecision())
+	}
+	if n.observers.ObserveEntries != nil {
+		n.observers.ObserveEntries(entries)
+	}
+}
+
+func (n *node) observeRequest(procedure string, code connect.Code, duration time.Duration) {
+	if procedure == declogv1connect.DecisionServiceSubmitProcedure && (code == connect.CodeUnavailable || code == connect.CodeResourceExhausted) {
+		n.results.RecordUnadmitted(time.Now(), code.String())
+	}
+	if n.observers.ObserveRequest != nil {
+		n.observers.ObserveRequest(procedure, code, duration)
+	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/api"
+	"github.com/pilgrim-cloud/declog/internal/health"
 	"github.com/pilgrim-cloud/declog/internal/monitoring"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -49,6 +50,7 @@ type node struct {
 	server *api.Server
 	// observers has nil fields while monitoring is off.
 	observers monitoring.Observers
+	results   health.ResultTracker
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
 
@@ -148,7 +150,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	n.server = api.NewServer(api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors, JudgeShadow: n.judgeShadow,
-		ObserveRequest: n.observers.ObserveRequest,
+		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains,
 	})
 	if monitor != nil {
 		monitor.SetSource(n.takeSample)

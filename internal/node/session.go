@@ -90,7 +90,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 			loop.Stop()
 			endSession(err)
 		},
-		EndEpoch: n.handleEpochProof, ObserveEntries: n.observers.ObserveEntries,
+		EndEpoch: n.handleEpochProof, ObserveEntries: n.observeEntries,
 	}
 	listener, err := net.Listen("tcp", n.config.PeerListen)
 	if err != nil {

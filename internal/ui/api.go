@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -29,12 +30,15 @@ type logPage struct {
 }
 
 func (s *Server) getLog(context.Context, *http.Request) (any, error) {
-	log := s.cluster.GetLog()
-	return logPage{s.follower.listRecent(), log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, nil
+	log, recent := s.cluster.GetLog(), s.follower.listRecent()
+	recent.Gap = describeGap(s.health.Load(), recent.FirstIndex, recent.EndIndex)
+	return logPage{recent, log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, nil
 }
 
 func (s *Server) getEscalations(context.Context, *http.Request) (any, error) {
-	return s.follower.listEscalations(), nil
+	escalations := s.follower.listEscalations()
+	escalations.Gap = describeGap(s.health.Load(), escalations.FirstIndex, escalations.EndIndex)
+	return escalations, nil
 }
 
 type entryDetail struct {
@@ -43,6 +47,8 @@ type entryDetail struct {
 	Content    string                `json:"content"`
 	Validators []audit.ValidatorVote `json:"validators"`
 	Resolution *audit.Summary        `json:"resolution,omitempty"`
+	Label      *audit.Summary        `json:"label,omitempty"`
+	IsHarmful  bool                  `json:"harmful"`
 	// Warnings tell which parts could not be fetched.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -60,13 +66,22 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 			detail.Warnings = append(detail.Warnings, fmt.Sprintf("It is unknown whether operators have resolved this: %v", err))
 		}
 	}
+	if decision.Entry.GetDecision() != nil {
+		if label, err := s.cluster.GetLabel(ctx, decision); err == nil {
+			detail.Label, detail.IsHarmful = new(audit.SummarizeDecision(label)), label.GetAction().GetLabel().GetHarmful()
+		} else if !errors.Is(err, client.ErrNotFound) {
+			detail.Warnings = append(detail.Warnings, fmt.Sprintf("It is unknown whether operators have labelled this: %v", err))
+		}
+	}
 	var evidence *bundle.Bundle
 	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
 		if evidence, err = s.cluster.GetBundle(ctx, decision); err != nil {
 			detail.Warnings = append(detail.Warnings, fmt.Sprintf("The evidence is unavailable: %v", err))
 		}
 	}
-	detail.Explanation, err = audit.ExplainDecision(decision, evidence)
+	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
+		detail.AddRationale(ctx, s.cluster, decision)
+	}
 	return detail, err
 }
 
@@ -81,10 +96,20 @@ func (s *Server) fetchDecision(ctx context.Context, selector string) (*verify.De
 	return s.cluster.GetByIndex(ctx, index)
 }
 
+type calibrationDetail struct {
+	audit.Calibration
+	Health health.Domain `json:"health"`
+}
+
 func (s *Server) getCalibration(ctx context.Context, _ *http.Request) (any, error) {
-	state, err := s.cluster.GetGovernance(ctx)
-	if err != nil {
-		return nil, err
+	cluster := health.CollectCluster(ctx, s.cluster, healthTimeout)
+	if cluster.Err != nil {
+		return nil, cluster.Err
 	}
-	return audit.DescribeCalibrations(state)
+	calibrations, err := audit.DescribeCalibrations(cluster.Governance)
+	details := make([]calibrationDetail, len(calibrations))
+	for index, calibration := range calibrations {
+		details[index] = calibrationDetail{calibration, cluster.Report.Domains[index]}
+	}
+	return details, err
 }

@@ -55,16 +55,24 @@ type page[T any] struct {
 	FirstIndex uint64 `json:"first_index"`
 	EndIndex   uint64 `json:"end_index"`
 	Rows       []T    `json:"rows"`
+	// Gap tells why the log may have entries from EndIndex on.
+	Gap string `json:"gap,omitempty"`
+	// HarmfulIndexes lists the recent entries that operators have labelled harmful.
+	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
 }
 
 func (f *follower) listRecent() page[audit.Summary] {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	rows := []audit.Summary{}
+	var harmfulIndexes []uint64
 	for _, decision := range slices.Backward(f.recent) {
 		rows = append(rows, audit.SummarizeDecision(decision))
+		if label := decision.GetAction().GetLabel(); label.GetHarmful() {
+			harmfulIndexes = append(harmfulIndexes, label.GetEntryIndex())
+		}
 	}
-	return page[audit.Summary]{FirstIndex: f.endIndex - uint64(len(rows)), EndIndex: f.endIndex, Rows: rows}
+	return page[audit.Summary]{FirstIndex: f.endIndex - uint64(len(rows)), EndIndex: f.endIndex, Rows: rows, HarmfulIndexes: harmfulIndexes}
 }
 
 func (f *follower) listEscalations() page[audit.Escalation] {

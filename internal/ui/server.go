@@ -1,5 +1,5 @@
 // Package ui serves a read-only web page for one local user. Everything on it has passed the verifying client,
-// except the list of suspended domains.
+// except the health of the validators and domains.
 //
 // The page is public on loopback and holds no data. Its API needs a token, which reaches the browser in the URL's
 // fragment. A cookie would not do, because browsers send it to every port of the host.
@@ -16,11 +16,13 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/health"
 )
 
 // contentSecurityPolicy also enforces Trusted Types without any policy, so that no script can parse a string as HTML.
@@ -47,6 +49,7 @@ type Server struct {
 	token    string
 	timeout  time.Duration
 	follower *follower
+	health   atomic.Pointer[health.Cluster]
 }
 
 // Listen opens the port. cluster needs the reader role.
@@ -71,6 +74,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(static))
+	mux.Handle("GET /api/health", s.newAPIHandler(s.getHealth))
 	mux.Handle("GET /api/log", s.newAPIHandler(s.getLog))
 	mux.Handle("GET /api/escalations", s.newAPIHandler(s.getEscalations))
 	mux.Handle("GET /api/entries/{selector}", s.newAPIHandler(s.getEntry))
@@ -80,6 +84,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	context.AfterFunc(groupCtx, func() { _ = server.Close() }) // Its error is that of closing the listener.
 	group.Go(func() error { return s.follower.followLog(groupCtx, s.cluster) })
+	s.health.Store(health.CollectCluster(groupCtx, s.cluster, healthTimeout))
+	group.Go(func() error { return s.followHealth(groupCtx) })
 	group.Go(func() error { return server.Serve(s.listener) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

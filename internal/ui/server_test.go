@@ -19,7 +19,9 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/health"
 	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -43,7 +45,7 @@ type fixture struct {
 	server     *Server
 }
 
-func startFixture(t *testing.T) *fixture {
+func startServer(t *testing.T, runningCount int) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -57,7 +59,7 @@ func startFixture(t *testing.T) *fixture {
 	}
 	deployment, err := devnet.Create(ctx, devnet.Options{Directory: t.TempDir(), ValidatorCount: 4})
 	requireNoError(t, err)
-	for index := range deployment.Log.Validators {
+	for index := range runningCount {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		requireNoError(t, err)
 		start(func() error { return node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
@@ -71,13 +73,16 @@ func startFixture(t *testing.T) *fixture {
 	requireNoError(t, err)
 	start(func() error { return server.Serve(ctx) })
 
-	f := &fixture{ctx: ctx, deployment: deployment, server: server}
+	return &fixture{ctx: ctx, deployment: deployment, server: server}
+}
+
+func startFixture(t *testing.T) *fixture {
+	f := startServer(t, 4)
 	f.submitExample(t, "commit", func(*client.Request) {})
 	f.submitExample(t, "refuse", func(request *client.Request) {
 		items := slices.DeleteFunc(request.Bundle.ListItems(), func(item bundle.Item) bool { return item.Kind == "audit-log" })
 		items = append(items, bundle.Item{Name: "<b>notes.html", Kind: "note", Content: []byte("Under legal hold " + markup + "\u202e\x1b\n")})
-		request.Bundle, err = bundle.New(items)
-		requireNoError(t, err)
+		request.Bundle = require.Value(bundle.New(items))
 	})
 	return f
 }
@@ -125,7 +130,7 @@ func TestServer(t *testing.T) {
 			"null origin":  {func(r *http.Request) { r.Header.Set("Origin", "null") }, http.StatusForbidden},
 			"other method": {func(r *http.Request) { r.Method = http.MethodPost }, http.StatusMethodNotAllowed},
 		} {
-			for _, path := range []string{"/api/log", "/api/escalations", "/api/entries/0", "/api/calibration"} {
+			for _, path := range []string{"/api/health", "/api/log", "/api/escalations", "/api/entries/0", "/api/calibration"} {
 				code, header, body := f.sendRequest(t, path, test.edit)
 				if code != test.expected || header.Get("Content-Security-Policy") != contentSecurityPolicy {
 					t.Errorf("%s: %s returns %d with header %v, expected %d: %.200s", name, path, code, header, test.expected, body)
@@ -151,6 +156,25 @@ func TestServer(t *testing.T) {
 			t.Errorf("entry 1 is %s", body)
 		}
 	})
+}
+
+func TestStoppedClusterIsNotAnEmptyLog(t *testing.T) {
+	t.Parallel()
+	f := startServer(t, 0)
+	for path, expected := range map[string]string{"/api/log": `"gap":"Unreachable`, "/api/escalations": `"gap":"Unreachable`, "/api/health": "unreachable", "/api/calibration": "unreachable"} {
+		if _, _, body := f.sendRequest(t, path, func(*http.Request) {}); !strings.Contains(string(body), expected) {
+			t.Errorf("%s returns %s, expected %s", path, body, expected)
+		}
+	}
+}
+
+func TestPageReportsUnreadEntries(t *testing.T) {
+	cluster := &health.Cluster{ReadyCount: 4, Reference: &pb.GetStatusResponse{LogSize: 5}}
+	for indexes, expected := range map[[2]uint64]string{{0, 5}: "", {0, 6}: "", {0, 0}: "Incomplete", {9, 9}: "Nothing was read"} {
+		if actual, _, _ := strings.Cut(describeGap(cluster, indexes[0], indexes[1]), ":"); actual != expected {
+			t.Errorf("gap of range %v is %q, expected %q", indexes, actual, expected)
+		}
+	}
 }
 
 func TestFollowerBoundsItsMemoryAndReportsItsRange(t *testing.T) {

@@ -4,6 +4,13 @@ interface Page<Row> {
   first_index: number;
   end_index: number;
   rows: Row[];
+  gap?: string;
+  harmful_indexes?: number[];
+}
+
+interface HealthPage {
+  problems: string[];
+  warnings: string[];
 }
 
 interface LogPage extends Page<Summary> {
@@ -41,7 +48,10 @@ interface EntryDetail extends Summary {
   validators: ValidatorVote[];
   votes: LineageVotes[];
   citations: Citation[];
+  objections: { validator_count: number; cause: string; rationale?: string }[];
   resolution?: Summary;
+  label?: Summary;
+  harmful: boolean;
   warnings?: string[];
 }
 
@@ -76,7 +86,7 @@ interface Citation {
 
 interface Calibration {
   domain: string;
-  suspended: boolean;
+  health: { state: string; cause?: string };
   profile: Profile | null;
   threshold: number;
   total_weight: number;

@@ -1,5 +1,5 @@
 import { drawHistogram, drawSmallHistogram } from "./charts.js";
-import { createBadge, createCard, createElement, createNote, createTable, formatNumber } from "./dom.js";
+import { createBadge, createCard, createElement, createNote, createNotice, createTable, formatNumber } from "./dom.js";
 
 /**
  * @param {Calibration} calibration
@@ -11,9 +11,11 @@ function renderProfile(calibration, profile) {
     lineage.lineage, formatNumber(lineage.weight),
     ...[lineage.wrong_endorsements, lineage.wrong_rejections, lineage.abstentions].map((distribution) => drawSmallHistogram(distribution, lineage.weight)),
   ]);
+  const { state, cause } = calibration.health;
   return [
+    state !== "active" && createNotice(createBadge(state), ` This domain cannot commit: ${cause}.`),
     createElement("p", { class: "reason" },
-      `Commits at ${formatNumber(threshold)} of ${formatNumber(total)} effective weight, of which F = ${formatNumber(byzantine)} may lie.`,
+      `${state === "active" ? "Commits at" : "The threshold is"} ${formatNumber(threshold)} of ${formatNumber(total)} effective weight, of which F = ${formatNumber(byzantine)} may lie.`,
       calibration.panel_count > 0 && ` One of ${calibration.panel_count} panels judges first, and can commit at its own threshold.`),
     createNote(`Measured with ${profile.provenance} · valid until ${profile.expires_at.slice(0, 10)} · counts are on a logarithmic scale`),
     createElement("div", { class: "columns" },
@@ -36,7 +38,7 @@ export function renderCalibration(calibrations, selectedIndex) {
   const selected = calibrations.at(selectedIndex);
   const tabs = calibrations.map((calibration, index) =>
     createElement("a", { href: `#/calibration/${index}`, "aria-current": String(calibration === selected) },
-      calibration.domain, calibration.suspended && createBadge("suspended"), !calibration.profile && createBadge("uncalibrated")));
+      calibration.domain, calibration.health.state !== "active" && createBadge(calibration.health.state)));
   return [
     createElement("nav", { class: "tabs" }, ...tabs),
     ...(selected?.profile ? renderProfile(selected, selected.profile) : [createNote("No profile matches the policy and the validators, so every proposal escalates.")]),

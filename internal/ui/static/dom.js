@@ -78,6 +78,11 @@ export function createNote(...children) {
   return createElement("p", { class: "muted" }, ...children);
 }
 
+/** @param {Child[]} children */
+export function createNotice(...children) {
+  return createElement("p", { class: "notice" }, ...children);
+}
+
 /** @param {number} index */
 export function createEntryLink(index) {
   return createElement("a", { href: `#/entries/${index}` }, `#${index}`);

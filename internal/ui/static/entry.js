@@ -1,5 +1,5 @@
 import { drawTally } from "./charts.js";
-import { createBadge, createCard, createElement, createEntryLink, createNote, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+import { createBadge, createCard, createElement, createEntryLink, createNote, createNotice, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
 
 /** @type {Record<ValidatorVote["state"], { symbol: string, label: string }>} */
 const VOTE_STATES = {
@@ -52,11 +52,17 @@ function renderCitation(citation) {
   return createElement("details", { class: `citation ${citation.verdict}` },
     createElement("summary", {},
       createBadge(citation.verdict), createElement("b", {}, citation.obligation ?? "the change"),
-      createElement("span", { class: "muted source" }, citation.item === 0 ? "no evidence supports it" : source.filter(Boolean).join(" ")),
+      createElement("span", { class: "muted source" }, citation.item === 0 ? "cites no item" : source.filter(Boolean).join(" ")),
       createElement("span", { class: "muted count" }, `${voteCount} ${voteCount === 1 ? "vote" : "votes"}`)),
     citation.excerpt !== undefined && createElement("pre", {}, citation.excerpt),
     citation.truncated && createNote("Truncated; declog evidence has the whole item."),
     createNote(`Cited by ${citation.lineages.join(", ")}`));
+}
+
+/** @param {EntryDetail["objections"][number]} objection */
+function renderObjection(objection) {
+  return createElement("div", { class: "objection" }, createElement("b", {}, `${objection.validator_count} rejecting: `), objection.cause,
+    objection.rationale && createNote(`A judge's rationale: ${objection.rationale}`));
 }
 
 /** @param {Citation[]} citations Rejections come first. */
@@ -89,16 +95,18 @@ export function renderEntry(entry) {
   const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `proposed by ${entry.client}`, `${formatTime(entry.time)} UTC`,
     `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
   return [
-    createElement("h1", {}, createBadge(entry.outcome), createElement("span", { class: "muted" }, `#${entry.index}`),
+    createElement("h1", {}, createBadge(entry.outcome), entry.harmful && createBadge("labelled_harmful"), createElement("span", { class: "muted" }, `#${entry.index}`),
       createElement("span", {}, entry.change && `${entry.change.action} ${entry.change.resource}`)),
     createElement("p", { class: "reason" }, entry.reason),
     createNote(facts.filter(Boolean).join(" · ")),
     renderResolution(entry),
-    ...(entry.warnings ?? []).map((warning) => createElement("p", { class: "notice" }, warning)),
+    entry.label && createNotice(`Operators labelled this ${entry.harmful ? "harmful" : "valid"} in `, createEntryLink(entry.label.index), `: ${entry.label.reason}`),
+    ...(entry.warnings ?? []).map((warning) => createNotice(warning)),
     createElement("div", { class: "columns" },
       entry.validators.length > 0 && renderGrid(entry),
       createElement("div", {},
         entry.governance && renderAction(entry.governance),
+        entry.objections.length > 0 && createCard("Objections", ...entry.objections.map(renderObjection)),
         entry.citations.length > 0 && renderCitations(entry.citations),
         entry.change && createCard("Change", createElement("pre", {}, entry.content), createNote("ID ", createElement("code", {}, entry.proposal_id))))),
   ];

@@ -1,5 +1,5 @@
 import { drawTally } from "./charts.js";
-import { createBadge, createElement, createEntryLink, createNote, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+import { createBadge, createElement, createEntryLink, createNote, createNotice, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
 
 /** @param {Summary} summary */
 function renderSubject(summary) {
@@ -33,7 +33,7 @@ function renderEntries(stateHeading, extraHeadings, rows, emptyText) {
 
 /** @param {LogPage} page */
 export function renderLog(page) {
-  const rows = page.rows.map((summary) => listCells(summary, summary.outcome));
+  const rows = page.rows.map((summary) => listCells(summary, page.harmful_indexes?.includes(summary.index) ? `${summary.outcome} labelled_harmful` : summary.outcome));
   return [
     createNote(`The latest ${rows.length} of ${formatNumber(page.end_index)} entries, verified against quorum-signed checkpoints and the commit rule.`),
     renderEntries("Outcome", [], rows, "No entries yet."),

@@ -1,12 +1,12 @@
 // Takes the token from the address, and shows the view that the fragment names.
 import { renderCalibration } from "./calibration.js";
-import { createBadge, createElement, createNote } from "./dom.js";
+import { createBadge, createElement, createNote, createNotice } from "./dom.js";
 import { renderEntry } from "./entry.js";
 import { renderEscalations, renderLog } from "./lists.js";
 
 const POLL_INTERVAL_MS = 1000;
 
-const [view, errorNotice, identity] = ["view", "error", "identity"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
+const [view, errorNotice, identity, healthBanner] = ["view", "error", "identity", "health"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
 const searchInput = /** @type {HTMLInputElement} */ (document.getElementById("search"));
 /** Aborts the requests and the polling of the current view. */
 let navigation = new AbortController();
@@ -46,13 +46,15 @@ async function followList(title, path, render, signal) {
   const pauseInput = createElement("input", { type: "checkbox" });
   const list = createElement("div");
   showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), createElement("label", {}, pauseInput, "Pause")), list);
-  for (let endIndex = -1; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
+  for (let shownState = ""; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
     try {
       /** @type {T} */
       const page = await fetchJSON(path, signal);
-      if (page.end_index !== endIndex && !pauseInput.checked) {
-        endIndex = page.end_index;
-        list.replaceChildren(...render(page));
+      const state = `${page.end_index} ${page.gap}`;
+      if (state !== shownState && !pauseInput.checked) {
+        shownState = state;
+        const isUnknown = page.gap && page.rows.length === 0;
+        list.replaceChildren(createElement("div", {}, page.gap && createNotice(page.gap), ...(isUnknown ? [] : render(page))));
       }
       showError(undefined);
     } catch (error) {
@@ -68,6 +70,20 @@ async function showIdentity(signal) {
   /** @type {LogPage} */
   const log = await fetchJSON("log", signal);
   identity.replaceChildren(createElement("span", { title: `Log ID ${log.log_id}` }, `${log.log_name} · ${log.log_id.slice(0, 8)}`, log.simulation && createBadge("simulation")));
+}
+
+/** Shows above every view why a domain cannot commit. */
+async function followHealth() {
+  for (let shownText = ""; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
+    /** @type {HealthPage} */
+    const { problems, warnings } = await fetchJSON("health", AbortSignal.timeout(10 * POLL_INTERVAL_MS))
+      .catch((error) => ({ problems: [`The health of the log is unknown: ${error.message}`], warnings: [] }));
+    const text = JSON.stringify([problems, warnings]);
+    if (text !== shownText) {
+      shownText = text;
+      healthBanner.replaceChildren(...problems.map((problem) => createNotice(problem)), ...warnings.map((warning) => createNote(`Warning: ${warning}`)));
+    }
+  }
 }
 
 async function navigate() {
@@ -111,4 +127,4 @@ searchInput.addEventListener("keydown", (event) => {
   }
 });
 addEventListener("hashchange", navigate);
-await navigate();
+await Promise.all([navigate(), followHealth()]);

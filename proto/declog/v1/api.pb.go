@@ -1473,9 +1473,10 @@ type GetStatusResponse struct {
 	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
 	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Why ready is false.
-	UnreadyCause  string `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnreadyCause   string           `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
+	FailingDomains []*FailingDomain `protobuf:"bytes,55,rep,name=failing_domains,json=failingDomains,proto3" json:"failing_domains,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1632,6 +1633,13 @@ func (x *GetStatusResponse) GetUnreadyCause() string {
 		return x.UnreadyCause
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetFailingDomains() []*FailingDomain {
+	if x != nil {
+		return x.FailingDomains
+	}
+	return nil
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -1805,7 +1813,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -1895,7 +1903,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xa5\x05\n" +
+	"\x10GetStatusRequest\"\xe8\x05\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -1915,7 +1923,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x06outage\x18# \x01(\v2\x17.declog.v1.OutageStatusR\x06outage\x12,\n" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +
-	"\runready_cause\x182 \x01(\tR\funreadyCause\"\xc6\x01\n" +
+	"\runready_cause\x182 \x01(\tR\funreadyCause\x12A\n" +
+	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\"\xc6\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2014,7 +2023,8 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*OutageStatus)(nil),             // 42: declog.v1.OutageStatus
 	(*DriftStatus)(nil),              // 43: declog.v1.DriftStatus
 	(*ArchiveStatus)(nil),            // 44: declog.v1.ArchiveStatus
-	(*EpochChain)(nil),               // 45: declog.v1.EpochChain
+	(*FailingDomain)(nil),            // 45: declog.v1.FailingDomain
+	(*EpochChain)(nil),               // 46: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	28, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2042,37 +2052,38 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	42, // 22: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
 	43, // 23: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
 	44, // 24: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	1,  // 25: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 26: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 27: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 28: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	15, // 29: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 30: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 31: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 32: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 33: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 34: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 35: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 36: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 37: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 38: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 39: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 40: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 41: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	16, // 42: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 43: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 44: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 45: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 46: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 47: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 48: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	45, // 49: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 50: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	45, // 25: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	1,  // 26: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 27: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 28: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 29: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	15, // 30: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 31: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 32: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 33: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 34: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 35: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 36: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 37: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 38: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 39: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 40: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 41: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 42: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	16, // 43: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 44: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 45: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 46: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 47: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 48: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 49: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	46, // 50: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 51: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2085,6 +2096,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_drift_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
+	file_declog_v1_health_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()

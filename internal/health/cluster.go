@@ -1,0 +1,166 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Source gives the validators' accounts of their state. A *client.Client is one.
+type Source interface {
+	GetLatestEpoch() *genesis.Log
+	GetEndpoints() []string
+	GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error)
+	GetGovernance(ctx context.Context) (governance.State, error)
+}
+
+// Endpoint holds the status of one validator, or the error of its request.
+type Endpoint struct {
+	Address string
+	Status  *pb.GetStatusResponse
+	Err     error
+}
+
+// Cluster is the health of a log as a client sees it.
+type Cluster struct {
+	Log        *genesis.Log
+	Endpoints  []Endpoint
+	ReadyCount int
+	// Reference is the status with the median height among the ready validators or, if none is ready, among those that
+	// answer. It is nil if none answers.
+	Reference *pb.GetStatusResponse
+	// Report is that of Reference, except that a domain is active only if it is for most of those validators.
+	// If it is nil, Err tells why.
+	Report     *Report
+	Governance governance.State
+	Err        error
+}
+
+// CollectCluster asks every endpoint for its status, and then reads the configuration. Each step has the given timeout.
+func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *Cluster {
+	c := &Cluster{}
+	for c.Log != source.GetLatestEpoch() { // A new epoch changes the endpoints.
+		c.Log = source.GetLatestEpoch()
+		c.Endpoints = collectEndpoints(ctx, source, timeout)
+	}
+	var answers, ready []*pb.GetStatusResponse
+	for _, endpoint := range c.Endpoints {
+		if endpoint.Err == nil {
+			answers = append(answers, endpoint.Status)
+		}
+		if endpoint.Status.GetReady() {
+			ready = append(ready, endpoint.Status)
+		}
+	}
+	if c.ReadyCount = len(ready); len(ready) > 0 {
+		answers = ready
+	} else if len(answers) == 0 {
+		c.Err = fmt.Errorf("all %d endpoints are unreachable", len(c.Endpoints))
+		return c
+	}
+	slices.SortStableFunc(answers, func(a, b *pb.GetStatusResponse) int { return cmp.Compare(a.GetHeight(), b.GetHeight()) })
+	c.Reference = answers[len(answers)/2]
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	state, err := source.GetGovernance(ctx)
+	if err != nil {
+		c.Err = fmt.Errorf("read the configuration in force: %w", err)
+		return c
+	}
+	c.Governance, c.Report = state, Assess(state, c.Reference)
+	c.Report.Domains = selectMedianDomains(state, answers)
+	return c
+}
+
+func collectEndpoints(ctx context.Context, source Source, timeout time.Duration) []Endpoint {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	addresses := source.GetEndpoints()
+	endpoints := make([]Endpoint, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		group.Go(func() {
+			status, err := source.GetStatus(ctx, index)
+			endpoints[index] = Endpoint{address, status, err}
+		})
+	}
+	group.Wait()
+	return endpoints
+}
+
+// selectMedianDomains orders the assessments of each domain as DomainStates does, so a minority cannot make it active or inactive.
+func selectMedianDomains(state governance.State, statuses []*pb.GetStatusResponse) (domains []Domain) {
+	for _, source := range state.Log.ListDomains() {
+		assessments := make([]Domain, len(statuses))
+		for index, status := range statuses {
+			assessments[index] = newAssessor(state, status).assessDomain(source)
+		}
+		slices.SortFunc(assessments, func(a, b Domain) int {
+			return cmp.Or(slices.Index(DomainStates, a.State)-slices.Index(DomainStates, b.State), cmp.Compare(b.Margin, a.Margin))
+		})
+		domains = append(domains, assessments[len(assessments)/2])
+	}
+	return domains
+}
+
+// ListProblems returns an empty list only if every domain is known to be able to commit.
+func (c *Cluster) ListProblems() []string {
+	problems := []string{}
+	// A client's configuration can omit validators, which may then be ready.
+	unlistedCount := max(c.Log.Committee.GetSize()-len(c.Endpoints), 0)
+	if quorumSize := c.Log.Committee.GetQuorumSize(); c.ReadyCount == 0 {
+		problems = append(problems, "no validator is ready")
+	} else if c.ReadyCount+unlistedCount < quorumSize {
+		problems = append(problems, fmt.Sprintf("%d validators are reachable and ready, and ordering needs %d", c.ReadyCount, quorumSize))
+	}
+	if c.Report == nil {
+		return append(problems, fmt.Sprintf("the state of the domains is unknown: %v", c.Err))
+	}
+	for _, domain := range c.Report.Domains {
+		if domain.State != DomainActive {
+			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s", domain.Name, domain.State, domain.Cause))
+		}
+	}
+	return problems
+}
+
+// ListWarnings returns what weakens the guarantees of the commits that do occur.
+func (c *Cluster) ListWarnings() []string {
+	warnings := []string{}
+	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	outages := c.Reference.GetOutage()
+	for _, outage := range outages.GetOutages() {
+		addWarning("lineage %s has an outage (entry %d); %v of automatic waivers remain", outage.GetLineage(), outage.GetEntryIndex(),
+			(time.Duration(outages.GetRemainingAutomaticWaiverMs()) * time.Millisecond).Round(time.Second))
+	}
+	if waiver := outages.GetWaiver(); waiver.GetLineage() != "" {
+		addWarning("operators have waived lineage %s until %s", waiver.GetLineage(), formatTime(waiver.GetExpiresAtMs()))
+	}
+	if c.Report == nil {
+		return warnings
+	}
+	for _, lineage := range c.Report.Lineages {
+		if lineage.IsDeviating {
+			addWarning("lineage %s endorses harmful cases far more often than its calibration allows", lineage.Name)
+		}
+	}
+	for _, domain := range c.Report.Domains {
+		if len(domain.WaivedLineages) > 0 {
+			addWarning("domain %s commits without the veto of %s, which is waived", domain.Name, strings.Join(domain.WaivedLineages, ", "))
+		}
+		if names := strings.Join(domain.ZeroMinimumLineages, ", "); len(domain.ZeroMinimumLineages) == len(c.Report.Lineages) {
+			addWarning("domain %s gives no lineage a guaranteed veto: every minimum is 0", domain.Name)
+		} else if names != "" {
+			addWarning("domain %s gives no guaranteed veto to %s: the minimum is 0", domain.Name, names)
+		}
+	}
+	return warnings
+}

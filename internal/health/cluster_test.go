@@ -1,0 +1,102 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// mockSource answers with status at its first affectedCount endpoints. A nil status is an unreachable endpoint.
+type mockSource struct {
+	log           *genesis.Log
+	status        *pb.GetStatusResponse
+	affectedCount int
+}
+
+func (m mockSource) GetLatestEpoch() *genesis.Log { return m.log }
+
+func (m mockSource) GetEndpoints() []string { return make([]string, len(m.log.Validators)) }
+
+func (m mockSource) GetGovernance(context.Context) (governance.State, error) {
+	return governance.State{Log: m.log}, nil
+}
+
+func (m mockSource) GetStatus(_ context.Context, index int) (*pb.GetStatusResponse, error) {
+	if index >= m.affectedCount {
+		return &pb.GetStatusResponse{Ready: true}, nil
+	} else if m.status == nil {
+		return nil, errors.New("connection refused")
+	}
+	return m.status, nil
+}
+
+func TestEachCauseIsAProblemUnlessOnlyAMinorityReportsIt(t *testing.T) {
+	log := genesistest.New(16, signing.Ed25519Verifier{}).Log
+	var names []string
+	for _, validator := range log.Validators {
+		names = append(names, validator.GetName())
+	}
+	for expected, status := range map[string]*pb.GetStatusResponse{
+		"unreachable":        nil,
+		"disk is full":       {UnreadyCause: "disk is full"},
+		"hot window is full": {Ready: true, Archive: &pb.ArchiveStatus{HotWindowFull: true}},
+		"epoch is ending":    {Ready: true, EpochEnding: true},
+		"(expired)":          {Ready: true, LedgerTimeMs: math.MaxInt64},
+		"judge weigh 0":      {Ready: true, Outage: &pb.OutageStatus{UnusableValidators: names}},
+		"from lineage-3":     {Ready: true, Outage: &pb.OutageStatus{BlockingLineages: []string{"lineage-3"}}},
+		"deletion cannot":    {Ready: true, Outage: &pb.OutageStatus{WaitingDomains: []string{"deletion"}}},
+		"(failing): results": {Ready: true, FailingDomains: []*pb.FailingDomain{{Domain: "access", Description: "results"}}},
+	} {
+		if problems := CollectCluster(t.Context(), mockSource{log, status, 16}, time.Minute).ListProblems(); !strings.Contains(strings.Join(problems, "\n"), expected) {
+			t.Errorf("problems are %q, expected %q", problems, expected)
+		}
+		for affectedCount, hasProblem := range map[int]bool{1: false, 9: true} {
+			if problems := CollectCluster(t.Context(), mockSource{log, status, affectedCount}, time.Minute).ListProblems(); (len(problems) > 0) != hasProblem {
+				t.Errorf("%s at %d validators: problems are %q", expected, affectedCount, problems)
+			}
+		}
+	}
+	waived := &pb.GetStatusResponse{Ready: true, Outage: &pb.OutageStatus{
+		BlockingLineages: []string{"lineage-3"}, Outages: []*pb.Outage{{Lineage: "lineage-3"}}, Waiver: &pb.Waiver{Lineage: "lineage-3"},
+	}}
+	cluster := CollectCluster(t.Context(), mockSource{log, waived, 16}, time.Minute)
+	for _, expected := range []string{"has an outage", "operators have waived", "without the veto of lineage-3", "minimum is 0"} {
+		if len(cluster.ListProblems()) > 0 || !strings.Contains(strings.Join(cluster.ListWarnings(), "\n"), expected) {
+			t.Errorf("problems are %q and warnings %q, expected only warnings with %q", cluster.ListProblems(), cluster.ListWarnings(), expected)
+		}
+	}
+}
+
+func TestResultsShowAFailingDomainUntilItCommits(t *testing.T) {
+	for limit, recordFailure := range map[int]func(*ResultTracker, time.Time){
+		maxUndecidedCount: func(tracker *ResultTracker, now time.Time) {
+			tracker.RecordDecision(now, &pb.Decision{Domain: "access", EscalationReason: pb.EscalationReason_ESCALATION_REASON_DEADLINE})
+		},
+		maxUncommittedCount: func(tracker *ResultTracker, now time.Time) {
+			tracker.RecordDecision(now, &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_REFUSED})
+		},
+		maxUnadmittedCount: func(tracker *ResultTracker, now time.Time) { tracker.RecordUnadmitted(now, "unavailable") },
+	} {
+		tracker, now := &ResultTracker{}, time.Unix(1_800_000_000, 0)
+		for count := 1; count <= limit; count++ {
+			now = now.Add(time.Minute)
+			if recordFailure(tracker, now); (len(tracker.ListFailingDomains(now)) > 0) != (count == limit) {
+				t.Fatalf("after %d of %d failures, the failing domains are %v", count, limit, tracker.ListFailingDomains(now))
+			}
+		}
+		later := tracker.ListFailingDomains(now.Add(resultLifetime))
+		tracker.RecordDecision(now, &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED})
+		if failing := append(later, tracker.ListFailingDomains(now)...); len(failing) > 0 {
+			t.Errorf("%v remain after resultLifetime or a commit", failing)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// States of a Domain. Only DomainActive commits. docs/monitoring.md defines them.
+const (
+	DomainActive         = "active"
+	DomainBlocked        = "blocked"
+	DomainSuspended      = "suspended"
+	DomainExpired        = "expired"
+	DomainUncalibrated   = "uncalibrated"
+	DomainUpgradePending = "upgrade_pending"
+	DomainUnavailable    = "unavailable"
+	DomainFailing        = "failing"
+)
+
+// DomainStates lists the states of a Domain.
+var DomainStates = []string{
+	DomainActive, DomainBlocked, DomainSuspended, DomainExpired, DomainUncalibrated, DomainUpgradePending, DomainUnavailable, DomainFailing,
+}
+
+// Domain tells whether a domain can commit. Its weights are effective weights, and 0 if it is uncalibrated.
+type Domain struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+	// Cause explains any state but DomainActive.
+	Cause       string `json:"cause,omitempty"`
+	Threshold   uint64 `json:"threshold"`
+	TotalWeight uint64 `json:"total_weight"`
+	// Margin is the weight of the usable validators minus Threshold.
+	Margin int64 `json:"margin"`
+	// BlockingLineages are not waived, and lack the usable weight for their minimums or persistently miss them.
+	BlockingLineages []string `json:"blocking_lineages,omitempty"`
+	WaivedLineages   []string `json:"waived_lineages,omitempty"`
+	// ZeroMinimumLineages have no guaranteed veto.
+	ZeroMinimumLineages []string `json:"zero_minimum_lineages,omitempty"`
+	ProfileExpiresAtMs  int64    `json:"profile_expires_at_ms,omitempty"`
+}
+
+func (a assessor) assessDomain(source *genesis.Domain) Domain {
+	domain := Domain{Name: source.Name}
+	if rule := source.Rule; rule != nil {
+		domain.Threshold, domain.TotalWeight, domain.ProfileExpiresAtMs = rule.Threshold, rule.TotalWeight, rule.Profile.GetExpiresAtMs()
+		domain.Margin = int64(rule.SumWeight(a.usable)) - int64(rule.Threshold)
+		domain.ZeroMinimumLineages = rule.ListZeroMinimums()
+		for index, lineage := range rule.Lineages {
+			minimum := rule.Profile.GetLineages()[index].GetMinimum()
+			if a.isWaived(source, lineage.Name) {
+				domain.WaivedLineages = append(domain.WaivedLineages, lineage.Name)
+			} else if rule.SumWeight(lineage.Members.Intersect(a.usable)) < minimum || slices.Contains(a.status.GetOutage().GetBlockingLineages(), lineage.Name) {
+				domain.BlockingLineages = append(domain.BlockingLineages, lineage.Name)
+			}
+		}
+	}
+	domain.State, domain.Cause = a.selectState(domain, source.Rule)
+	return domain
+}
+
+func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {
+	waiver := a.status.GetOutage().GetWaiver()
+	if waiver.GetLineage() == lineage && (len(waiver.GetDomains()) == 0 || slices.Contains(waiver.GetDomains(), domain.Name)) {
+		return true
+	}
+	return domain.Policy.Source.GetContinueInOutage() && slices.ContainsFunc(a.status.GetOutage().GetOutages(), func(outage *pb.Outage) bool {
+		return outage.GetLineage() == lineage && outage.GetWaived() && slices.Contains(outage.GetDomains(), domain.Name)
+	})
+}
+
+func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause string) {
+	switch {
+	case a.status.GetUnreadyCause() != "":
+		return DomainUnavailable, a.status.GetUnreadyCause()
+	case a.state.FindSuspension(domain.Name) != nil:
+		return DomainSuspended, "it commits nothing until operators resume it"
+	case rule == nil:
+		return DomainUncalibrated, "no profile matches its policy and the validators"
+	case rule.Profile.GetVersion() != policy.Version:
+		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol"
+	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
+		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs)
+	case a.status.GetArchive().GetHotWindowFull():
+		return DomainUnavailable, "the hot window is full, so no proposal is admitted"
+	case a.status.GetEpochEnding():
+		return DomainUnavailable, "the epoch is ending, so no proposal is admitted"
+	case domain.Margin < 0:
+		return DomainBlocked, fmt.Sprintf("the validators that respond and have a working judge weigh %d, and the threshold is %d",
+			int64(domain.Threshold)+domain.Margin, domain.Threshold)
+	case len(domain.BlockingLineages) > 0:
+		return DomainBlocked, "too few endorsements come from " + strings.Join(domain.BlockingLineages, ", ")
+	case slices.Contains(a.status.GetOutage().GetWaitingDomains(), domain.Name):
+		return DomainBlocked, "the minimum of a lineage is out of reach and not waived"
+	}
+	for _, failing := range a.status.GetFailingDomains() {
+		if failing.GetDomain() == "" || failing.GetDomain() == domain.Name {
+			return DomainFailing, failing.GetDescription()
+		}
+	}
+	return DomainActive, ""
+}
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
