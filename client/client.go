@@ -91,6 +91,9 @@ func (c *Client) Close() { c.pool.roster.Load().transport.CloseIdleConnections()
 // GetLog returns the pinned genesis.
 func (c *Client) GetLog() *genesis.Log { return c.log }
 
+// GetVerifier returns the verifier of the client, which shares the epochs that it learns.
+func (c *Client) GetVerifier() *verify.Verifier { return c.verifier }
+
 // GetLatestEpoch returns the start of the latest epoch that the client has learned of in its calls.
 func (c *Client) GetLatestEpoch() *genesis.Log { return c.verifier.GetLatestEpoch() }
 

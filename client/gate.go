@@ -3,24 +3,27 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// AuthorizeChange fetches the decision on a proposal, or the resolution of its escalation, and passes it to
-// verify.Verifier.AuthorizeChange with the current time. Apply change only if the error is nil.
+// AuthorizeChange fetches the decision on a proposal, or the resolution of its escalation, and passes it to ClaimChanges.
+// Apply change only if the error is nil. The decision is not nil if it concerns change, even if it authorizes nothing.
 func (c *Client) AuthorizeChange(ctx context.Context, proposalID signing.Digest, change *pb.Change, options verify.GateOptions) (*verify.Decision, error) {
 	decision, err := c.GetByID(ctx, proposalID)
 	if err == nil {
 		decision, err = c.FollowEscalation(ctx, decision)
 	}
+	if err == nil {
+		err = decision.CheckChange(change)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return c.verifier.AuthorizeChange(decision.Certificate, change, options, time.Now())
+	_, err = c.ClaimChanges(ctx, options, decision)
+	return decision, err
 }
 
 // FollowEscalation returns the resolution of decision if it is a resolved escalation, and otherwise decision.

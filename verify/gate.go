@@ -23,9 +23,12 @@ type GateOptions struct {
 	AcceptResolution bool
 	// AllowSimulation accepts a log that admits simulated judges and injected errors.
 	AllowSimulation bool
+	// ClaimID lets a retry of client.Client.AuthorizeChange or ClaimChanges pass again. If it is empty, each call has a random one.
+	ClaimID string
 }
 
 // AuthorizeChange returns a nil error only if certificate allows change to be applied at the time now.
+// It is the offline check, which knows of no claim or withdrawal; client.Client.AuthorizeChange does.
 // The decision is not nil if the certificate is valid and concerns change, even if it authorizes nothing.
 func (v *Verifier) AuthorizeChange(certificate *pb.Certificate, change *pb.Change, options GateOptions, now time.Time) (*Decision, error) {
 	decision, err := v.VerifyCertificate(certificate)

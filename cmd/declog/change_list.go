@@ -23,6 +23,9 @@ type changeReport struct {
 	ProposalID string  `json:"proposal_id,omitempty"`
 	ExecuteBy  string  `json:"execute_by,omitempty"`
 	Reason     string  `json:"reason,omitempty"`
+	// ClaimID and ClaimIndex identify the claim with which a gate passed.
+	ClaimID    string  `json:"claim_id,omitempty"`
+	ClaimIndex *uint64 `json:"claim_index,omitempty"`
 }
 
 // changeList is the output of plan, submit and gate.
@@ -57,7 +60,7 @@ func (app *application) printChangeList(report changeList) error {
 		}
 		fmt.Fprintln(&text, escapeText(heading))
 		for _, field := range [][2]string{
-			{"content:", string(change.Content)}, {"reason:", change.Reason}, {"execute by:", change.ExecuteBy}, {"directory:", change.Directory},
+			{"content:", string(change.Content)}, {"reason:", change.Reason}, {"execute by:", change.ExecuteBy}, {"claim ID:", change.ClaimID}, {"directory:", change.Directory},
 		} {
 			if field[1] != "" {
 				fmt.Fprintf(&text, "  %-12s%s\n", field[0], escapeText(field[1]))

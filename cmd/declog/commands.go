@@ -17,13 +17,13 @@ func newRootCommand(app *application) *cobra.Command {
 	addHelpGroup(root, "Try it locally:",
 		newDemoCommand(app), newDevCommand(app))
 	addHelpGroup(root, "Submit and apply changes:",
-		newPlanCommand(app), newAttestCommand(app), newSubmitCommand(app), newVerifyCommand(app), newGateCommand(app))
+		newPlanCommand(app), newAttestCommand(app), newSubmitCommand(app), newVerifyCommand(app), newGateCommand(app), newRecordCommand(app))
 	addHelpGroup(root, "Read the log:",
 		newGetCommand(app), newLogCommand(app), newSearchCommand(app), newExplainCommand(app), newEvidenceCommand(app),
 		newRationaleCommand(app), newRecountCommand(app), newAuditCommand(app), newUICommand(app))
 	addHelpGroup(root, "Govern a log:",
 		newGovernanceCommand(app), newEscalationsCommand(app), newMemberCommand(app), newJudgeCommand(app), newCalibrateCommand(app),
-		newCanaryCommand(app), newLabelCommand(app))
+		newCanaryCommand(app), newLabelCommand(app), newRedactCommand(app))
 	addHelpGroup(root, "Run validators:",
 		newKeygenCommand(app), newGenesisCommand(app), newInitCommand(app), newPreflightCommand(app), newNodeCommand(app),
 		newStatusCommand(app), newCapacityCommand(app))

@@ -42,6 +42,9 @@ func (app *application) printReport(decision *verify.Decision, report audit.Repo
 	if report.Governance != nil {
 		return app.printGovernanceEntry(report)
 	}
+	if report.Claim != nil {
+		return app.printClaimEntry(report)
+	}
 	certificateKind := "receipt"
 	if report.Full {
 		certificateKind = "full certificate"

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,11 +44,18 @@ func (app *application) explainEntry(ctx context.Context, cluster *client.Client
 	if !omitsEvidence {
 		explanation.AddRationale(ctx, cluster, decision)
 	}
+	if explanation.Execution, err = fetchExecution(ctx, cluster, decision); err != nil {
+		return err
+	}
 	if app.jsonOutput {
 		return app.printJSON(explanation)
 	}
 	if err := app.printReport(decision, explanation.Report); err != nil {
 		return err
+	}
+	app.printExecution(explanation.Execution)
+	if explanation.Redaction != "" {
+		app.printText("\n%s", escapeText(explanation.Redaction))
 	}
 	app.printRules(explanation)
 	for _, citation := range explanation.Citations {
@@ -61,6 +69,13 @@ func fetchExplanation(ctx context.Context, cluster *client.Client, decision *ver
 		return audit.ExplainDecision(decision, nil)
 	}
 	evidence, err := cluster.GetBundle(ctx, decision)
+	if errors.Is(err, client.ErrRedacted) {
+		explanation, explainErr := audit.ExplainDecision(decision, nil)
+		if explainErr == nil {
+			explanation.Redaction = err.Error()
+		}
+		return explanation, explainErr
+	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch the evidence, which --no-evidence skips: %w", err)
 	}

@@ -86,7 +86,7 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold},
 	}
 	configuration.Parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
-	allRoles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR}
+	allRoles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR}
 	var errs [3]error
 	configuration.Operators.Members, errs[0] = parseNamedKeys(f.operators, func(name string, key []byte) *pb.Operator {
 		return &pb.Operator{Name: name, PublicKey: key}

@@ -12,6 +12,8 @@ import (
 type cursor struct {
 	LogID     string `json:"log_id"`
 	NextIndex uint64 `json:"next_index"`
+	// ClaimID differs between executors, and lets one resume its own claim after a restart.
+	ClaimID string `json:"claim_id"`
 }
 
 func readCursor(path, logID string) (cursor, error) {

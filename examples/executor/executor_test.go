@@ -44,18 +44,22 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	simulation := verify.GateOptions{AllowSimulation: true}
-	for index, name := range []string{"commit", "refuse", "commit", "escalate", "commit"} {
+	var decisions []*verify.Decision
+	for index, name := range []string{"commit", "refuse", "commit", "escalate", "commit", "commit"} {
 		request, err := client.ReadProposalFile(deployment.GetExamplePath(name))
 		require.NoError(t, err)
 		request.IdempotencyKey = fmt.Sprint(index)
 		decision, err := cluster.Submit(ctx, request)
 		require.NoError(t, err)
-		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, request.Change, simulation); (err == nil) != (name == "commit") {
-			t.Errorf("AuthorizeChange returns %v for the example %s", err, name)
-		}
+		decisions = append(decisions, decision)
 		if _, err := cluster.AuthorizeChange(ctx, decision.ProposalID, &pb.Change{}, simulation); err == nil {
 			t.Errorf("the example %s authorizes another change", name)
 		}
+	}
+	// The executor must skip entry 4, which this claims.
+	for index, expected := range map[int]error{1: verify.ErrNotCommitted, 3: verify.ErrNotCommitted, 4: nil} {
+		_, err := cluster.AuthorizeChange(ctx, decisions[index].ProposalID, decisions[index].GetProposal().GetChange(), simulation)
+		require.ErrorIs(t, err, expected)
 	}
 
 	appliedPath := filepath.Join(t.TempDir(), "applied.jsonl")
@@ -71,15 +75,15 @@ func TestExecutorAppliesEachCommitOnceAcrossRestarts(t *testing.T) {
 		t.Fatalf("error is %v, expected %v", err, verify.ErrSimulation)
 	}
 	e.options = simulation
-	for _, failingIndex := range []int{2, 4} {
+	for _, failingIndex := range []int{2, 5} {
 		if err := followUntilFailure(failingIndex); !strings.HasPrefix(err.Error(), fmt.Sprintf("entry %d: command", failingIndex)) {
 			t.Fatalf("error is %v, expected a failure at entry %d", err, failingIndex)
 		}
 	}
 	applied, err := os.ReadFile(appliedPath)
 	require.NoError(t, err)
-	if indexes := gjson.GetBytes(applied, "..#.index").Raw; indexes != "[0,2,2,4]" {
-		t.Errorf("the command ran for entries %s, expected [0,2,2,4], with only the failed entry repeated", indexes)
+	if indexes := gjson.GetBytes(applied, "..#.index").Raw; indexes != "[0,2,2,5]" {
+		t.Errorf("the command ran for entries %s, expected [0,2,2,5], with only the failed entry repeated", indexes)
 	}
 }
 
@@ -109,7 +113,7 @@ func TestResolutionAuthorizesOnlyByChoice(t *testing.T) {
 	}
 	// A validator that lags may still report the escalation, which fails closed.
 	for err = verify.ErrNotCommitted; errors.Is(err, verify.ErrNotCommitted); {
-		_, err = cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, options)
+		_, err = cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, e.options) // It has the claim ID of the executor.
 	}
 	require.NoError(t, err)
 	if _, err := cluster.AuthorizeChange(ctx, escalation.ProposalID, request.Change, verify.GateOptions{AllowSimulation: true}); err == nil {

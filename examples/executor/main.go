@@ -1,4 +1,4 @@
-// Executor follows a declog log and runs a command for each change that the log authorizes.
+// Executor follows a declog log and runs a command for each change that the log authorizes and that it can claim.
 //
 //	executor -config client.toml -cursor cursor.json COMMAND [ARGUMENT...]
 //
@@ -8,7 +8,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -29,6 +31,9 @@ import (
 // maxUnsavedEntries bounds the skipped entries that a restart reads again.
 const maxUnsavedEntries = 1000
 
+// recordTimeout bounds the wait for the entry of a result, which also delays a shutdown.
+const recordTimeout = time.Minute
+
 type executor struct {
 	configPath, cursorPath string
 	options                verify.GateOptions
@@ -39,7 +44,7 @@ type executor struct {
 
 func main() {
 	var e executor
-	flag.StringVar(&e.configPath, "config", "", "client configuration `file`; the client needs the reader role")
+	flag.StringVar(&e.configPath, "config", "", "client configuration `file`; the client needs the reader and executor roles")
 	flag.StringVar(&e.cursorPath, "cursor", "", "`file` that holds the index of the next entry")
 	flag.Func("first-index", "create a missing cursor at this `index`; changes from there on may have been applied already", func(text string) error {
 		index, err := strconv.ParseUint(text, 10, 64)
@@ -83,6 +88,8 @@ func (e *executor) followLog(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
+	position.ClaimID = cmp.Or(position.ClaimID, "executor-"+rand.Text())
+	e.options.ClaimID = position.ClaimID
 	// An unwritable cursor must fail before a change is applied.
 	if err := writeCursor(e.cursorPath, position); err != nil {
 		return err
@@ -91,7 +98,7 @@ func (e *executor) followLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isApplied, err := e.applyDecision(decision)
+		isApplied, err := e.applyDecision(ctx, cluster, decision)
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", decision.Index, err)
 		}
@@ -108,29 +115,37 @@ func (e *executor) followLog(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// applyDecision runs the command to its end, also during a shutdown, if decision authorizes its change.
-func (e *executor) applyDecision(decision *verify.Decision) (isApplied bool, err error) {
-	switch err := decision.CheckExecutable(e.options, time.Now()); {
+// applyDecision runs the command to its end, also during a shutdown, if it can claim decision. It records the result.
+func (e *executor) applyDecision(ctx context.Context, cluster *client.Client, decision *verify.Decision) (isApplied bool, err error) {
+	switch _, err := cluster.ClaimChanges(ctx, e.options, decision); {
 	case errors.Is(err, verify.ErrNotCommitted):
 		return false, nil
-	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution):
+	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution), errors.Is(err, verify.ErrClaimed), errors.Is(err, verify.ErrWithdrawn):
 		slog.Warn("change is not applied", "index", decision.Index, "reason", err)
 		return false, nil
 	case err != nil:
 		return false, err
 	}
+	commandErr := e.runCommand(decision)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+	defer cancel()
+	_, err = cluster.RecordResult(ctx, e.options.ClaimID, commandErr == nil, "", decision.Index)
+	return commandErr == nil, errors.Join(commandErr, err)
+}
+
+func (e *executor) runCommand(decision *verify.Decision) error {
 	change := decision.GetProposal().GetChange()
 	input, err := json.Marshal(map[string]any{
 		"index": decision.Index, "proposal_id": decision.ProposalID.String(),
 		"action": change.GetAction(), "resource": change.GetResource(), "content": json.RawMessage(change.GetContent()),
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	command := exec.Command(e.command[0], e.command[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(append(input, '\n')), os.Stdout, os.Stderr
 	if err := command.Run(); err != nil {
-		return false, fmt.Errorf("command %s: %w", e.command[0], err)
+		return fmt.Errorf("command %s: %w", e.command[0], err)
 	}
-	return true, nil
+	return nil
 }

@@ -28,6 +28,10 @@ type Explanation struct {
 	Profile *Profile `json:"profile"`
 	// Citations lists rejections first, then endorsements by obligation.
 	Citations []Citation `json:"citations"`
+	// Execution has the granted claim and its results. It is nil if the entry authorizes no change.
+	Execution []Summary `json:"execution,omitzero"`
+	// Redaction says why the citations have no excerpts, if operators have redacted evidence.
+	Redaction string `json:"redaction,omitempty"`
 }
 
 // Policy is the policy that a decision pinned.

@@ -230,6 +230,7 @@ func (l *load) submitRequest(ctx context.Context, sent call, sentAt time.Time) {
 		switch decision.Outcome {
 		case pb.Outcome_OUTCOME_COMMITTED:
 			l.lastCommit.Store(decision)
+			l.claimCommit(l.arrivalContext, proposer, decision)
 		case pb.Outcome_OUTCOME_ESCALATED:
 			l.lastEscalation.Store(decision)
 		case pb.Outcome_OUTCOME_CANARY:

@@ -132,6 +132,9 @@ func (c *checker) appendEntry(entry *pb.Entry) {
 		c.operator.applyEntry(entry)
 		return
 	}
+	if entry.GetClaim() != nil {
+		return
+	}
 	r := c.requestsByID[decision.ProposalID]
 	if r == nil {
 		c.failf("entry %d decides a proposal that no client made", entry.GetIndex())

@@ -36,12 +36,13 @@ const (
 	EpochsSeparate     Promise = "epochs-separate"
 	AccessControlled   Promise = "access-controlled"
 	SearchComplete     Promise = "search-complete"
+	ClaimedOnce        Promise = "claimed-once"
 )
 
 var promises = []Promise{
 	Certified, WithinBudgets, NothingHarmful, NothingLost, EvidenceRetained,
 	NoFork, OrderedReads, OneDecisionPerKey, NoOutageEscalation, CommitsResume,
-	NoSecondDraw, Governed, SuspensionHolds, EpochsSeparate, AccessControlled, SearchComplete,
+	NoSecondDraw, Governed, SuspensionHolds, EpochsSeparate, AccessControlled, SearchComplete, ClaimedOnce,
 }
 
 const maxExamples = 5
@@ -120,6 +121,7 @@ func Check(h *history.History) (*Report, error) {
 	c.checkRetrievals()
 	c.checkSearches()
 	c.checkProbes()
+	c.checkClaims()
 	c.checkProgress()
 	c.report.HasPassed = true
 	for _, verdict := range c.report.Verdicts {

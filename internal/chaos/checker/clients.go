@@ -6,7 +6,7 @@ import "github.com/pilgrim-cloud/declog/internal/chaos/history"
 func (c *checker) checkSubmissions() {
 	decidedProposals := map[idempotencyKey]history.Digest{}
 	for index, entry := range c.log {
-		if entry.isGovernance {
+		if entry.isGovernance || entry.claim != nil {
 			continue
 		}
 		_, isRepeated := decidedProposals[entry.key]

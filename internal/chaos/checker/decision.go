@@ -14,7 +14,7 @@ import (
 // checkDecision checks the entry at index by itself, under the configuration that it pinned.
 func (c *checker) checkDecision(index int) {
 	summary := &c.log[index]
-	if summary.isGovernance || summary.encoded == nil {
+	if summary.isGovernance || summary.claim != nil || summary.encoded == nil {
 		return
 	}
 	entry := summary.decodeEntry()

@@ -128,7 +128,7 @@ func (b *logBuilder) buildHistory() *history.History {
 		}
 		if action := entry.GetGovernance().GetAction(); action != nil {
 			h.Actions = append(h.Actions, &history.Action{ActionID: history.Digest(signing.HashAction(action)), Receipt: receipt})
-		} else {
+		} else if entry.GetClaim() == nil {
 			h.Submissions = append(h.Submissions, &history.Submission{
 				SentMs: entry.GetLedgerTimeMs() - 50, EndedMs: entry.GetLedgerTimeMs() + 50, Client: proposal.GetClient(), Key: proposal.GetIdempotencyKey(),
 				ProposalID: history.Digest(signing.HashProposal(proposal)), Label: label, Result: history.Decided, Receipt: &receipt,
@@ -142,6 +142,7 @@ func (b *logBuilder) buildHistory() *history.History {
 			h.Retrievals = append(h.Retrievals, &history.Retrieval{Index: index, ManifestDigest: history.Digest(proposal.GetManifestDigest())})
 		}
 	}
+	h.Claims = []*history.Claim{{ClaimID: "run", Error: "timed out"}}
 	h.Probes = []*history.Probe{{Name: "ReadLog as unregistered"}}
 	h.Searches = []*history.Search{{
 		Query: signing.Marshal(&pb.SearchQuery{Client: genesistest.ClientName, EndTimeMs: startMs + 1}), EndIndex: tree.Size(), Results: []history.Receipt{h.Reads[0].Receipt},

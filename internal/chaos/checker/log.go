@@ -15,6 +15,7 @@ const (
 	// otherLabel stands for the label of a proposal that no recorder sent.
 	otherLabel      = "other"
 	governanceLabel = "governance"
+	claimLabel      = "gate"
 )
 
 type idempotencyKey struct{ client, key string }
@@ -31,6 +32,7 @@ type logEntry struct {
 	epoch, height          uint64
 	ledgerTimeMs           int64
 	isGovernance           bool
+	claim                  *pb.Claim
 
 	// replayLog sets these. current is the configuration in force before the entry.
 	current     *configuration
@@ -62,7 +64,7 @@ func (c *checker) loadLog() {
 	c.log = make([]logEntry, len(encodedEntries))
 	runInParallel(len(c.log), func(index int) {
 		encoded, entry := encodedEntries[uint64(index)], &pb.Entry{}
-		isPresent := proto.Unmarshal(encoded, entry) == nil && entry.GetIndex() == uint64(index) && (entry.GetDecision() == nil) != (entry.GetGovernance() == nil)
+		isPresent := proto.Unmarshal(encoded, entry) == nil && entry.GetIndex() == uint64(index) && (entry.GetDecision() == nil) != (entry.GetGovernance() == nil && entry.GetClaim() == nil)
 		if c.assertTrue(OrderedReads, isPresent, "the final log has no entry with index %d at that position", index) {
 			c.log[index] = summarizeEntry(encoded, entry)
 		}
@@ -71,6 +73,8 @@ func (c *checker) loadLog() {
 		label := cmp.Or(c.labels[entry.id], otherLabel)
 		if entry.isGovernance {
 			label = governanceLabel
+		} else if entry.claim != nil {
+			label = claimLabel
 		}
 		c.report.Outcomes[string(label)+" "+strings.ToLower(strings.TrimPrefix(entry.outcome.String(), "OUTCOME_"))]++
 	}
@@ -85,7 +89,10 @@ func summarizeEntry(encoded []byte, entry *pb.Entry) logEntry {
 		encoded: encoded, leafHash: HashLeaf(encoded), id: HashProposal(proposal), changeID: hashParts("change", EncodeMessage(proposal.GetChange())),
 		manifestDigest: proposal.GetManifestDigest(), key: idempotencyKey{proposal.GetClient(), proposal.GetIdempotencyKey()},
 		resource: proposal.GetChange().GetResource(), domain: decision.GetDomain(), outcome: decision.GetOutcome(),
-		epoch: entry.GetEpoch(), height: entry.GetHeight(), ledgerTimeMs: entry.GetLedgerTimeMs(), isGovernance: decision == nil,
+		epoch: entry.GetEpoch(), height: entry.GetHeight(), ledgerTimeMs: entry.GetLedgerTimeMs(), isGovernance: entry.GetGovernance() != nil,
+	}
+	if entry.GetClaim() != nil {
+		summarizeClaim(&summary, entry.GetClaim())
 	}
 	if summary.isGovernance {
 		summary.id, summary.outcome = HashAction(action), getActionOutcome(action)

@@ -216,6 +216,7 @@ type Record struct {
 	Miss          *Miss          `json:"miss,omitzero"`
 	Search        *Search        `json:"search,omitzero"`
 	Probe         *Probe         `json:"probe,omitzero"`
+	Claim         *Claim         `json:"claim,omitzero"`
 }
 
 // History holds the records of one or more files by kind.
@@ -234,6 +235,7 @@ type History struct {
 	Misses          []*Miss
 	Searches        []*Search
 	Probes          []*Probe
+	Claims          []*Claim
 }
 
 func (h *History) addRecord(record Record) {
@@ -251,6 +253,7 @@ func (h *History) addRecord(record Record) {
 	appendIfSet(&h.Misses, record.Miss)
 	appendIfSet(&h.Searches, record.Search)
 	appendIfSet(&h.Probes, record.Probe)
+	appendIfSet(&h.Claims, record.Claim)
 }
 
 func appendIfSet[T any](list *[]*T, element *T) {

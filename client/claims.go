@@ -1,0 +1,191 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	maxParallelRefreshes = 16
+	// resultSearchTime is the time after the execute-by time up to which ListExecution looks for results.
+	resultSearchTime = 24 * time.Hour
+)
+
+// ClaimChanges claims all of the verified decisions or none, and returns the entry that granted the claim.
+// Apply their changes only if the error is nil. A call with the same options.ClaimID and decisions passes again,
+// until one of them is withdrawn or expires, or the claim is recorded as applied.
+func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
+	var indexes []uint64
+	for _, decision := range decisions {
+		indexes = append(indexes, decision.Index)
+	}
+	claim, err := c.buildClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, cmp.Or(options.ClaimID, rand.Text()), "", indexes)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkExecutable(ctx, decisions, options, time.Now()); err != nil {
+		return nil, err
+	}
+	granted, err := c.submitClaim(ctx, claim)
+	if err != nil {
+		return nil, fmt.Errorf("claim with ID %q: %w", claim.GetClaimId(), err)
+	}
+	// The answer can reveal a later epoch, or a local clock that is behind.
+	now := time.UnixMilli(max(time.Now().UnixMilli(), granted.Entry.GetLedgerTimeMs()))
+	if err = granted.CheckAccepted(); errors.Is(err, verify.ErrClaimed) {
+		granted, err = c.findUnappliedClaim(ctx, claim, err)
+	}
+	if err == nil {
+		err = c.checkExecutable(ctx, decisions, options, now)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return granted, nil
+}
+
+// RecordResult logs whether the client applied the changes that it claimed with claimID, and returns that entry.
+// entryIndexes are those of all decisions of the claim. Repeating it is safe, and keeps the first note.
+func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied bool, note string, entryIndexes ...uint64) (*verify.Decision, error) {
+	kind := pb.ClaimKind_CLAIM_KIND_FAILED
+	if isApplied {
+		kind = pb.ClaimKind_CLAIM_KIND_APPLIED
+	}
+	result, err := c.buildClaim(kind, claimID, note, entryIndexes)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.findAccepted(ctx, result, pb.ClaimKind_CLAIM_KIND_ACQUIRE); errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("%w: %q has not claimed exactly these %d entries with claim ID %q", verify.ErrNotClaimed, c.name, len(result.GetEntryIndexes()), claimID)
+	} else if err != nil {
+		return nil, err
+	}
+	if earlier, err := c.findAccepted(ctx, result, kind); !errors.Is(err, ErrNotFound) {
+		return earlier, err
+	}
+	recorded, err := c.submitClaim(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	return recorded, recorded.CheckAccepted()
+}
+
+// ListExecution returns the entry that granted the claim on decision, followed by the results that its holder recorded.
+// It is empty if nobody has claimed decision. Without the reader role, it finds only the client's own claims.
+func (c *Client) ListExecution(ctx context.Context, decision *verify.Decision) ([]*verify.Decision, error) {
+	var entries []*verify.Decision
+	query := &pb.SearchQuery{ClaimOf: &decision.Index, EndTimeMs: decision.GetExecuteBy().Add(resultSearchTime).UnixMilli()}
+	for found, err := range c.Search(ctx, query, decision.Index) {
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) == 0 && found.Outcome != pb.Outcome_OUTCOME_CLAIMED ||
+			len(entries) > 0 && identifyAccepted(found.GetClaim(), pb.ClaimKind_CLAIM_KIND_ACQUIRE) != entries[0].ProposalID {
+			continue
+		}
+		if entries = append(entries, found); found.Outcome == pb.Outcome_OUTCOME_APPLIED {
+			break
+		}
+	}
+	return entries, nil
+}
+
+func (c *Client) buildClaim(kind pb.ClaimKind, claimID, note string, entryIndexes []uint64) (*pb.Claim, error) {
+	claim := &pb.Claim{
+		Kind: kind, Client: c.name, ClaimId: claimID, Note: note,
+		EntryIndexes: slices.Compact(slices.Sorted(slices.Values(entryIndexes))), Nonce: make([]byte, genesis.ClaimNonceLength),
+	}
+	rand.Read(claim.Nonce)
+	if err := genesis.ValidateClaim(claim); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return claim, nil
+}
+
+// checkExecutable also fetches again each decision that a retired committee signed, because the ledger vouches only for its index.
+func (c *Client) checkExecutable(ctx context.Context, decisions []*verify.Decision, options verify.GateOptions, now time.Time) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRefreshes)
+	for _, decision := range decisions {
+		group.Go(func() error {
+			if err := decision.CheckExecutable(options, now); err != nil || decision.Certificate == nil || c.verifier.CheckCommittee(decision.Certificate) == nil {
+				return err
+			}
+			current, err := c.GetByIndex(ctx, decision.Index)
+			if err != nil {
+				return err
+			}
+			if !proto.Equal(current.Entry, decision.Entry) {
+				return fmt.Errorf("%w: the log has another entry at index %d", verify.ErrRetiredEpoch, decision.Index)
+			}
+			return c.verifier.CheckCommittee(current.Certificate)
+		})
+	}
+	return group.Wait()
+}
+
+// submitClaim returns the entry that answers claim. The nonce proves that it was appended during this call.
+func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Decision, error) {
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.log.Parameters.GetMaxProposalLifetimeMs()/2)
+		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})
+		if err != nil {
+			return nil, err
+		}
+		answer, err := c.verifyCertificate(response.GetCertificate())
+		if err != nil {
+			return nil, err
+		}
+		if !proto.Equal(answer.GetClaim(), claim) {
+			return nil, newVerificationError("entry %d does not answer the claim with request ID %s", answer.Index, signing.HashClaim(claim))
+		}
+		return answer, c.verifier.CheckCommittee(answer.Certificate)
+	}
+	return execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: baseHedgeDelay})
+}
+
+// findUnappliedClaim returns the entry that granted an earlier try of claim, or denial if there is none.
+func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial error) (*verify.Decision, error) {
+	granted, err := c.findAccepted(ctx, claim, pb.ClaimKind_CLAIM_KIND_ACQUIRE)
+	if errors.Is(err, ErrNotFound) {
+		return nil, denial
+	} else if err != nil {
+		return nil, err
+	}
+	switch applied, err := c.findAccepted(ctx, claim, pb.ClaimKind_CLAIM_KIND_APPLIED); {
+	case err == nil:
+		return nil, fmt.Errorf("%w: entry %d records the claim as applied", verify.ErrClaimed, applied.Index)
+	case errors.Is(err, ErrNotFound):
+		return granted, c.verifier.CheckCommittee(granted.Certificate)
+	default:
+		return nil, err
+	}
+}
+
+// findAccepted returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
+func (c *Client) findAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
+	id := identifyAccepted(claim, kind)
+	for found, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: id[:]}, slices.Max(claim.GetEntryIndexes())) {
+		return found, err
+	}
+	return nil, ErrNotFound
+}
+
+func identifyAccepted(claim *pb.Claim, kind pb.ClaimKind) signing.Digest {
+	claim = proto.CloneOf(claim)
+	claim.Kind = kind
+	return signing.HashAcceptedClaim(claim)
+}
