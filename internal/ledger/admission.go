@@ -199,12 +199,7 @@ func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, pos
 		identity: candidate.identity, signed: ordered.Attempt.GetSignedProposal(), encodedSigned: ordered.encoded.SignedProposal,
 		configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position,
 	}
-	switch {
-	case !l.isCalibrated(p.domain):
-		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
-	case l.GetGovernance().FindSuspension(p.domain.Name) != nil:
-		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_SUSPENDED
-	case l.isAtAttemptLimit(p.changeID):
+	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && l.isAtAttemptLimit(p.changeID) {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}
 	l.addProposal(p)

@@ -176,7 +176,7 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
-		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds a budget of lineage-3",
+		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds the budget of lineage-3",
 	},
 	{
 		"the origin has no certificate",
