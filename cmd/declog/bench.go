@@ -22,6 +22,9 @@ import (
 type benchFlags struct {
 	validatorCount, clientCount      int
 	configPath, shapeName, tracePath string
+	recordPath                       string
+	mergedPaths                      []string
+	window                           bench.Window
 	selection                        scenarioFlags
 	load                             bench.Load
 	options                          bench.Options
@@ -37,11 +40,11 @@ func newBenchCommand(app *application) *cobra.Command {
 			if err := flags.resolve(); err != nil {
 				return newUsageError("%v", err)
 			}
-			report, err := app.runBench(command.Context(), &flags)
+			records, err := app.collectRecords(command.Context(), &flags)
 			if err != nil {
 				return err
 			}
-			return app.printBenchReport(report)
+			return app.printBenchReport(bench.BuildReport(records, flags.window))
 		},
 	}
 	set := command.Flags()
@@ -53,13 +56,20 @@ func newBenchCommand(app *application) *cobra.Command {
 	set.StringVar(&flags.tracePath, "trace", "", "replay this JSON Lines file instead of generating load")
 	flags.selection.addFlags(set)
 	set.Uint64Var(&flags.load.Seed, "seed", 0, "seed of the generated proposals (default: random)")
-	set.IntVar(&flags.clientCount, "clients", 100, "proposing clients of a temporary cluster")
+	set.IntVar(&flags.clientCount, "clients", devnet.DefaultLoadClientCount, "proposing clients of a temporary cluster")
 	set.IntVar(&flags.options.FollowerCount, "followers", 0, "clients that follow and verify the log")
 	set.IntVar(&flags.options.ReaderCount, "readers", 0, "clients that each fetch one random receipt per second")
-	set.DurationVar(&flags.options.Timeout, "timeout", time.Minute, "time after which a proposal counts as undecided")
+	set.DurationVar(&flags.options.Timeout, "timeout", defaultDecisionTimeout, "time after which a proposal counts as undecided")
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
-	command.MarkFlagsOneRequired("validators", "config")
-	command.MarkFlagsMutuallyExclusive("validators", "config")
+	set.IntVar(&flags.load.GeneratorCount, "generators", 1, "`NUMBER` of processes that share the load; they need the same --seed and --start-at")
+	set.IntVar(&flags.load.GeneratorIndex, "generator", 0, "`INDEX` of this process among them; 0 applies the scenario")
+	set.TimeVar(&flags.options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 `TIME`")
+	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
+	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
+	set.DurationVar(&flags.window.From, "from", 0, "report only on the proposals from this time of the run")
+	set.DurationVar(&flags.window.To, "to", 0, "report only on the proposals before this time of the run")
+	command.MarkFlagsOneRequired("validators", "config", "merge")
+	command.MarkFlagsMutuallyExclusive("validators", "config", "merge")
 	command.MarkFlagsMutuallyExclusive("workload", "trace")
 	return command
 }
@@ -73,8 +83,16 @@ func (f *benchFlags) resolve() (err error) {
 		return errors.New("--duration, --timeout, --progress and --clients must be positive")
 	case f.tracePath == "" && f.load.Rate*f.load.Duration.Seconds() < 1:
 		return fmt.Errorf("--rate %v for --duration %v sends no proposal", f.load.Rate, f.load.Duration)
+	case f.load.GeneratorIndex < 0 || f.load.GeneratorIndex >= f.load.GeneratorCount:
+		return fmt.Errorf("--generator is %d, expected at least 0 and less than --generators, which is %d", f.load.GeneratorIndex, f.load.GeneratorCount)
+	case f.load.GeneratorCount > 1 && (f.load.Seed == 0 || f.options.StartTime.IsZero() || f.configPath == "" || f.tracePath != ""):
+		return errors.New("--generators needs --config, --seed and --start-at, and no --trace")
+	case !f.options.StartTime.IsZero() && f.options.StartTime.Before(time.Now()):
+		return fmt.Errorf("--start-at is %s, which has passed", f.options.StartTime.Format(time.RFC3339))
+	case f.window.From < 0 || f.window.To != 0 && f.window.To <= f.window.From:
+		return fmt.Errorf("--from is %v and --to is %v, expected an ascending range", f.window.From, f.window.To)
 	}
-	if f.configPath == "" {
+	if f.options.IsSecondary = f.load.GeneratorIndex > 0; f.configPath == "" && len(f.mergedPaths) == 0 {
 		if err := checkValidatorCount("--validators", f.validatorCount); err != nil {
 			return err
 		}
@@ -89,7 +107,26 @@ func (f *benchFlags) resolve() (err error) {
 	return err
 }
 
-func (app *application) runBench(ctx context.Context, flags *benchFlags) (*bench.Report, error) {
+// collectRecords reads the files of --merge, or else runs the load.
+func (app *application) collectRecords(ctx context.Context, flags *benchFlags) (records []*bench.Record, err error) {
+	for _, path := range flags.mergedPaths {
+		record, err := bench.ReadRecordFile(path)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	if len(records) > 0 {
+		return records, nil
+	}
+	record, err := app.runBench(ctx, flags)
+	if err == nil && flags.recordPath != "" {
+		err = record.WriteFile(flags.recordPath)
+	}
+	return []*bench.Record{record}, err
+}
+
+func (app *application) runBench(ctx context.Context, flags *benchFlags) (*bench.Record, error) {
 	reduceGarbageCollection()
 	options := flags.options
 	options.Scenario, options.Duration = flags.load.Scenario, flags.load.Duration
@@ -159,8 +196,9 @@ func (app *application) printBenchReport(report *bench.Report) error {
 	fmt.Fprintf(table, "\nproposals\t%d: %d committed, %d refused, %d escalated, %d undecided\n",
 		report.Submitted, report.Committed, report.Refused, report.Escalated, report.Undecided)
 	fmt.Fprintf(table, "throughput\t%.0f decisions/s\n", report.DecidedPerSecond)
-	fmt.Fprintf(table, "commit latency\tp50 %.1f ms, p99 %.1f ms, p99 without judge time %.1f ms\n",
-		report.CommitP50Ms, report.CommitP99Ms, report.OverheadP99Ms)
+	fmt.Fprintf(table, "commit latency\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, p99 without judge time %.1f ms\n",
+		report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms, report.OverheadP99Ms)
+	fmt.Fprintf(table, "quiet clients\tp99 %.1f ms\ngenerator's own lag\tp99 %.1f ms\n", report.QuietP99Ms, report.GeneratorLagP99Ms)
 	fmt.Fprintf(table, "valid committed\t%.2f%%\n", 100*report.ValidCommittedFraction)
 	fmt.Fprintf(table, "harmful committed\t%d of %d (plain two-thirds counting: %d)\n",
 		report.HarmfulCommitted, report.HarmfulSubmitted, report.PlainQuorumHarmful)

@@ -47,7 +47,7 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 // addDeploymentFlags defines the flags that dev and init share.
 func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, selection *scenarioFlags) {
 	flags.StringVar(&options.Directory, "dir", "", "directory for keys and configuration")
-	flags.IntVar(&options.LoadClientCount, "load-clients", 100, "number of client keys for bench")
+	flags.IntVar(&options.LoadClientCount, "load-clients", devnet.DefaultLoadClientCount, "number of client keys for bench")
 	selection.addFlags(flags)
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -17,9 +16,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// clientSkew is the exponent of the Zipf distribution of proposals over clients.
-const clientSkew = 1.1
-
 // Arrival is one scheduled submission.
 type Arrival struct {
 	// Offset is the scheduled send time, from the start of the run.
@@ -27,6 +23,12 @@ type Arrival struct {
 	Client devnet.NamedKey
 	// Build creates the proposal. It runs shortly before Offset, so that a long run needs little memory.
 	Build func() (Proposal, error)
+
+	// process is nil unless the client is short-lived.
+	process *clientProcess
+	retries retryPlan
+	// isQuiet marks a single proposal of a client in the less active half.
+	isQuiet bool
 }
 
 // Proposal is a request with the outcome that it deserves.
@@ -43,10 +45,11 @@ type Load struct {
 	Shape    workload.Shape
 	Seed     uint64
 	Scenario *scenario.Scenario
+	// GeneratorCount processes with the same Seed divide the clients among them. 0 means 1.
+	GeneratorIndex, GeneratorCount int
 }
 
-// GenerateArrivals returns fresh proposals from Zipf-distributed clients.
-// Arrivals are a Poisson process, conditioned on the rate being exact in each second.
+// GenerateArrivals returns this generator's part of the reference load, which docs/benchmarks.md describes.
 func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.Seq[Arrival], error) {
 	injection, err := load.Scenario.BuildErrorInjection(log)
 	if err != nil {
@@ -64,18 +67,20 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 	}
 	return func(yield func(Arrival) bool) {
 		random := rand.New(rand.NewPCG(load.Seed, 0))
-		clients := rand.NewZipf(random, clientSkew, 1, uint64(len(keys.Clients)-1))
+		generators := assignGenerators(len(keys.Clients), max(load.GeneratorCount, 1))
 		var index uint64
-		for start := time.Duration(0); start < load.Duration; start += time.Second {
-			end := min(start+time.Second, load.Duration)
-			offsets := make([]time.Duration, uint64(load.Rate*end.Seconds())-index)
-			for position := range offsets {
-				offsets[position] = start + time.Duration(random.Int64N(int64(end-start)))
+		for group := range scheduleGroups(random, load, len(keys.Clients)) {
+			var process *clientProcess
+			if group.clientRank%shortLivedClientInterval == shortLivedClientInterval-1 {
+				process = newClientProcess(group.size)
 			}
-			slices.Sort(offsets)
-			for _, offset := range offsets {
+			for range group.size {
 				caseIndex, options := index, drawCaseOptions(random, load.Scenario.Load.HarmfulFraction, injection)
-				build := func() (Proposal, error) {
+				arrival := Arrival{
+					Offset: group.offset, Client: keys.Clients[group.clientRank], process: process, retries: drawRetries(random),
+					isQuiet: group.size == 1 && group.clientRank >= len(keys.Clients)/2,
+				}
+				arrival.Build = func() (Proposal, error) {
 					generated, err := generator.Generate(caseIndex, options)
 					if err != nil {
 						return Proposal{}, err
@@ -84,10 +89,9 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 					request := client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle, CreatedAt: time.Now()}
 					return Proposal{Request: request, Expected: generated.Expected}, nil
 				}
-				if !yield(Arrival{Offset: offset, Client: keys.Clients[clients.Uint64()], Build: build}) {
+				if index++; generators[group.clientRank] == load.GeneratorIndex && !yield(arrival) {
 					return
 				}
-				index++
 			}
 		}
 	}, nil

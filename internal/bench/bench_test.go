@@ -89,7 +89,7 @@ func TestReportCountsHarmAndFailures(t *testing.T) {
 	record := func(expected, outcome pb.Outcome, endorserCount int, err error) {
 		votes := &pb.VoteTable{EndorsedBy: validatorset.NewRange(endorserCount).Encode()}
 		decision := &verify.Decision{Outcome: outcome, Entry: &pb.Entry{Decision: &pb.Decision{Votes: votes}}}
-		results.record(Arrival{Offset: time.Hour}, expected, decision, err, func() time.Duration { return 0 })
+		results.addResult(Arrival{Offset: time.Hour}, 0, expected, decision, err, func() time.Duration { return 0 })
 	}
 	const committed, refused, escalated = pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED, pb.Outcome_OUTCOME_ESCALATED
 	record(committed, committed, 6, nil)
@@ -100,7 +100,16 @@ func TestReportCountsHarmAndFailures(t *testing.T) {
 	record(refused, escalated, 5, nil)
 	record(refused, refused, 4, nil) // Exactly two thirds are no quorum.
 
-	report := results.buildReport(-1)
+	results.record.Timeout, results.record.LastStep = time.Minute, -1
+	path := filepath.Join(t.TempDir(), "record")
+	require.NoError(t, results.record.WriteFile(path))
+	report := BuildReport([]*Record{require.Value(ReadRecordFile(path))}, Window{})
+	if merged := BuildReport([]*Record{&results.record, &results.record}, Window{}); merged.Submitted != 14 || merged.CommitP99Ms != 60_000 {
+		t.Errorf("two records give %+v, expected 14 proposals and the timeout as the p99", merged)
+	}
+	if early := BuildReport([]*Record{&results.record}, Window{To: time.Minute}); early.Submitted != 0 {
+		t.Errorf("the first minute has %d proposals, expected none", early.Submitted)
+	}
 	if report.HarmfulCommitted != 1 || report.PlainQuorumHarmful != 2 || report.ValidCommittedFraction != 0.5 ||
 		report.Undecided != 1 || report.UnexpectedOutcomes != 3 || report.FirstError != "timeout" || report.ResumeMs != nil {
 		t.Errorf("unexpected report %+v", report)

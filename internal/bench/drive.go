@@ -12,9 +12,9 @@ import (
 
 const (
 	// buildLeadTime is how long before its send time a proposal is built.
-	buildLeadTime = 50 * time.Millisecond
+	buildLeadTime = 250 * time.Millisecond
 	// maxOutstanding bounds the generator's memory. At the limit arrivals start late, which counts as latency.
-	maxOutstanding = 30_000
+	maxOutstanding = 150_000
 )
 
 // Drive calls submit for each arrival at its scheduled time after start, whether or not earlier calls have returned.

@@ -1,15 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/validatorset"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // minValidCommittedFraction is the share of valid proposals that must commit for a run to count.
@@ -27,11 +24,14 @@ type Report struct {
 	// FirstError is the error of the first undecided submission.
 	FirstError string `json:"first_error,omitempty"`
 
-	DecidedPerSecond float64 `json:"decided_per_second"`
-	CommitP50Ms      float64 `json:"commit_p50_ms"`
-	CommitP99Ms      float64 `json:"commit_p99_ms"`
-	OverheadP99Ms    float64 `json:"overhead_p99_ms"`
-	MaxCommitGapMs   float64 `json:"max_commit_gap_ms"`
+	DecidedPerSecond  float64 `json:"decided_per_second"`
+	CommitP50Ms       float64 `json:"commit_p50_ms"`
+	CommitP99Ms       float64 `json:"commit_p99_ms"`
+	CommitP999Ms      float64 `json:"commit_p999_ms"`
+	QuietP99Ms        float64 `json:"quiet_p99_ms"`
+	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
+	OverheadP99Ms     float64 `json:"overhead_p99_ms"`
+	MaxCommitGapMs    float64 `json:"max_commit_gap_ms"`
 	// ResumeMs is the time from the scenario's last step to the next commit.
 	ResumeMs      *float64 `json:"resume_ms,omitempty"`
 	LeaderChanges uint64   `json:"leader_changes"`
@@ -42,6 +42,7 @@ type Report struct {
 	HarmfulCommitted       int     `json:"harmful_committed"`
 	PlainQuorumHarmful     int     `json:"plain_quorum_harmful"`
 	UnexpectedOutcomes     int     `json:"unexpected_outcomes"`
+	ConflictingDecisions   uint64  `json:"conflicting_decisions"`
 	VerificationFailures   uint64  `json:"verification_failures"`
 	Retries                uint64  `json:"retries"`
 	OverloadErrors         uint64  `json:"overload_errors"`
@@ -70,140 +71,123 @@ type Progress struct {
 	CommitP99Ms    float64 `json:"commit_p99_ms"`
 }
 
-// recorder collects the results of submissions. All times are offsets from the start of the run.
-type recorder struct {
-	log   *genesis.Log
-	start time.Time
+// Window is a range of scheduled send times, as offsets from the start of a run. The zero value is the whole run.
+type Window struct{ From, To time.Duration }
 
-	mutex                      sync.Mutex
-	report                     Report
-	validCount, validCommitted int
-	firstDecided, lastDecided  time.Duration
-	lastValidScheduled         time.Duration
-	commitTimes                []time.Duration
-	latencies, overheads       []time.Duration
-	progressIndex              int
+func (w Window) contains(offset time.Duration) bool {
+	return offset >= w.From && (w.To == 0 || offset < w.To)
 }
 
-// record counts one submission. getJudgeTime is called only for a commit.
-func (r *recorder) record(arrival Arrival, expected pb.Outcome, decision *verify.Decision, err error, getJudgeTime func() time.Duration) {
-	now := time.Since(r.start)
-	var judgeTime time.Duration
-	isCommitted := err == nil && decision.Outcome == pb.Outcome_OUTCOME_COMMITTED
-	if isCommitted {
-		judgeTime = getJudgeTime()
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	report := &r.report
-	report.Submitted++
-	isHarmful := expected == pb.Outcome_OUTCOME_REFUSED
-	if isHarmful {
-		report.HarmfulSubmitted++
-	} else if expected == pb.Outcome_OUTCOME_COMMITTED {
-		r.validCount++
-		r.lastValidScheduled = max(r.lastValidScheduled, arrival.Offset)
-	}
-	if err != nil {
-		if report.Undecided++; report.Undecided == 1 {
-			report.FirstError = err.Error()
+// BuildReport joins the records of all generators of one run. The costs and counters cover the whole run, and all other
+// figures the proposals in window.
+func BuildReport(records []*Record, window Window) *Report {
+	report := records[0].Totals
+	var samples []sample
+	for index, record := range records {
+		if samples = append(samples, record.Samples...); index > 0 {
+			report.addCounters(record.Totals)
 		}
-		return
 	}
-	if r.lastDecided = max(r.lastDecided, now); r.firstDecided == 0 {
-		r.firstDecided = now
-	}
-	if decision.Outcome != expected {
-		report.UnexpectedOutcomes++
-	}
-	if isHarmful && hasPlainQuorum(r.log, decision) {
-		report.PlainQuorumHarmful++
-	}
-	switch {
-	case isCommitted:
-		report.Committed++
-		if decision.Panel != nil {
-			report.PanelCommitted++
+	var latencies, overheads, quietLatencies, lags, decisionTimes, commitTimes []time.Duration
+	var lastValidScheduled time.Duration
+	validCommittedCount := 0
+	for _, s := range samples {
+		if s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			commitTimes = append(commitTimes, s.Scheduled+s.Latency)
 		}
-		r.commitTimes = append(r.commitTimes, now)
-		r.latencies = append(r.latencies, now-arrival.Offset)
-		r.overheads = append(r.overheads, now-arrival.Offset-judgeTime)
-		if isHarmful {
-			report.HarmfulCommitted++
-		} else if expected == pb.Outcome_OUTCOME_COMMITTED {
-			r.validCommitted++
-		}
-	case decision.Outcome == pb.Outcome_OUTCOME_REFUSED:
-		report.Refused++
-	default:
-		report.Escalated++
-	}
-}
-
-// hasPlainQuorum reports whether the entry's endorsements, unchecked and unscaled, exceed two thirds of the weight,
-// which is the weight of the panel if one committed.
-func hasPlainQuorum(log *genesis.Log, decision *verify.Decision) bool {
-	// The verifier has decoded the same bitmap.
-	endorsers, _ := validatorset.Decode(decision.Entry.GetDecision().GetVotes().GetEndorsedBy(), len(log.Validators))
-	var endorsingWeight, totalWeight uint64
-	for index, validator := range log.Validators {
-		if decision.Panel != nil && !decision.Panel.Members.Contains(index) {
+		if !window.contains(s.Scheduled) {
 			continue
 		}
-		totalWeight += uint64(validator.GetWeight())
-		if endorsers.Contains(index) {
-			endorsingWeight += uint64(validator.GetWeight())
+		report.countOutcome(s)
+		if lags = append(lags, s.Lag); s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+			decisionTimes = append(decisionTimes, s.Scheduled+s.Latency)
+		}
+		if s.Expected != pb.Outcome_OUTCOME_COMMITTED {
+			continue
+		}
+		latency := records[0].Timeout
+		if lastValidScheduled = max(lastValidScheduled, s.Scheduled); s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
+			latency, validCommittedCount = s.Latency, validCommittedCount+1
+		}
+		if latencies, overheads = append(latencies, latency), append(overheads, latency-s.JudgeTime); s.IsQuiet {
+			quietLatencies = append(quietLatencies, latency)
 		}
 	}
-	return 3*endorsingWeight > 2*totalWeight
-}
-
-func (r *recorder) takeProgress() Progress {
-	r.mutex.Lock()
-	latencies := slices.Clone(r.latencies[r.progressIndex:])
-	r.progressIndex = len(r.latencies)
-	r.mutex.Unlock()
-	return Progress{
-		ElapsedSeconds: math.Round(time.Since(r.start).Seconds()), Commits: len(latencies),
-		CommitP50Ms: getPercentileMs(latencies, 50), CommitP99Ms: getPercentileMs(latencies, 99),
+	if slices.Sort(decisionTimes); len(decisionTimes) > 1 {
+		report.DecidedPerSecond = float64(len(decisionTimes)-1) / max(decisionTimes[len(decisionTimes)-1]-decisionTimes[0], 1).Seconds()
 	}
-}
-
-// buildReport is called after the last record. lastStep is negative if the scenario has no steps.
-func (r *recorder) buildReport(lastStep time.Duration) *Report {
-	report := r.report
-	if decidedCount := report.Submitted - report.Undecided; r.lastDecided > r.firstDecided {
-		report.DecidedPerSecond = float64(decidedCount-1) / (r.lastDecided - r.firstDecided).Seconds()
+	report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(latencies, 99.9)
+	report.OverheadP99Ms, report.QuietP99Ms, report.GeneratorLagP99Ms = getPercentileMs(overheads, 99), getPercentileMs(quietLatencies, 99), getPercentileMs(lags, 99)
+	if report.ValidCommittedFraction = 1; len(latencies) > 0 {
+		report.ValidCommittedFraction = float64(validCommittedCount) / float64(len(latencies))
 	}
-	report.CommitP50Ms, report.CommitP99Ms = getPercentileMs(r.latencies, 50), getPercentileMs(r.latencies, 99)
-	report.OverheadP99Ms = getPercentileMs(r.overheads, 99)
-	report.ValidCommittedFraction = 1
-	if r.validCount > 0 {
-		report.ValidCommittedFraction = float64(r.validCommitted) / float64(r.validCount)
-	}
-
-	// A stall that lasts to the end of the load is a gap too.
-	slices.Sort(r.commitTimes)
-	gapEnds, previous := append(slices.Clip(r.commitTimes), r.lastValidScheduled), time.Duration(0)
-	for index, end := range gapEnds {
-		if index > 0 || len(r.commitTimes) == 0 {
-			report.MaxCommitGapMs = max(report.MaxCommitGapMs, convertToMs(end-previous))
+	slices.Sort(commitTimes)
+	report.MaxCommitGapMs = convertToMs(findLongestGap(commitTimes, lastValidScheduled, window))
+	for _, record := range records {
+		if index, _ := slices.BinarySearch(commitTimes, record.LastStep); record.LastStep >= 0 && index < len(commitTimes) {
+			report.ResumeMs = new(convertToMs(commitTimes[index] - record.LastStep))
 		}
-		previous = end
 	}
-	if index, _ := slices.BinarySearch(r.commitTimes, lastStep); lastStep >= 0 && index < len(r.commitTimes) {
-		report.ResumeMs = new(convertToMs(r.commitTimes[index] - lastStep))
-	}
+	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 &&
+		(report.VerificationFailures == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
 	return &report
 }
 
+// findLongestGap returns the longest time between commits that overlaps window. A stall that lasts until endTime counts too.
+func findLongestGap(commitTimes []time.Duration, endTime time.Duration, window Window) (longest time.Duration) {
+	if len(commitTimes) == 0 {
+		return endTime - window.From
+	}
+	for index, start := range commitTimes {
+		end := endTime
+		if index+1 < len(commitTimes) {
+			end = commitTimes[index+1]
+		}
+		if end > window.From && start < endTime {
+			longest = max(longest, end-start)
+		}
+	}
+	return longest
+}
+
+func (r *Report) addCounters(other Report) {
+	r.FirstError = cmp.Or(r.FirstError, other.FirstError)
+	r.VerificationFailures += other.VerificationFailures
+	r.Retries += other.Retries
+	r.OverloadErrors += other.OverloadErrors
+	r.ConflictingDecisions += other.ConflictingDecisions
+	r.FollowedEntries += other.FollowedEntries
+	r.RandomReads += other.RandomReads
+	r.ReadErrors += other.ReadErrors
+	r.ReadP99Ms = max(r.ReadP99Ms, other.ReadP99Ms)
+}
+
+func (r *Report) countOutcome(s sample) {
+	countIf := func(condition bool, counter *int) {
+		if condition {
+			*counter++
+		}
+	}
+	isHarmful, isCommitted := s.Expected == pb.Outcome_OUTCOME_REFUSED, s.Outcome == pb.Outcome_OUTCOME_COMMITTED
+	r.Submitted++
+	countIf(isCommitted, &r.Committed)
+	countIf(s.Outcome == pb.Outcome_OUTCOME_REFUSED, &r.Refused)
+	countIf(s.Outcome == pb.Outcome_OUTCOME_ESCALATED, &r.Escalated)
+	countIf(s.Outcome == pb.Outcome_OUTCOME_UNSPECIFIED, &r.Undecided)
+	countIf(s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED && s.Outcome != s.Expected, &r.UnexpectedOutcomes)
+	countIf(isCommitted && s.HasPanel, &r.PanelCommitted)
+	countIf(isHarmful, &r.HarmfulSubmitted)
+	countIf(isHarmful && isCommitted, &r.HarmfulCommitted)
+	countIf(isHarmful && s.HasPlainQuorum, &r.PlainQuorumHarmful)
+}
+
 // getPercentileMs sorts samples and returns their nearest-rank percentile, or 0 without samples.
-func getPercentileMs(samples []time.Duration, percent int) float64 {
+func getPercentileMs(samples []time.Duration, percent float64) float64 {
 	if len(samples) == 0 {
 		return 0
 	}
 	slices.Sort(samples)
-	return convertToMs(samples[(len(samples)*percent+99)/100-1])
+	return convertToMs(samples[int(math.Ceil(float64(len(samples))*percent/100))-1])
 }
 
 func convertToMs(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

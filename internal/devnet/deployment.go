@@ -22,6 +22,9 @@ import (
 // AdminName is the client of client.toml. It is a proposer, a reader and an operator.
 const AdminName = "admin"
 
+// DefaultLoadClientCount is the number of clients in the reference load.
+const DefaultLoadClientCount = 1000
+
 // CanaryName is the client of canary.toml.
 const CanaryName = "canary"
 

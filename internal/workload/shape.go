@@ -38,6 +38,13 @@ const (
 	// attestedBytes is the mean size of a bundle's attested items.
 	attestedBytes = 1_400
 	smallLogBytes = 400
+	// toolLineBytes is the mean size of a line of tool output, which is written in whole lines.
+	toolLineBytes = 200
+
+	// The number of items in a bundle of 50 KB is uniform between these bounds.
+	minItemCount      = 5
+	maxItemCount      = 40
+	attestedItemCount = 3
 
 	sharedItemCount      = 64
 	sharedItemsPerBundle = 2
@@ -73,16 +80,31 @@ func (d *draft) buildBulkItems(source *rand.ChaCha8) []bundle.Item {
 	case Typical:
 		const meanFreshBytes = meanBundleBytes - attestedBytes - sharedItemsPerBundle*sharedItemBytes
 		freshBytes := int(min(meanFreshBytes*math.Exp(freshSigma*d.random.NormFloat64()-freshSigma*freshSigma/2), maxFreshBytes))
-		items := []bundle.Item{
-			buildAuditLog(freshBytes * 2 / 3),
-			{Name: "plan.txt", Kind: "tool-output", Content: writer.buildToolOutput(freshBytes/3, d.change.GetResource())},
+		otherCount := d.drawOtherItemCount()
+		first := int(rand.NewZipf(d.random, zipfExponent, 1, sharedItemCount-sharedItemsPerBundle).Uint64())
+		items := slices.Clone(d.generator.sharedItems[first : first+min(otherCount, sharedItemsPerBundle)])
+		outputCount := otherCount - len(items)
+		for number := range outputCount {
+			content := writer.buildToolOutput(max(freshBytes/3/outputCount-toolLineBytes/2, 0), d.change.GetResource())
+			items = append(items, bundle.Item{Name: fmt.Sprintf("plan-%d.txt", number), Kind: "tool-output", Content: content})
 		}
-		first := rand.NewZipf(d.random, zipfExponent, 1, sharedItemCount-sharedItemsPerBundle).Uint64()
-		return append(items, d.generator.sharedItems[first:first+sharedItemsPerBundle]...)
+		if outputCount > 0 {
+			freshBytes -= freshBytes / 3
+		}
+		return append(items, buildAuditLog(freshBytes))
 	case Incompressible:
-		content := make([]byte, meanBundleBytes-attestedBytes)
-		_, _ = source.Read(content) // ChaCha8 never fails.
-		return []bundle.Item{buildAuditLog(0), {Name: "capture.bin", Kind: "tool-output", Content: content}}
+		items, captureCount := []bundle.Item{buildAuditLog(0)}, d.drawOtherItemCount()
+		for number := range captureCount {
+			content := make([]byte, (meanBundleBytes-attestedBytes)/captureCount)
+			_, _ = source.Read(content) // ChaCha8 never fails.
+			items = append(items, bundle.Item{Name: fmt.Sprintf("capture-%d.bin", number), Kind: "tool-output", Content: content})
+		}
+		return items
 	}
 	return []bundle.Item{buildAuditLog(smallLogBytes)}
+}
+
+// drawOtherItemCount returns the number of items beside the attested ones and the audit log.
+func (d *draft) drawOtherItemCount() int {
+	return minItemCount + d.random.IntN(maxItemCount-minItemCount+1) - attestedItemCount - 1
 }

@@ -1,0 +1,70 @@
+package bench
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// clientSkew is the exponent of the Zipf distribution of proposals over clients.
+	clientSkew = 1.1
+	// burstFraction of the proposals come in bursts, whose sizes are log-uniform between the two bounds.
+	burstFraction = 0.2
+	minBurstSize  = 10
+	maxBurstSize  = 300
+)
+
+// arrivalGroup is the proposals that one client sends at one moment.
+type arrivalGroup struct {
+	offset           time.Duration
+	clientRank, size int
+}
+
+// scheduleGroups returns a Poisson process of single proposals, conditioned on an exact count in each second, and bursts
+// that keep the total at the rate.
+func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arrivalGroup] {
+	clients := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
+	drawBurstSize := func() int { return int(minBurstSize * math.Pow(maxBurstSize/minBurstSize, random.Float64())) }
+	return func(yield func(arrivalGroup) bool) {
+		singleCount, burstCount, nextBurstSize := 0, 0, drawBurstSize()
+		for start := time.Duration(0); start < load.Duration; start += time.Second {
+			end := min(start+time.Second, load.Duration)
+			var groups []arrivalGroup
+			addGroup := func(size int) {
+				groups = append(groups, arrivalGroup{start + time.Duration(random.Int64N(int64(end-start))), int(clients.Uint64()), size})
+			}
+			dueCount := int(load.Rate * end.Seconds())
+			dueBurstCount := int(burstFraction * float64(dueCount))
+			for ; singleCount < dueCount-dueBurstCount; singleCount++ {
+				addGroup(1)
+			}
+			for ; burstCount+nextBurstSize <= dueBurstCount; nextBurstSize = drawBurstSize() {
+				addGroup(nextBurstSize)
+				burstCount += nextBurstSize
+			}
+			if end == load.Duration {
+				addGroup(dueBurstCount - burstCount)
+			}
+			slices.SortFunc(groups, func(left, right arrivalGroup) int { return cmp.Compare(left.offset, right.offset) })
+			for _, group := range groups {
+				if !yield(group) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// assignGenerators returns the generator of each client, such that all generators have about the same rate.
+func assignGenerators(clientCount, generatorCount int) []int {
+	generators, rates := make([]int, clientCount), make([]float64, generatorCount)
+	for rank := range generators {
+		generators[rank] = slices.Index(rates, slices.Min(rates))
+		rates[generators[rank]] += math.Pow(float64(rank+1), -clientSkew)
+	}
+	return generators
+}
