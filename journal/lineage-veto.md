@@ -3,6 +3,7 @@
 A lineage used to block a commit by rejecting before a timer ended. A rate-limit error on a fifth of its calls let 31 of 100 harmful changes commit, and late evidence all of them.
 Frozen timestamps, renewed windows and disconnection reports protected that timer from leaders, and made recovery take 12.6 s behind five stalling leaders.
 With lineage minimums, time decides only when a proposal ends. Commit c678258 deletes all three, and the slow-leader monitor's exception for them.
+With the lineage waived by a logged outage, the same simulated recovery takes 1.6 to 2.1 s.
 
 ## Results
 
