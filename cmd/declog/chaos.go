@@ -25,8 +25,6 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const chaosClientCount = 100
-
 type chaosFlags struct {
 	validatorCount         int
 	shapeName, historyPath string
@@ -69,7 +67,7 @@ func newChaosCommand(app *application) *cobra.Command {
 	set.DurationVar(&flags.options.Duration, "duration", time.Minute, "length of the load")
 	set.Uint64Var(&flags.options.Seed, "seed", 0, "seed of the faults and proposals (default: random)")
 	set.StringVar(&flags.shapeName, "workload", "typical", "typical, incompressible or small")
-	set.DurationVar(&flags.options.Timeout, "timeout", 20*time.Second, "time after which a client gives up a submission")
+	set.DurationVar(&flags.options.Timeout, "timeout", defaultDecisionTimeout, "time after which a client gives up a submission")
 	set.IntVar(&flags.options.EvidenceSampleSize, "evidence-sample", 20_000, "largest number of committed entries whose evidence is retrieved")
 	set.IntSliceVar(&flags.options.Byzantine, "byzantine", nil, "indexes of the validators to make Byzantine (default with --validators: the first f leaders)")
 	set.StringSliceVar(&flags.options.Behaviors, "behaviors", nil, "what the Byzantine validators do (default: drawn anew every 5 s)")
@@ -146,7 +144,7 @@ func (app *application) recordHistory(ctx context.Context, flags *chaosFlags, di
 	if err != nil {
 		return &exitError{code: exitUsage, err: err}
 	}
-	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: chaosClientCount, Scenario: shape})
+	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: devnet.DefaultLoadClientCount, Scenario: shape})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/bench"
@@ -45,6 +47,7 @@ type load struct {
 	*recorder
 	start     time.Time
 	generator *workload.Generator
+	callers   *bench.Callers
 	repeats   sync.WaitGroup
 	// arrivalContext ends after the last arrival.
 	arrivalContext context.Context
@@ -70,7 +73,8 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	for name, key := range r.keys.Attestors {
 		signers[name] = key
 	}
-	l := &load{recorder: r, start: start}
+	l := &load{recorder: r, start: start, callers: &bench.Callers{Template: r.client}}
+	defer l.callers.Close()
 	l.generator, err = workload.New(workload.Config{Seed: ^r.Seed, LogID: r.log.ID, Signers: signers, Shape: r.Shape, NowMs: start.UnixMilli()})
 	if err != nil {
 		return 0, err
@@ -120,7 +124,8 @@ func (l *load) varyArrival(random *rand.Rand, arrival bench.Arrival) bench.Arriv
 	case draw == 5:
 		options.Kind, expected = workload.Valid, pb.Outcome_OUTCOME_UNSPECIFIED
 	case draw == 6:
-		options.Injection, options.Domain, expected, arrival.Client = flipped, l.getCanaryDomain(), pb.Outcome_OUTCOME_CANARY, l.canary
+		options.Injection, options.Domain, expected = flipped, l.getCanaryDomain(), pb.Outcome_OUTCOME_CANARY
+		arrival = bench.Arrival{Offset: arrival.Offset, Client: l.canary}
 	case draw < 27 && flipped != nil:
 		options.Injection = flipped
 	default:
@@ -142,7 +147,8 @@ func (l *load) selectMisledValidators(random *rand.Rand) *simulated.ErrorInjecti
 		candidate := misled.Union(validatorset.New(validator))
 		if !slices.ContainsFunc(l.log.ListDomains(), func(domain *genesis.Domain) bool {
 			rule := domain.Rule
-			return rule != nil && rule.MeasureReach(rule.Panels, candidate)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight
+			return rule != nil && (rule.SumWeight(candidate)+rule.ByzantineWeight >= rule.Threshold ||
+				rule.MeasureReach(rule.Panels, candidate)+rule.Profile.GetPanels().GetSlack() >= rule.TotalWeight)
 		}) {
 			misled, injection.Validators = candidate, append(injection.Validators, l.log.Validators[validator].GetName())
 		}
@@ -161,7 +167,7 @@ func (l *load) buildRequest(key string, caseIndex uint64, options workload.Optio
 // sendArrival submits a proposal, and for some a second request. The client library takes validators in turn,
 // so that goes to another validator.
 func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal bench.Proposal) {
-	sentAt, random := l.start.Add(arrival.Offset), rand.New(rand.NewPCG(l.Seed, uint64(arrival.Offset)))
+	sentAt, random := l.start.Add(arrival.Offset), rand.New(rand.NewPCG(l.Seed, xxhash.Sum64String(proposal.IdempotencyKey)))
 	first := call{sender: arrival.Client, request: proposal.Request, label: labelsByExpectation[proposal.Expected]}
 	first.request.CreatedAt = sentAt
 	// Half of the delays are 0.
@@ -185,21 +191,20 @@ func (l *load) sendArrival(ctx context.Context, arrival bench.Arrival, proposal 
 			l.submitLater(ctx, second, delay*time.Duration(attempt))
 		}
 	}
-	l.submitRequest(ctx, first, sentAt)
+	l.callers.Call(arrival, func(proposer *client.Client) { l.submitRequest(ctx, proposer, first, time.Now()) })
 }
 
 // submitLater drops the call if the load ends first.
 func (l *load) submitLater(ctx context.Context, later call, delay time.Duration) {
 	l.repeats.Go(func() {
 		if clock.Sleep(l.arrivalContext, delay) {
-			l.submitRequest(ctx, later, time.Now())
+			l.submitRequest(ctx, l.callers.GetClient(later.sender), later, time.Now())
 		}
 	})
 }
 
-func (l *load) submitRequest(ctx context.Context, sent call, sentAt time.Time) {
+func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent call, sentAt time.Time) {
 	name, request, isDetached := sent.sender.Name, sent.request, sent.isDetached
-	proposer := l.client.WithIdentity(name, sent.sender.Key)
 	ctx, cancel := context.WithDeadline(ctx, sentAt.Add(l.Timeout))
 	defer cancel()
 	proposal, err := request.BuildProposal(name)
