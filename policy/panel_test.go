@@ -72,7 +72,7 @@ func TestPanelWaitsForSlowLineage(t *testing.T) {
 		"endorsers of the other panel ": {Tally{Endorsers: outside}, false},
 	} {
 		test.tally.Panel = panel
-		if result := rule.Evaluate(test.tally); (result.Stage != nil) != test.isCommitted || (result.Outcome == pb.Outcome_OUTCOME_COMMITTED) != test.isCommitted {
+		if result := rule.EvaluateTally(test.tally); (result.Stage != nil) != test.isCommitted || (result.Outcome == pb.Outcome_OUTCOME_COMMITTED) != test.isCommitted {
 			t.Errorf("%s: result is %+v, expected a commit: %t", name, result, test.isCommitted)
 		}
 	}
@@ -82,7 +82,7 @@ func TestPanelWaitsForSlowLineage(t *testing.T) {
 func drawPanelRule(t *testing.T, random *rand.Rand) (rule *Rule, validators []*pb.Validator, slack uint64) {
 	validators = drawValidators(random, 1+random.Uint32N(3))
 	weights := requireWeights(t, validators, random.IntN(min(3, len(validators))), GetDefaultMaxSharePPB(validators))
-	rule = &Rule{Weights: weights, Profile: &pb.Profile{}, Threshold: weights.TotalWeight - random.Uint64N((weights.TotalWeight+2)/3)}
+	rule = &Rule{Weights: weights, Profile: &pb.Profile{Version: Version1}, Threshold: weights.TotalWeight - random.Uint64N((weights.TotalWeight+2)/3)}
 	for _, lineage := range weights.Lineages {
 		rule.Profile.Lineages = append(rule.Profile.Lineages, &pb.LineageProfile{
 			Lineage: lineage.Name, RejectionBudget: random.Uint64N(lineage.Weight + 1), AbstentionBudget: min(random.Uint64N(3*lineage.Weight), lineage.Weight),
@@ -117,7 +117,7 @@ func TestReachCoversEveryPathAndByzantinePlacement(t *testing.T) {
 		byzantineSets := listSubsets(len(validators), rule.byzantineCount)
 		for _, panel := range rule.Panels {
 			commits := func(endorsers validatorset.Set) Result {
-				return rule.Evaluate(Tally{Endorsers: endorsers, Panel: panel, IsPastDeadline: true})
+				return rule.EvaluateTally(Tally{Endorsers: endorsers, Panel: panel, IsPastDeadline: true})
 			}
 			for _, faulty := range listSubsets(len(validators), (len(validators)-1)/3) {
 				if commits(faulty).Stage != nil {
@@ -203,11 +203,11 @@ func TestEvaluateWithPanelMatchesReference(t *testing.T) {
 				}
 				panelCommitCount++
 			}
-			result := rule.Evaluate(tally)
+			result := rule.EvaluateTally(tally)
 			if result.Outcome != expected.Outcome || result.Reason != expected.Reason || result.Stage != expected.Stage {
 				t.Fatalf("%v with %+v and votes %v: result is %+v, expected %+v", validators, tally, states, result, expected)
 			}
-			rederived := rule.Evaluate(Tally{Endorsers: tally.Endorsers, Rejecters: tally.Rejecters, IsPastDeadline: true, Panel: tally.Panel})
+			rederived := rule.EvaluateTally(Tally{Endorsers: tally.Endorsers, Rejecters: tally.Rejecters, IsPastDeadline: true, Panel: tally.Panel})
 			if result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED && result.Outcome != rederived.Outcome {
 				t.Fatalf("result is %+v, but a verifier derives %+v", result, rederived)
 			}

@@ -81,7 +81,7 @@ func TestNewRuleAcceptsTightenedBudgets(t *testing.T) {
 	rule, err := NewRule(profile, validators, 5)
 	require.NoError(t, err)
 	dissenter := validatorset.New(0)
-	result := rule.Evaluate(Tally{Endorsers: validatorset.NewRange(64).Subtract(dissenter), Rejecters: dissenter})
+	result := rule.EvaluateTally(Tally{Endorsers: validatorset.NewRange(64).Subtract(dissenter), Rejecters: dissenter})
 	if result.Reason != pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT {
 		t.Errorf("result is %v, expected a lineage dissent", result)
 	}
@@ -152,7 +152,7 @@ func TestEvaluateMatchesReference(t *testing.T) {
 	for range 400 {
 		validators := drawValidators(random, 1+random.Uint32N(6))
 		weights := requireWeights(t, validators, 0, GetDefaultMaxSharePPB(validators))
-		rule := &Rule{Weights: weights, Profile: &pb.Profile{}, Threshold: weights.TotalWeight - random.Uint64N((weights.TotalWeight+2)/3)}
+		rule := &Rule{Weights: weights, Profile: &pb.Profile{Version: Version1}, Threshold: weights.TotalWeight - random.Uint64N((weights.TotalWeight+2)/3)}
 		for _, lineage := range weights.Lineages {
 			rule.Profile.Lineages = append(rule.Profile.Lineages, &pb.LineageProfile{
 				Lineage: lineage.Name, RejectionBudget: random.Uint64N(lineage.Weight + 1), AbstentionBudget: random.Uint64N(2 * lineage.Weight),
@@ -168,11 +168,11 @@ func TestEvaluateMatchesReference(t *testing.T) {
 				sets[states[index]].Add(index)
 			}
 			tally := Tally{Endorsers: sets[stateEndorsed], Rejecters: sets[stateRejected], Outstanding: sets[stateOutstanding], IsPastDeadline: random.IntN(2) == 0}
-			result := rule.Evaluate(tally)
+			result := rule.EvaluateTally(tally)
 			if expected := evaluateReference(rule, validators, states, tally.IsPastDeadline); !reflect.DeepEqual(result, expected) {
 				t.Fatalf("%v with q=%d, %v and votes %v: result is %v, expected %v", validators, rule.Threshold, rule.Profile, states, result, expected)
 			}
-			rederived := rule.Evaluate(Tally{Endorsers: tally.Endorsers, Rejecters: tally.Rejecters, IsPastDeadline: true})
+			rederived := rule.EvaluateTally(Tally{Endorsers: tally.Endorsers, Rejecters: tally.Rejecters, IsPastDeadline: true})
 			if result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED && !reflect.DeepEqual(result, rederived) {
 				t.Fatalf("result is %v, but a verifier derives %v", result, rederived)
 			}
@@ -188,16 +188,16 @@ func TestEvaluateWaitsForSlowLineage(t *testing.T) {
 	rule := requireStandardRule(t)
 	slow := rule.Lineages[7].Members
 	tally := Tally{Endorsers: validatorset.NewRange(64).Subtract(slow), Outstanding: slow}
-	if result := rule.Evaluate(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+	if result := rule.EvaluateTally(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 		t.Errorf("result with a lineage outstanding is %v, expected to wait", result)
 	}
-	if allocations := testing.AllocsPerRun(10, func() { rule.Evaluate(tally) }); allocations != 0 {
+	if allocations := testing.AllocsPerRun(10, func() { rule.EvaluateTally(tally) }); allocations != 0 {
 		t.Errorf("Evaluate made %v allocations, expected none", allocations)
 	}
-	if result := rule.Evaluate(Tally{Endorsers: tally.Endorsers}); result.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+	if result := rule.EvaluateTally(Tally{Endorsers: tally.Endorsers}); result.Outcome != pb.Outcome_OUTCOME_COMMITTED {
 		t.Errorf("result after the judge timeout is %v, expected a commit", result)
 	}
-	if result := rule.Evaluate(Tally{Endorsers: tally.Endorsers, Rejecters: slow}); !slices.Equal(result.Lineages, []string{"l7"}) {
+	if result := rule.EvaluateTally(Tally{Endorsers: tally.Endorsers, Rejecters: slow}); !slices.Equal(result.Lineages, []string{"l7"}) {
 		t.Errorf("result after the lineage rejected is %v, expected its dissent", result)
 	}
 }
@@ -221,7 +221,7 @@ func TestFindValidVoters(t *testing.T) {
 func BenchmarkEvaluate(b *testing.B) {
 	rule, tally := requireStandardRule(b), Tally{Endorsers: validatorset.NewRange(62), Outstanding: validatorset.New(62, 63)}
 	for b.Loop() {
-		rule.Evaluate(tally)
+		rule.EvaluateTally(tally)
 	}
 }
 

@@ -66,7 +66,7 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 		return Result{Outcome: pb.Outcome_OUTCOME_REFUSED}
 	}
 	if r.Profile.GetVersion() == Version1 {
-		return r.Evaluate(tally)
+		return r.evaluateVersion1(tally)
 	}
 	stages := r.ListStages(tally.Panel)
 	exceedsRejections := func(lineage int) bool { return r.exceedsRejectionBudget(r.committee.Stage, lineage, &tally.Rejecters) }

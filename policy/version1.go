@@ -53,11 +53,8 @@ func (r *Rule) exceedsAbstentionBudget(panel *Panel, lineage int, voters validat
 	return r.SumWeight(part.Members.Subtract(voters)) > part.AbstentionBudget
 }
 
-// Evaluate applies the rule of version 1.
-func (r *Rule) Evaluate(tally Tally) Result {
-	if r.SumWeight(tally.Rejecters) > r.TotalWeight-r.Threshold {
-		return Result{Outcome: pb.Outcome_OUTCOME_REFUSED}
-	}
+// evaluateVersion1 is EvaluateTally for votes that do not refuse the proposal.
+func (r *Rule) evaluateVersion1(tally Tally) Result {
 	exceedsRejections := func(lineage int) bool { return r.exceedsRejectionBudget(r.committee.Stage, lineage, &tally.Rejecters) }
 	if r.SumWeight(tally.Endorsers) >= r.Threshold && r.containsLineage(exceedsRejections) {
 		return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections)

@@ -40,7 +40,7 @@ type Decision struct {
 	Endorsers, Rejecters validatorset.Set
 	// PinnedPanel is the panel that was asked first, or nil if all validators were.
 	PinnedPanel *policy.Panel
-	// Panel is set for a commit that rests on the threshold of PinnedPanel or of one of its widening steps.
+	// Panel is set for an outcome that rests on the threshold of PinnedPanel or of one of its widening steps.
 	Panel *policy.Stage
 	// The weights are effective weights, within Panel if that is set.
 	EndorsingWeight, RejectingWeight, Threshold, TotalWeight uint64
@@ -117,12 +117,15 @@ func (d *Decision) Describe() string {
 	}
 	record := d.Entry.GetDecision()
 	endorsements := fmt.Sprintf("valid endorsements weigh %d of %d and the threshold is %d", d.EndorsingWeight, d.TotalWeight, d.Threshold)
+	if d.Panel != nil {
+		endorsements = fmt.Sprintf("in a panel of %d validators, %s", d.Panel.Members.Count(), endorsements)
+	}
 	switch d.Outcome {
 	case pb.Outcome_OUTCOME_CANARY:
 		return d.describeCanary(endorsements)
 	case pb.Outcome_OUTCOME_COMMITTED:
-		if d.Panel != nil {
-			endorsements = fmt.Sprintf("in a panel of %d validators, %s", d.Panel.Members.Count(), endorsements)
+		if waived := record.GetWaivedLineage(); waived != "" {
+			endorsements += fmt.Sprintf("; the minimum of lineage %s is waived", waived)
 		}
 		return endorsements + "; no lineage exceeds its budget"
 	case pb.Outcome_OUTCOME_REFUSED:
@@ -142,6 +145,8 @@ func (d *Decision) Describe() string {
 		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending"
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:
 		return fmt.Sprintf("lineage dissent: %s%s; %s", endorsements, d.describeLineages(), d.describeObjection())
+	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM:
+		return "lineage minimum missed: " + endorsements + d.describeLineages()
 	case pb.EscalationReason_ESCALATION_REASON_SHARE_BUDGET:
 		return fmt.Sprintf("share budget exceeded by lineage %s: %s, which they reach only in unscaled weights",
 			strings.Join(record.GetLineages(), ", "), endorsements)
@@ -170,11 +175,14 @@ func (d *Decision) describeLineages() string {
 		}
 		budgets := d.Rule.Profile.GetLineages()[index]
 		rejecting := d.Rule.SumWeight(lineage.Members.Intersect(d.Rejecters))
-		abstaining := lineage.Weight - rejecting - d.Rule.SumWeight(lineage.Members.Intersect(d.Endorsers))
-		if rejecting > budgets.GetRejectionBudget() {
+		endorsing := d.Rule.SumWeight(lineage.Members.Intersect(d.Endorsers))
+		switch {
+		case rejecting > budgets.GetRejectionBudget():
 			fmt.Fprintf(&clauses, "; lineage %s rejects with weight %d, above its budget of %d", lineage.Name, rejecting, budgets.GetRejectionBudget())
-		} else {
-			fmt.Fprintf(&clauses, "; lineage %s abstains with weight %d, above its budget of %d", lineage.Name, abstaining, budgets.GetAbstentionBudget())
+		case endorsing < budgets.GetMinimum():
+			fmt.Fprintf(&clauses, "; lineage %s endorses with weight %d, below its minimum of %d, and rejects with %d", lineage.Name, endorsing, budgets.GetMinimum(), rejecting)
+		default:
+			fmt.Fprintf(&clauses, "; lineage %s abstains with weight %d, above its budget of %d", lineage.Name, lineage.Weight-endorsing-rejecting, budgets.GetAbstentionBudget())
 		}
 	}
 	return clauses.String()

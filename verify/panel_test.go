@@ -70,5 +70,8 @@ func TestEntryMustNameItsPanelAndMeetEveryMinimum(t *testing.T) {
 	b.setVotes(b.Log.FindDomain(b.labelled.Domain).Rule.Lineages[7].Members.Subtract(validatorset.New(7)), nil)
 	b.requireInvalid(b.buildReceipt(), "ESCALATION_REASON_LINEAGE_MINIMUM")
 	b.setEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, "lineage-7")
-	b.requireValid(b.buildReceipt())
+	const expected = "lineage lineage-7 endorses with weight 1, below its minimum of 2"
+	if description := b.requireValid(b.buildReceipt()).Describe(); !strings.Contains(description, expected) {
+		t.Errorf("description is %q, expected %q", description, expected)
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -64,10 +65,14 @@ func (app *application) printReport(decision *verify.Decision, report audit.Repo
 		fmt.Fprintf(table, "  %s:\t%s\n", field[0], escapeText(field[1]))
 	}
 	if len(report.Votes) > 0 && decision.IsDecidedByVotes() {
-		fmt.Fprintln(table, "\n  LINEAGE\tWEIGHT\tENDORSE\tREJECT (BUDGET)\tABSTAIN OR LATE (BUDGET)")
+		fmt.Fprintln(table, "\n  LINEAGE\tWEIGHT\tENDORSE (MINIMUM)\tREJECT (BUDGET)\tABSTAIN OR LATE")
 		for _, votes := range report.Votes {
-			fmt.Fprintf(table, "  %s\t%d\t%d\t%d (%d)\t%d (%d)\n", escapeText(votes.Lineage), votes.Weight, votes.Endorsing,
-				votes.Rejecting, votes.RejectionBudget, votes.Abstaining, votes.AbstentionBudget)
+			minimum := strconv.FormatUint(votes.Minimum, 10)
+			if votes.Lineage == report.WaivedLineage {
+				minimum = "waived"
+			}
+			fmt.Fprintf(table, "  %s\t%d\t%d (%s)\t%d (%d)\t%d\n", escapeText(votes.Lineage), votes.Weight, votes.Endorsing, minimum,
+				votes.Rejecting, votes.RejectionBudget, votes.Abstaining)
 		}
 		fmt.Fprintf(table, "  total\t%d\t%d (needs %d)\t%d\t%d\n", report.TotalWeight, report.EndorsingWeight, report.Threshold,
 			report.RejectingWeight, report.TotalWeight-report.EndorsingWeight-report.RejectingWeight)

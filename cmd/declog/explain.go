@@ -13,6 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/calibration"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -93,6 +94,9 @@ func (app *application) printRules(explanation *audit.Explanation) {
 		app.printText("\nprofile: %s (%.16s), valid until %s", escapeText(profile.Provenance), profile.Digest, profile.ExpiresAt.Format(time.RFC3339))
 		app.printText("  measured on %d harmful and %d valid cases", profile.HarmfulCases, profile.ValidCases)
 		app.printText("  a harmful proposal drawn like those cases commits with a probability below %g, at 95%% confidence", profile.Delta)
+		if len(profile.ZeroMinimums) > 0 {
+			app.printText("  no guaranteed veto for %s: %s", escapeText(strings.Join(profile.ZeroMinimums, ", ")), calibration.ZeroMinimumNotice)
+		}
 		for _, lineage := range slices.Sorted(maps.Keys(profile.JudgeVersions)) {
 			app.printText("  %s ran %s", escapeText(lineage), escapeText(strings.Join(profile.JudgeVersions[lineage], ", ")))
 		}

@@ -60,6 +60,8 @@ type Profile struct {
 	ValidCases   uint64    `json:"valid_cases"`
 	// JudgeVersions maps each lineage to the versions that the profile was measured on.
 	JudgeVersions map[string][]string `json:"judge_versions"`
+	// ZeroMinimums names the lineages that have no guaranteed veto.
+	ZeroMinimums []string `json:"zero_minimums,omitempty"`
 }
 
 // Citation is a location with the validators whose valid votes cite it.
@@ -160,7 +162,7 @@ func describeProfile(log *genesis.Log, rule *policy.Rule) *Profile {
 		ExpiresAt: time.UnixMilli(rule.Profile.GetExpiresAtMs()).UTC(),
 		Delta:     float64(rule.Profile.GetDeltaPpb()) / policy.Billion, Epsilon: float64(rule.Profile.GetEpsilonPpb()) / policy.Billion,
 		HarmfulCases: countCases(rule.Profile.GetWrongEndorsements()), ValidCases: countCases(rule.Profile.GetUnusableVotes()),
-		JudgeVersions: map[string][]string{},
+		JudgeVersions: map[string][]string{}, ZeroMinimums: rule.ListZeroMinimums(),
 	}
 	for _, validator := range log.Validators {
 		if versions := profile.JudgeVersions[validator.GetLineage()]; !slices.Contains(versions, validator.GetJudgeVersion()) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/policy"
 	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -36,8 +36,10 @@ type Summary struct {
 	RejectingWeight uint64 `json:"rejecting_weight"`
 	Threshold       uint64 `json:"threshold"`
 	TotalWeight     uint64 `json:"total_weight"`
-	// PanelSize is set if a panel committed the proposal. The weights are then those of its members.
+	// PanelSize is set if the outcome rests on the threshold of a panel. The weights are then those of its members.
 	PanelSize int `json:"panel_size,omitempty"`
+	// WaivedLineage names the lineage whose minimum did not apply.
+	WaivedLineage string `json:"waived_lineage,omitempty"`
 	// ConfigurationSequence is that of the configuration that the entry names or installs.
 	ConfigurationSequence uint64 `json:"configuration_sequence"`
 	// Governance is nil for a decision.
@@ -68,13 +70,16 @@ type Report struct {
 
 // LineageVotes holds effective weights. Weight without a valid vote at the time of the decision is abstaining.
 type LineageVotes struct {
-	Lineage          string `json:"lineage"`
-	Weight           uint64 `json:"weight"`
-	Endorsing        uint64 `json:"endorsing"`
-	Rejecting        uint64 `json:"rejecting"`
-	Abstaining       uint64 `json:"abstaining"`
-	RejectionBudget  uint64 `json:"rejection_budget"`
-	AbstentionBudget uint64 `json:"abstention_budget"`
+	Lineage         string `json:"lineage"`
+	Weight          uint64 `json:"weight"`
+	Endorsing       uint64 `json:"endorsing"`
+	Rejecting       uint64 `json:"rejecting"`
+	Abstaining      uint64 `json:"abstaining"`
+	RejectionBudget uint64 `json:"rejection_budget"`
+	// Minimum is the weight that must endorse. With 0, as in every entry of version 1, the lineage has no guaranteed veto.
+	Minimum uint64 `json:"minimum"`
+	// AbstentionBudget applies only to an entry of version 1.
+	AbstentionBudget uint64 `json:"abstention_budget,omitempty"`
 }
 
 // Abstention counts the validators that abstained for one reason.
@@ -113,6 +118,7 @@ func SummarizeDecision(decision *verify.Decision) Summary {
 		RejectingWeight:  decision.RejectingWeight,
 		Threshold:        decision.Threshold,
 		TotalWeight:      decision.TotalWeight,
+		WaivedLineage:    record.GetWaivedLineage(),
 	}
 	summary.ConfigurationSequence = decision.Configuration.Sequence
 	if decision.Panel != nil {
@@ -164,17 +170,13 @@ func listLineageVotes(decision *verify.Decision) []LineageVotes {
 		return votes
 	}
 	for index, lineage := range rule.Lineages {
-		budgets := rule.Profile.GetLineages()[index]
-		part := policy.PanelLineage{Members: lineage.Members, RejectionBudget: budgets.GetRejectionBudget(), AbstentionBudget: budgets.GetAbstentionBudget()}
-		if decision.Panel != nil {
-			part = decision.Panel.Lineages[index]
-		}
+		part := cmp.Or(decision.Panel, rule.ListStages(nil)[0]).Lineages[index]
 		weight := rule.SumWeight(part.Members)
 		endorsing, rejecting := rule.SumWeight(part.Members.Intersect(decision.Endorsers)), rule.SumWeight(part.Members.Intersect(decision.Rejecters))
 		votes = append(votes, LineageVotes{
 			Lineage: lineage.Name, Weight: weight,
 			Endorsing: endorsing, Rejecting: rejecting, Abstaining: weight - endorsing - rejecting,
-			RejectionBudget: part.RejectionBudget, AbstentionBudget: part.AbstentionBudget,
+			RejectionBudget: part.RejectionBudget, Minimum: rule.GetMinimum(index), AbstentionBudget: part.AbstentionBudget,
 		})
 	}
 	return votes

@@ -150,11 +150,10 @@ func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
 	maxBins := max(2, maxLineageBins/len(profile.Lineages))
 	for index, lineage := range profile.Lineages {
 		derived := budgets.Lineages[index]
-		lineage.RejectionBudget, lineage.AbstentionBudget = derived.WrongRejections.Weight, derived.Abstentions.Weight
+		lineage.RejectionBudget, lineage.Minimum = derived.WrongRejections.Weight, derived.Minimum
 		lineage.WrongEndorsements = compactHistogram(lineage.WrongEndorsements, derived.WrongEndorsements.Measured, maxBins)
 		lineage.WrongRejections = compactHistogram(lineage.WrongRejections, derived.WrongRejections.Measured, maxBins)
 		lineage.Abstentions = compactHistogram(lineage.Abstentions, derived.Abstentions.Measured, maxBins)
-		lineage.Minimum = derived.Minimum
 		lineage.UnusableRemainder = compactHistogram(lineage.UnusableRemainder, policy.FindUnusableRemainder(lineage.UnusableRemainder), maxBins)
 	}
 }
