@@ -124,11 +124,12 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if waiver != nil {
 		l.setWaiver(waiver)
 	}
-	if label != nil || waiver != nil || signed.GetAction().GetResolution() != nil {
+	switch {
+	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
 		l.resolutions.addDigest(keyID, l.timeMs)
-	} else if signed.GetAction().GetRedaction() != nil {
+	case signed.GetAction().GetRedaction() != nil:
 		l.redactedItems = next.RedactedItems
-	} else {
+	default:
 		l.enterState(next)
 	}
 	if label.GetHarmful() {
