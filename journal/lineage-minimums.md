@@ -1,0 +1,54 @@
+# Lineage minimums, panel stages, and what calibration counts
+
+## Problem
+
+Under version 1, a lineage blocked a commit only by rejecting in time. With seven lineages made to endorse, a rate limit on 20% of the
+eighth's calls committed 31 of 100 harmful proposals. No default abstention budget could be exceeded, because the outage reserve covered a whole lineage.
+
+## Decision
+
+The commit condition reads only the endorsers, the pinned panel and the waiver. A panel, each widening step and the whole committee are one type,
+`policy.Stage`, so the condition is one expression, and the rule of version 1 shares its parts.
+
+- The remainder from which `m_l` derives is a fixed set. Among members of equal weight, calibration leaves out those that endorse most often.
+  Leaving out by index would make the minimum depend on which judges lie.
+- At least one member is left out even with `f` = 0. Otherwise a lineage of one would always be at its minimum, which counts as an outage.
+- Stages keep their proportional part of `r_l`. With a minimum of 0, nothing else stops a panel from committing over its members' dissent.
+- The marginal histograms of version 1 do not determine the minimums. An upgraded profile gets the largest derivable ones, which can cost valid commits but no veto.
+- A recount without a whole lineage drops that lineage's minimum. Otherwise every entry would fail it.
+
+## Measurements
+
+`declog evaluate`: 1,000,000 harmful and 100,000 valid cases, noisy judges, five liars. Plain two thirds commits 188 harmful cases, and the goal was 18.
+
+| Rule | `q` by domain | Harmful commits | Valid commits | Valid, a lineage also waived |
+|---|---|---|---|---|
+| Version 1, all rejections heard | 48, 49, 49 | 32 | 99.79% | |
+| `q` alone, which is version 1 with rejections omitted | 48, 49, 49 | 35 | 99.85% | |
+| Minimums (`dda9552`) | 48, 49, 49 | 31 | 99.55% | 95.0% |
+| Smaller outage reserve alone | 50, 49, 49 | 25 | 99.80% | |
+| Both (`599bf73`, shipped) | 50, 49, 49 | 21 | 99.50% | 92.4% |
+
+The goal is missed: 9.0 times instead of 10. Panels and their steps added no harmful commit in either run.
+
+The wrong guess was that minimums would remove 40%, as they do at `q` = 43 (188 to 110). A higher `q` already removes most cases in which one lineage holds out,
+and noisy judges support a minimum of only 1 in many lineages.
+
+The default reserve now yields to safety down to the bare lineage, once there are enough harmful cases for the default `delta`. Default judges keep `q` = 46.
+The cost falls on an outage that coincides with five liars. In the other two domains, 30,000 harmful cases support no smaller `delta` at a higher `q`, so raising it would have been
+fitting the evaluation. Not built: requiring `q` without the weakest lineage, which would spend the reserve that now also covers scattered crashes.
+
+With default judges, 28 of 32 decides 99.57% of the valid cases in the first stage. With five liars at adjacent indexes and a random panel it decides 55%,
+because panels are ranges; the ingress's choice by health has to make up for that.
+
+## Cases that measure no judge
+
+Judges that endorse whatever meets the obligations got `e` = 0 from harmful cases without attestations.
+
+| Option | Result |
+|---|---|
+| Count only cases that some judge endorsed | Sound, but good judges could never be calibrated. Used only for files that version 1 collected |
+| Drop cases with a failed justification | Misses judges that reject a case for lack of support |
+| Search every location of the evidence for a valid endorsement | Exact, and costs no judge call. `judge collect` does it |
+
+`calibrate` cannot see the evidence behind a hand-made file. There, a case that most judges reject counts unless `meets_obligations` says otherwise.
