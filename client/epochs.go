@@ -29,6 +29,8 @@ type roster struct {
 	transport *http.Transport
 	// claimQuorum is the number of endpoints that must make the same unprovable claim.
 	claimQuorum int
+	// maxBundleBytes determines the size limit of the endpoints' responses.
+	maxBundleBytes uint64
 }
 
 // updateRoster makes the pool follow the verifier's latest epoch.
@@ -43,14 +45,16 @@ func (p *pool) updateRoster() error {
 		}
 		defer previous.transport.CloseIdleConnections()
 		for _, target := range previous.endpoints {
-			known[target.address] = target
+			if previous.maxBundleBytes == log.Parameters.GetMaxBundleBytes() {
+				known[target.address] = target
+			}
 		}
 	}
 	transport, err := rpc.NewTransport(p.key, func(publicKey []byte) error { return checkServerKey(log, publicKey) })
 	if err != nil {
 		return err
 	}
-	next := &roster{epoch: log.GetEpoch(), transport: transport}
+	next := &roster{epoch: log.GetEpoch(), transport: transport, maxBundleBytes: log.Parameters.GetMaxBundleBytes()}
 	for _, address := range listAddresses(log, p.configured) {
 		if known[address] == nil {
 			known[address] = p.newEndpoint(address, log.Parameters)
@@ -67,7 +71,7 @@ func (p *pool) updateRoster() error {
 }
 
 func listAddresses(log *genesis.Log, configured []string) []string {
-	if log.GetEpoch() == genesis.Epoch {
+	if log.HasGenesisCommittee() {
 		return configured
 	}
 	var addresses []string

@@ -17,7 +17,7 @@ func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bun
 	request := &pb.GetEvidenceRequest{Index: decision.Index}
 	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
 		evidence := &pb.Evidence{Manifest: response.GetManifest(), Contents: response.GetContents()}
-		return bundle.Open(evidence, getManifestDigest(decision), c.log.Parameters.GetMaxBundleBytes())
+		return bundle.Open(evidence, getManifestDigest(decision), c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
 	})
 }
 

@@ -128,7 +128,7 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 	if err != nil {
 		return nil, err
 	}
-	if err := bundle.ValidateManifest(request.Bundle.Manifest, c.log.Parameters.GetMaxBundleBytes()); err != nil {
+	if err := bundle.ValidateManifest(request.Bundle.Manifest, c.GetLatestEpoch().Parameters.GetMaxBundleBytes()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	proposalID := signing.HashProposal(proposal)
@@ -184,7 +184,7 @@ func (s *submission) releaseSlot(isAccepted bool) {
 func (s *submission) buildMessage() *pb.SubmitRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nowMs, validityMs := time.Now().UnixMilli(), s.client.log.Parameters.GetMaxProposalLifetimeMs()/2
+	nowMs, validityMs := time.Now().UnixMilli(), s.client.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2
 	if s.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
 		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, nowMs+validityMs)
 		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: nowMs + validityMs, Signature: s.client.key.Sign(message)}
@@ -224,7 +224,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 		pool.markSuspect(ingress)
 		pool.window.signalCongestion(ingress, target, time.Now())
 	}
-	evidenceTimeout := time.Duration(s.client.log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+	evidenceTimeout := time.Duration(s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
 	if !pool.spendHedgeCredits() && time.Since(*s.startedAt.Load()) < evidenceTimeout {
 		return nil, errKeepWaiting
 	}

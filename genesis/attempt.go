@@ -21,7 +21,7 @@ func (l *Log) InspectAttempt(attempt *pb.Attempt) (signing.Claim, error) {
 	if err != nil {
 		return signing.Claim{}, err
 	}
-	if expected := l.MatchDomain(change).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
+	if expected := l.MatchDomain(change.WithProtocolVersion(l.GetProtocolVersion())).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
 		return signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
 	}
 	message := signing.BuildProposalMessage(l.ID, signing.HashProposal(signed.GetProposal()), signed.GetExpiresAtMs())

@@ -86,7 +86,8 @@ func (l *Log) expandHeader(header *pb.ConfigurationHeader, membership *pb.Member
 	if err != nil {
 		return nil, fmt.Errorf("quarantined: %w", err)
 	}
-	configuration := &pb.Configuration{ByzantineCount: membership.GetByzantineCount(), Parameters: l.Parameters, Operators: operators}
+	configuration := l.buildEpochConfiguration(membership)
+	configuration.Operators = operators
 	for index, original := range membership.GetValidators() {
 		validator := proto.CloneOf(original)
 		validator.Quarantined = quarantined.Contains(index)

@@ -69,6 +69,10 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 			return l, nil
 		}
 	}
+	// A later version may have fields that decoding has dropped, so its digest would be wrong.
+	if err := signing.CheckProtocolVersion("its protocol", max(membership.GetProtocolVersion(), 1)); err != nil {
+		return nil, err
+	}
 	end := origin.GetEpochEnd()
 	if _, err := signing.DecodeDigest(end.GetBlockId()); err != nil || !bytes.Equal(end.GetMembershipDigest(), IdentifyMembership(membership)) {
 		return nil, errors.New("its checkpoint does not end an epoch in favor of its membership")
@@ -82,9 +86,9 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 		}
 		return l, nil
 	}
-	start, err := l.compileVersion(0, membership, &pb.Configuration{
-		Validators: membership.GetValidators(), ByzantineCount: membership.GetByzantineCount(), Parameters: l.Parameters,
-	})
+	configuration := l.buildEpochConfiguration(membership)
+	configuration.Validators = membership.GetValidators()
+	start, err := l.compileVersion(0, membership, configuration)
 	if err != nil {
 		return nil, err
 	}

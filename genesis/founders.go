@@ -19,5 +19,5 @@ func VerifyFounder(member *pb.Member) error {
 	if !(signing.Ed25519Verifier{}).Verify(claim)[0] {
 		return fmt.Errorf("key_proof is not a signature by public_key for the name %q in a new log", validator.GetName())
 	}
-	return validateAddresses(validator, Epoch+1)
+	return validateAddresses(validator, false)
 }

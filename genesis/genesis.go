@@ -111,7 +111,10 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
 	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: l.Membership.GetEpoch()}, Verifier: verifier}
 	l.getCommitment = sync.OnceValue(l.buildCommitment)
-	if err := errors.Join(validateParameters(l.Parameters), l.validateArchive()); err != nil {
+	if err := signing.CheckProtocolVersion("configuration", l.GetProtocolVersion()); err != nil {
+		return err
+	}
+	if err := errors.Join(l.validateParameters(), l.validateArchive()); err != nil {
 		return err
 	}
 	if err := l.addMembers(configuration); err != nil {
@@ -198,7 +201,10 @@ func (l *Log) addProfile(profile *pb.Profile) error {
 	if domain.Rule != nil {
 		return errors.New("the domain has more than one profile for the current policy and committee")
 	}
-	var err error
+	err := l.checkProfileVersion(profile)
+	if err != nil {
+		return err
+	}
 	domain.Rule, err = l.cache.deriveRule(profile, l.Validators, l.ByzantineCount)
 	return err
 }

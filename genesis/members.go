@@ -135,7 +135,7 @@ func (l *Log) addValidators(registry keyRegistry) error {
 		if err := validateName("lineage", validator.GetLineage()); err != nil {
 			return fmt.Errorf("validator %q: %w", validator.GetName(), err)
 		}
-		if err := validateAddresses(validator, l.GetEpoch()); err != nil {
+		if err := validateAddresses(validator, l.HasGenesisCommittee()); err != nil {
 			return fmt.Errorf("validator %q: %w", validator.GetName(), err)
 		}
 		l.Committee.Keys = append(l.Committee.Keys, key)

@@ -24,14 +24,17 @@ func buildKeyProofMessage(logID signing.Digest, validator *pb.Validator) signing
 	return signing.Scope{LogID: logID}.BuildMessage("key-proof", []byte(validator.GetName()), validator.GetPublicKey())
 }
 
-// DeriveEpoch is Derive for a configuration that begins the next epoch. members is parallel to its validators.
+// DeriveEpoch is Derive for a configuration that begins the next epoch. members is parallel to its validators,
+// or empty if the committee continues.
 func (l *Log) DeriveEpoch(configuration *pb.Configuration, members []*pb.Member) (*Log, error) {
-	sizes := slices.Concat(l.Membership.GetEarlierSizes(), []uint32{uint32(len(l.Validators))})
-	slices.Sort(sizes)
-	next, err := l.compileVersion(l.Sequence+1, &pb.Membership{
-		Epoch: l.GetEpoch() + 1, Validators: configuration.GetValidators(), ByzantineCount: configuration.GetByzantineCount(),
-		EarlierSizes: slices.Compact(sizes),
-	}, configuration)
+	sizes := l.Membership.GetEarlierSizes()
+	if len(members) > 0 {
+		sizes = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(sizes), uint32(len(l.Validators))))))
+	}
+	next, err := l.compileVersion(l.Sequence+1, l.buildNextMembership(configuration, sizes), configuration)
+	if err == nil {
+		err = l.checkParameterChange(next)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -65,11 +68,11 @@ func (l *Log) checkMember(next *Log, index int, keyProof []byte) error {
 	return nil
 }
 
-// validateAddresses requires addresses after genesis, because no configuration file can know a later committee.
-func validateAddresses(validator *pb.Validator, epoch uint64) error {
+// validateAddresses requires addresses after a membership change, because no configuration file can know a later committee.
+func validateAddresses(validator *pb.Validator, isOptional bool) error {
 	for _, field := range [][2]string{{"peer_address", validator.GetPeerAddress()}, {"api_address", validator.GetApiAddress()}} {
 		name, address := field[0], field[1]
-		if address == "" && epoch == Epoch {
+		if address == "" && isOptional {
 			continue
 		}
 		host, port, err := net.SplitHostPort(address)

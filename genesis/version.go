@@ -87,6 +87,9 @@ func (l *Log) OpenVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	if version == nil {
 		return l.root, nil
 	}
+	if version == l.Version {
+		return l, nil
+	}
 	opened, err := l.openVersion(version)
 	if err != nil {
 		return nil, fmt.Errorf("configuration %d: %w", version.GetSequence(), err)

@@ -84,6 +84,10 @@ func describeOperation(operation *pb.Operation) string {
 			members = append(members, fmt.Sprintf("%q with key %s", member.GetOperator().GetName(), formatKey(member.GetOperator().GetPublicKey())))
 		}
 		return fmt.Sprintf("Replace all operators by %s, of whom %d must sign.", strings.Join(members, ", "), body.SetOperators.GetThreshold())
+	case *pb.Operation_SetProtocolVersion:
+		return fmt.Sprintf("End the epoch, and upgrade to protocol version %d: each profile keeps its threshold and expiry, and gets lineage minimums.", body.SetProtocolVersion)
+	case *pb.Operation_SetParameters:
+		return describeParameters(body.SetParameters)
 	default:
 		return "Operation of an unknown kind."
 	}
@@ -118,6 +122,8 @@ func (s State) DescribeDomain(name string, timeMs int64) string {
 		return "not defined"
 	case suspension != nil:
 		return fmt.Sprintf("suspended by entry %d", suspension.GetEntryIndex())
+	case s.Log.NeedsUpgrade():
+		return fmt.Sprintf("closed until the upgrade from protocol version %d", s.Log.GetProtocolVersion())
 	case domain.Rule == nil:
 		return "uncalibrated: no profile for its policy and the validators"
 	case !domain.Rule.IsInForce(timeMs):

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // ApplyChange is ApplyOperations, and checks that the result is the configuration that the change names.
@@ -34,7 +35,10 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 	if len(operations) == 0 {
 		return s, errors.New("configuration change has no operation")
 	}
-	e := &editor{Configuration: proto.CloneOf(s.Log.Configuration), suspensions: slices.Clone(s.Suspensions)}
+	if slices.ContainsFunc(operations[1:], func(operation *pb.Operation) bool { return operation.GetSetProtocolVersion() != 0 }) {
+		return s, errors.New("set_protocol_version must be the first operation")
+	}
+	e := &editor{current: s.Log, Configuration: proto.CloneOf(s.Log.Configuration), suspensions: slices.Clone(s.Suspensions)}
 	e.keepOneProfilePerDomain(s.Log)
 	for index, operation := range operations {
 		if err := e.applyOperation(operation); err != nil {
@@ -44,7 +48,7 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 	if !slices.ContainsFunc(e.Clients, func(client *pb.Client) bool { return slices.Contains(client.GetRoles(), pb.Role_ROLE_OPERATOR) }) {
 		return s, errors.New("no client with ROLE_OPERATOR would remain to submit governance actions")
 	}
-	log, err := e.deriveLog(s.Log)
+	log, err := e.deriveLog(operations)
 	if err != nil {
 		return s, err
 	}
@@ -79,15 +83,17 @@ func checkResult(previous, log *genesis.Log, operation *pb.Operation) error {
 type editor struct {
 	*pb.Configuration
 	suspensions []*pb.SuspensionRecord
-	// members is the next committee, or nil if the epoch continues.
+	// current is the configuration before the operations.
+	current *genesis.Log
+	// members is the next committee, or nil if the current one continues.
 	members *pb.MembershipChange
 }
 
-func (e *editor) deriveLog(current *genesis.Log) (*genesis.Log, error) {
-	if e.members == nil {
-		return current.Derive(e.Configuration)
+func (e *editor) deriveLog(operations []*pb.Operation) (*genesis.Log, error) {
+	if !slices.ContainsFunc(operations, verify.EndsEpoch) {
+		return e.current.Derive(e.Configuration)
 	}
-	return current.DeriveEpoch(e.Configuration, e.members.GetMembers())
+	return e.current.DeriveEpoch(e.Configuration, e.members.GetMembers())
 }
 
 // keepOneProfilePerDomain prefers the profile in use. Genesis may also list outdated ones.
@@ -151,6 +157,10 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		for _, member := range e.members.GetMembers() {
 			e.Validators = append(e.Validators, proto.CloneOf(cmp.Or(member.GetValidator(), &pb.Validator{})))
 		}
+	case *pb.Operation_SetProtocolVersion:
+		err = e.upgradeProtocol(body.SetProtocolVersion)
+	case *pb.Operation_SetParameters:
+		err = e.setParameters(body.SetParameters)
 	default:
 		err = errors.New("operation is empty or of an unknown kind")
 	}

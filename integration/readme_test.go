@@ -3,11 +3,9 @@
 package integration
 
 import (
-	"bufio"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -48,16 +46,5 @@ func startDevCluster(t *testing.T, s *shell, commandLine string) {
 	t.Helper()
 	command := s.buildCommand("exec " + commandLine)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	stdout, err := command.StdoutPipe()
-	require.NoError(t, err)
-	command.Stderr = command.Stdout
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // It reports the cancellation of the test's context.
-	var lines []string
-	for scanner := bufio.NewScanner(stdout); scanner.Scan(); lines = append(lines, scanner.Text()) {
-		if scanner.Text() == "ready" {
-			return
-		}
-	}
-	t.Fatalf("%s ended before it was ready:\n%s", commandLine, strings.Join(lines, "\n"))
+	startUntilReady(t, command)
 }

@@ -48,9 +48,11 @@ func (c *Committee) VerifyCertificate(certificate *pb.QuorumCertificate) error {
 	if header.GetCheckpoint() == nil {
 		return errors.New("quorum certificate has no header with a checkpoint")
 	}
-	if header.GetVersion() != FormatVersion || header.GetEpoch() != c.Epoch {
-		return fmt.Errorf("quorum certificate has version %d and epoch %d, expected %d and %d",
-			header.GetVersion(), header.GetEpoch(), FormatVersion, c.Epoch)
+	if err := CheckProtocolVersion("quorum certificate", header.GetVersion()); err != nil {
+		return err
+	}
+	if header.GetEpoch() != c.Epoch {
+		return fmt.Errorf("quorum certificate has epoch %d, expected %d", header.GetEpoch(), c.Epoch)
 	}
 	signers, err := validatorset.Decode(certificate.GetSigners(), c.GetSize())
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// FormatVersion is the version field of every signed and stored message.
+// FormatVersion is the version field of each signed and stored message that has had only one format.
 const FormatVersion = 1
 
 // Digest is a SHA-256 value.

@@ -89,6 +89,7 @@ export function openConfiguration(logId, initial, membership, certificate) {
   const judgeVersions = new Map(header.judge_versions.map((/** @type {Message} */ {lineage, version}) => [lineage, version]));
   return {
     ...initial,
+    parameters: membership.parameters ?? initial.parameters,
     byzantine_count: membership.byzantine_count,
     validators: membership.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (
       {...validator, quarantined: quarantined.includes(index), judge_version: judgeVersions.get(validator.lineage) ?? validator.judge_version})),

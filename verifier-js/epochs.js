@@ -13,7 +13,7 @@ export const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount 
  * @param {Message} quorumCertificate
  */
 export function verifyCheckpoint(logId, {epoch, validators}, {header, signers, signatures}) {
-  requireCondition(header?.version === 1n && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
+  requireCondition([1n, 2n].includes(header?.version) && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
   const members = decodeBitmap(signers, validators.length);
   requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
     'checkpoint lacks the signatures of an ordering quorum');
@@ -41,6 +41,7 @@ export function followEpochs(logId, {validators, byzantine_count: byzantineCount
     const end = certificate?.header?.checkpoint?.epoch_end;
     requireCondition(membership?.epoch === previous.epoch + 1n && end?.block_id.length === 32 && identifyMembership(membership).equals(end.membership_digest),
       `the proof after epoch ${previous.epoch} does not name the membership of the next`);
+    requireCondition(membership.protocol_version <= 2n, `epoch ${membership.epoch} has protocol version ${membership.protocol_version}, expected at most 2`);
     verifyCheckpoint(logId, previous, certificate);
     memberships.push(membership);
   }
@@ -48,17 +49,20 @@ export function followEpochs(logId, {validators, byzantine_count: byzantineCount
 }
 
 /**
- * Returns whether the known proofs establish an epoch after that of the certificate's checkpoint.
+ * Returns whether the known proofs end in a later epoch with other keys than that of the certificate's checkpoint.
  * Throws if the certificate contradicts them.
  * @param {Message[]} knownProofs verified by followEpochs
  * @param {Message} certificate
+ * @param {Message} membership that of the checkpoint's epoch
  */
-export function isCommitteeRetired(knownProofs, {epochs, checkpoint}) {
+export function isCommitteeRetired(knownProofs, {epochs, checkpoint}, membership) {
   /** @param {Message} proof */
   const getEnd = (proof) => proof.certificate.header.checkpoint;
   knownProofs.slice(0, epochs.length).forEach((known, index) =>
     requireCondition(isDeepStrictEqual(getEnd(known), getEnd(epochs[index])), `the committee of epoch ${index + 1} has signed two different ends of that epoch`));
   const next = knownProofs.at(epochs.length);
   requireCondition(!next || checkpoint.header.checkpoint.log_size <= getEnd(next).log_size, 'checkpoint is beyond the end of its epoch');
-  return next !== undefined;
+  /** @param {Message} committee */
+  const listKeys = ({validators}) => validators.map((/** @type {Message} */ validator) => validator.public_key);
+  return next !== undefined && !isDeepStrictEqual(listKeys(membership), listKeys(knownProofs[knownProofs.length - 1].membership));
 }

@@ -96,16 +96,17 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   requireCondition(!entry?.governance, 'governance entries are not supported');
   const [header, proposal] = [checkpoint?.header, entry?.decision?.signed_proposal?.proposal];
   requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
-  requireCondition([genesis, certificate, header, proposal].every(({version}) => version === 1n), 'a version is not 1');
+  requireCondition([genesis, certificate, proposal].every(({version}) => version === 1n), 'a version is not 1');
   requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
 
+  requireCondition(genesis.configuration.protocol_version <= 2n, 'genesis has a protocol version above 2');
   const memberships = followEpochs(logId, genesis.configuration, certificate.epochs);
   const membership = memberships.find(({epoch}) => epoch === entry.epoch);
   requireCondition(membership, 'no proof establishes the epoch of the entry');
   verifyCheckpoint(logId, memberships[memberships.length - 1], checkpoint);
   const knownProofs = knownEpochsJSON.map((proof) => decodeMessage('EpochProof', proof));
   followEpochs(logId, genesis.configuration, knownProofs);
-  const isRetired = isCommitteeRetired(knownProofs, certificate);
+  const isRetired = isCommitteeRetired(knownProofs, certificate, memberships[memberships.length - 1]);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
   const configuration = openConfiguration(logId, genesis.configuration, membership, certificate);
   const proposalId = verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);

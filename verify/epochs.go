@@ -53,9 +53,12 @@ func (v *Verifier) findCommittee(header *pb.BlockHeader) (*signing.Committee, er
 	return start.Committee, nil
 }
 
-// EndsEpoch reports whether the entry is a membership change, and so the last of its epoch.
+// EndsEpoch reports whether the entry is the last of its epoch.
 func (d *Decision) EndsEpoch() bool {
-	return slices.ContainsFunc(d.GetAction().GetChange().GetOperations(), func(operation *pb.Operation) bool {
-		return operation.GetSetMembership() != nil
-	})
+	return slices.ContainsFunc(d.GetAction().GetChange().GetOperations(), EndsEpoch)
+}
+
+// EndsEpoch reports whether the operation changes the membership, the parameters or the protocol version.
+func EndsEpoch(operation *pb.Operation) bool {
+	return operation.GetSetMembership() != nil || operation.GetSetParameters() != nil || operation.GetSetProtocolVersion() != 0
 }

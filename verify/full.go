@@ -31,7 +31,7 @@ func (v *Verifier) PruneCertificate(certificate *pb.Certificate) error {
 }
 
 func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) error {
-	opened, err := bundle.Open(certificate.GetEvidence(), decision.GetProposal().GetManifestDigest(), v.log.Parameters.GetMaxBundleBytes())
+	opened, err := bundle.Open(certificate.GetEvidence(), decision.GetProposal().GetManifestDigest(), decision.Configuration.Parameters.GetMaxBundleBytes())
 	if err != nil {
 		return err
 	}

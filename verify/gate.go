@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -44,11 +45,11 @@ func (v *Verifier) AuthorizeChange(certificate *pb.Certificate, change *pb.Chang
 	return decision, decision.CheckExecutable(options, now)
 }
 
-// CheckCommittee returns ErrRetiredEpoch unless the certificate's checkpoint is of the latest epoch that the verifier
-// knows. A quorum of retired keys can sign any entry with any ledger time.
+// CheckCommittee returns ErrRetiredEpoch unless the certificate's checkpoint is signed by the keys of the latest epoch that
+// the verifier knows. A quorum of retired keys can sign any entry with any ledger time.
 func (v *Verifier) CheckCommittee(certificate *pb.Certificate) error {
-	if epoch, latest := certificate.GetCheckpoint().GetHeader().GetEpoch(), v.GetLatestEpoch().GetEpoch(); epoch < latest {
-		return fmt.Errorf("%w: its epoch is %d, expected %d; fetch the certificate again", ErrRetiredEpoch, epoch, latest)
+	if epoch, latest := certificate.GetCheckpoint().GetHeader().GetEpoch(), v.GetLatestEpoch(); epoch < latest.GetEpoch() && !latest.HasSameKeys(latest.FindEpoch(max(epoch, genesis.Epoch))) {
+		return fmt.Errorf("%w: its epoch is %d, expected %d; fetch the certificate again", ErrRetiredEpoch, epoch, latest.GetEpoch())
 	}
 	return nil
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// defaultDecisionTimeout exceeds the default evidence timeout plus the default decision deadline.
-	defaultDecisionTimeout = time.Minute
+	// defaultDecisionTimeout exceeds the default evidence timeout plus the default decision deadline of a panel and of all validators.
+	defaultDecisionTimeout = 5 * time.Minute
 	defaultReadTimeout     = 20 * time.Second
 )
 

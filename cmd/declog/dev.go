@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -72,12 +73,18 @@ func openDeployment(app *application, command *cobra.Command, options devnet.Opt
 }
 
 func runDevCluster(ctx context.Context, app *application, deployment *devnet.Deployment, s *scenario.Scenario, duration time.Duration) (err error) {
-	profiles := app.reportProfiles(deployment.Log)
 	cluster, err := startCluster(ctx, deployment)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	upgraded, err := cluster.UpgradeLog(ctx)
+	if err != nil {
+		return err
+	} else if upgraded != nil {
+		app.printText("upgraded the log to protocol version %d in entry %d", upgraded.GetProtocolVersion(), upgraded.Version.GetEntryIndex())
+	}
+	profiles := app.reportProfiles(cmp.Or(upgraded, deployment.Log))
 
 	app.printText("try: declog submit %s --config %s", deployment.GetExamplePath("commit"), deployment.GetClientConfigPath())
 	app.printText("ready")

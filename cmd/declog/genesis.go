@@ -23,6 +23,7 @@ type genesisFlags struct {
 	name, outputPath                          string
 	operators, admins, attestors, policyPaths []string
 	operatorThreshold, byzantineCount         uint32
+	parameters                                []string
 }
 
 func newGenesisCommand(app *application) *cobra.Command {
@@ -66,6 +67,7 @@ KEY is a public key as keygen prints it. No private key leaves its host. The log
 	flags.StringVar(&f.name, "name", "declog", "`NAME` of the log")
 	flags.StringArrayVar(&f.operators, "operator", nil, "`NAME=KEY` of an operator, who signs governance actions; repeat it for each")
 	flags.Uint32Var(&f.operatorThreshold, "operator-threshold", 0, "number `m` of operators that must sign (default a majority)")
+	flags.StringArrayVar(&f.parameters, "parameter", nil, parameterUsage)
 	flags.StringArrayVar(&f.admins, "admin", nil, "`NAME=KEY` of a client with all roles; 'declog governance' registers the others")
 	flags.StringArrayVar(&f.attestors, "attestor", nil, "`NAME=KEY` of an attestor; the shipped policies need "+strings.Join(domains.ListAttestors(), ", "))
 	flags.StringArrayVar(&f.policyPaths, "policy", nil, "policy `FILE` of a domain; repeat it for each (default the shipped policies)")
@@ -83,9 +85,12 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 	}
 	configuration := &pb.Configuration{
 		Validators: validators, ByzantineCount: f.byzantineCount, Parameters: genesis.NewDefaultParameters(),
-		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold},
+		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold}, ProtocolVersion: signing.ProtocolVersion,
 	}
 	configuration.Parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
+	if err := assignParameters(configuration.Parameters, f.parameters); err != nil {
+		return nil, err
+	}
 	allRoles := []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR, pb.Role_ROLE_EXECUTOR}
 	var errs [3]error
 	configuration.Operators.Members, errs[0] = parseNamedKeys(f.operators, func(name string, key []byte) *pb.Operator {

@@ -20,6 +20,7 @@ type changeFlags struct {
 	operators          operatorFlags
 	allowsUncalibrated bool
 	members            memberFlags
+	protocol           protocolFlags
 
 	votesPaths, retainedPaths []string
 	risks                     riskFlags
@@ -68,6 +69,7 @@ func (f *changeFlags) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.allowsUncalibrated, "allow-uncalibrated", false, "proceed although a domain is left without a profile, and escalates every proposal")
 	f.risks.addFlags(flags)
 	f.members.addFlags(flags)
+	f.protocol.addFlags(flags)
 	f.operators.addFlags(flags)
 }
 
@@ -76,10 +78,15 @@ func (f *changeFlags) listValues(name string) []string {
 }
 
 func (f *changeFlags) buildDraft(app *application, state governance.State, reason string) (*governance.Draft, error) {
-	operations, err := f.listOperations(state)
+	operations, err := f.protocol.listOperations(app, state)
 	if err != nil {
 		return nil, err
 	}
+	others, err := f.listOperations(state)
+	if err != nil {
+		return nil, err
+	}
+	operations = append(operations, others...)
 	if len(operations)+len(f.votesPaths)+len(f.retainedPaths) == 0 {
 		return nil, newUsageError("no operation is given")
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -152,6 +153,10 @@ func (app *application) printGovernanceStatus(state governance.State) error {
 	fmt.Fprintf(table, "  judge versions:\t%q\n  quarantined:\t%q\n", slices.Compact(slices.Sorted(slices.Values(versions))), quarantined)
 	for _, hold := range configuration.GetLegalHolds() {
 		fmt.Fprintf(table, "  legal hold:\t%q from entry %d\n", hold.GetName(), hold.GetFirstIndex())
+	}
+	fmt.Fprintf(table, "  protocol version:\t%d\n", state.Log.GetProtocolVersion())
+	for _, parameter := range genesis.ListParameters(state.Log.Parameters) {
+		fmt.Fprintf(table, "  %s:\t%d\n", parameter.Name, parameter.Value)
 	}
 	fmt.Fprintf(table, "  attestors:\t%q\n  clients:\t%d\n\n  DOMAIN\tREVISION\tSTATE\n", attestors, len(configuration.GetClients()))
 	for _, domain := range domains {

@@ -25,10 +25,10 @@ func newVersionCommand(app *application) *cobra.Command {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			if app.jsonOutput {
 				return app.printJSON(map[string]any{
-					"version": build.Main.Version, "format_version": signing.FormatVersion, "go": build.GoVersion, "platform": platform,
+					"version": build.Main.Version, "format_version": signing.ProtocolVersion, "go": build.GoVersion, "platform": platform,
 				})
 			}
-			_, err := fmt.Fprintf(app.stdout, "declog %s (format version %d, %s, %s)\n", build.Main.Version, signing.FormatVersion, build.GoVersion, platform)
+			_, err := fmt.Fprintf(app.stdout, "declog %s (format version %d, %s, %s)\n", build.Main.Version, signing.ProtocolVersion, build.GoVersion, platform)
 			return err
 		},
 	}

@@ -67,10 +67,13 @@ func buildFixture(validatorCount int, verifier signing.Verifier, hasPanels bool,
 			PublicKey: f.ClientKey.GetPublicKey(),
 			Roles:     []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
 		}},
-		Policies:   domains.ListPolicies(),
-		Parameters: genesis.NewDefaultParameters(),
-		Operators:  &pb.OperatorSet{Threshold: 2},
+		Policies:        domains.ListPolicies(),
+		Parameters:      genesis.NewDefaultParameters(),
+		Operators:       &pb.OperatorSet{Threshold: 2},
+		ProtocolVersion: signing.ProtocolVersion,
 	}
+	// Tests wait for these timeouts, and their judges answer within seconds.
+	configuration.Parameters.JudgeTimeoutMs, configuration.Parameters.DecisionDeadlineMs = 10_000, 30_000
 	for index := range 3 {
 		name := fmt.Sprintf("operator-%d", index)
 		f.Operators[name] = newSigner(verifier, DeriveKey(name))

@@ -110,7 +110,7 @@ func newViewFlood(a *Adversary) strategy {
 			}
 			payloadDigest := signing.HashPayload(nil)
 			broadcast(wrapProposal(&pb.BlockProposal{Block: &pb.Block{Header: &pb.BlockHeader{
-				Version: signing.FormatVersion, Epoch: committee.Epoch, Term: ownTerm, Round: 1, Height: 1,
+				Version: signing.ProtocolVersion, Epoch: committee.Epoch, Term: ownTerm, Round: 1, Height: 1,
 				ParentId: committee.LogID[:], PayloadDigest: payloadDigest[:], Checkpoint: &pb.Checkpoint{},
 			}}}))
 		}

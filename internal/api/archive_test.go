@@ -27,6 +27,7 @@ const tinyHotBytes = 512 << 10
 func shrinkArchive(source *pb.Genesis) {
 	parameters := source.GetConfiguration().GetParameters()
 	parameters.MaxProposalLifetimeMs, parameters.EvidenceTimeoutMs, parameters.SnapshotIntervalBlocks = 4000, 1000, 8
+	parameters.LeaderTimeoutMs, parameters.ResponsiveWindowMs = 500, 2000
 	parameters.Archive = &pb.ArchiveParameters{SegmentBytes: 16 << 10, IdempotencyWindowMs: 1, RetentionMs: time.Hour.Milliseconds()}
 }
 

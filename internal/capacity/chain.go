@@ -112,7 +112,7 @@ func (b *chainBuilder) executeBlock(height uint64, payload []byte, batch *ledger
 	committee := b.fixture.Log.Committee
 	parentID, payloadDigest := signing.HashBlockHeader(b.certificate.GetHeader()), signing.HashPayload(payload)
 	block := &pb.Block{ParentCertificate: b.certificate, Payload: payload, Header: &pb.BlockHeader{
-		Version: signing.FormatVersion, Epoch: committee.Epoch, Term: 1, Round: height, Height: height,
+		Version: signing.ProtocolVersion, Epoch: committee.Epoch, Term: 1, Round: height, Height: height,
 		ParentId: parentID[:], PayloadDigest: payloadDigest[:], Checkpoint: b.ledger.GetCheckpoint(),
 	}}
 	id, firstIndex := signing.HashBlockHeader(block.GetHeader()), uint64(len(b.entries))

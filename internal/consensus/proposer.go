@@ -85,7 +85,7 @@ func (c *Core) proposeBlock(proposedView view, parent *blockNode, checkpoint *pb
 	payload := c.host.BuildPayload()
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
 	header := &pb.BlockHeader{
-		Version:       signing.FormatVersion,
+		Version:       signing.ProtocolVersion,
 		Epoch:         c.committee.Epoch,
 		Term:          proposedView.term,
 		Round:         proposedView.round,

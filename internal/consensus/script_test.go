@@ -157,7 +157,7 @@ func (r *scriptedReplica) buildTimeoutCertificate(term uint64, locked view) *pb.
 func (r *scriptedReplica) buildBlock(parent *pb.Block, term uint64, payload string) *pb.Block {
 	certified := identifyCertificate(r.committee, r.certifyBlock(parent))
 	header := &pb.BlockHeader{
-		Version: signing.FormatVersion, Epoch: r.committee.Epoch, Term: term, Round: certified.getView().getSuccessor(term).round,
+		Version: signing.ProtocolVersion, Epoch: r.committee.Epoch, Term: term, Round: certified.getView().getSuccessor(term).round,
 		Height: certified.getHeight() + 1, ParentId: certified.id[:], Checkpoint: parent.GetHeader().GetCheckpoint(),
 	}
 	if parent == nil {

@@ -125,10 +125,11 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		return nil, nil, err
 	}
 	configuration := &pb.Configuration{
-		Validators:     validators,
-		ByzantineCount: *cmp.Or(options.ByzantineCount, new(uint32(genesis.GetDefaultByzantineCount(len(validators))))),
-		Policies:       domains.ListPolicies(),
-		Parameters:     genesis.NewDefaultParameters(),
+		Validators:      validators,
+		ByzantineCount:  *cmp.Or(options.ByzantineCount, new(uint32(genesis.GetDefaultByzantineCount(len(validators))))),
+		Policies:        domains.ListPolicies(),
+		Parameters:      genesis.NewDefaultParameters(),
+		ProtocolVersion: signing.ProtocolVersion,
 	}
 	parameters := configuration.Parameters
 	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {
@@ -137,6 +138,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 	parameters.BlockIntervalMs = cmp.Or(options.Scenario.Cluster.BlockIntervalMs, parameters.BlockIntervalMs)
 	parameters.LeaderTimeoutMs = cmp.Or(options.Scenario.Cluster.LeaderTimeoutMs, parameters.LeaderTimeoutMs)
 	applyArchiveParameters(parameters, options.Scenario.Archive)
+	genesis.RaiseDependentParameters(parameters)
 	keys := &secrets{clients: map[string]signing.PrivateKey{}, attestors: map[string]signing.PrivateKey{}, operators: map[string]signing.PrivateKey{}}
 	for _, validator := range validators {
 		key := signing.GenerateKey()

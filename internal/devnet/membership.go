@@ -72,19 +72,26 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 	if err != nil || policy.HashCommittee(next.Log.Validators) == policy.HashCommittee(current.Validators) {
 		return operations, err
 	}
+	installations, err := d.recalibrate(ctx, next.Log, next.Log.Configuration.GetPolicies(), policy.GetDefaultMaxSharePPB(next.Log.Validators))
+	if err != nil {
+		return nil, err
+	}
+	return append(operations, installations...), d.writeJoiningNodes(current, members[:len(keys)], keys)
+}
+
+// recalibrate returns the operations that install a profile of the simulated judges of next for each of the policies.
+func (d *Deployment) recalibrate(ctx context.Context, next *genesis.Log, policies []*pb.Policy, maxSharePPB uint64) (operations []*pb.Operation, err error) {
 	config, err := d.readAnyNodeConfig()
 	if err != nil {
 		return nil, err
 	}
-	source := &pb.Genesis{CreatedAtMs: time.Now().UnixMilli(), Configuration: next.Log.Configuration}
-	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, policy.GetDefaultMaxSharePPB(next.Log.Validators), policy.HasPanels(d.Log.Configuration.GetProfiles()), calibration.PanelOptions{})
-	if err != nil {
-		return nil, err
-	}
+	source := &pb.Genesis{CreatedAtMs: time.Now().UnixMilli(), Configuration: proto.CloneOf(next.Configuration)}
+	source.Configuration.Policies = policies
+	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, maxSharePPB, policy.HasPanels(d.Log.Configuration.GetProfiles()), calibration.PanelOptions{})
 	for _, profile := range profiles {
 		operations = append(operations, &pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}})
 	}
-	return operations, d.writeJoiningNodes(current, members[:len(keys)], keys, config)
+	return operations, err
 }
 
 // listNodeNames returns the nodes that have a complete directory: those of genesis in order, then the later ones.
@@ -138,7 +145,11 @@ func (d *Deployment) generateMembers(current *genesis.Log, count int, templates 
 	return members, keys, nil
 }
 
-func (d *Deployment) writeJoiningNodes(current *genesis.Log, members []*pb.Member, keys []signing.PrivateKey, config node.Config) error {
+func (d *Deployment) writeJoiningNodes(current *genesis.Log, members []*pb.Member, keys []signing.PrivateKey) error {
+	config, err := d.readAnyNodeConfig()
+	if err != nil {
+		return err
+	}
 	config.Seeds = nil
 	for _, seed := range current.Validators {
 		config.Seeds = append(config.Seeds, seed.GetApiAddress())

@@ -43,8 +43,8 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if err := l.checkKey(signed.GetProposal(), proposalID, signing.HashIdempotencyKey(signed.GetProposal())); err != nil {
 		return err
 	}
-	if l.IsEpochEnding() {
-		return ErrEpochEnding
+	if err := l.checkAdmitting(); err != nil {
+		return err
 	}
 	if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
 		return err
@@ -125,8 +125,8 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := l.checkExpiry(signed); err != nil {
 		return err
 	}
-	if l.IsEpochEnding() {
-		return ErrEpochEnding
+	if err := l.checkAdmitting(); err != nil {
+		return err
 	}
 	if attempt := l.attempts[ordered.ID]; attempt != nil && attempt.ingresses.Contains(ingress) {
 		return nil

@@ -18,6 +18,8 @@ type Batch struct {
 	// Attempts is indexed by ballot.Position.Offset.
 	Attempts []BatchAttempt
 
+	// payload is what a block of version 1 is executed from.
+	payload    []byte
 	verifyOnce sync.Once
 	// candidates holds the results of the stateless checks, indexed like Attempts.
 	candidates []candidate
@@ -54,9 +56,9 @@ type candidate struct {
 func DecodeBatch(payload []byte) *Batch {
 	signedBallots, err := ballot.DecodePayload(payload)
 	if err != nil {
-		return &Batch{}
+		return &Batch{payload: payload}
 	}
-	batch := &Batch{Ballots: make([]BatchBallot, 0, len(signedBallots)), Attempts: make([]BatchAttempt, 0, len(signedBallots))}
+	batch := &Batch{payload: payload, Ballots: make([]BatchBallot, 0, len(signedBallots)), Attempts: make([]BatchAttempt, 0, len(signedBallots))}
 	attemptBytes := make([]ballot.AttemptBytes, 0, typicalAttemptsPerBallot)
 	for _, signed := range signedBallots {
 		decoded, encoded, err := ballot.DecodeWithBytes(signed, attemptBytes)

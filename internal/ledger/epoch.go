@@ -11,7 +11,7 @@ import (
 )
 
 // ErrEpochEnding is retryable: the next committee admits proposals and configuration changes again.
-var ErrEpochEnding = errors.New("a membership change is in progress")
+var ErrEpochEnding = errors.New("a change of the membership, the parameters or the protocol version is in progress")
 
 // EpochError means that a snapshot is not a state of the epoch for which it was restored.
 type EpochError struct {

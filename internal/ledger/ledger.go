@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/ballot"
 	"github.com/pilgrim-cloud/declog/internal/drift"
+	"github.com/pilgrim-cloud/declog/internal/version1"
 	"github.com/pilgrim-cloud/declog/internal/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -31,6 +32,8 @@ type Ledger struct {
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint
 	frontier   *compact.Range
+	// legacy is nil from the first block of version 2 on; see handover.go.
+	legacy *version1.Ledger
 
 	// log is the configuration in force, and current its state. configurations ends with current.
 	log            *genesis.Log
@@ -117,6 +120,7 @@ type Ignored struct {
 // New returns the ledger at genesis.
 func New(log *genesis.Log) *Ledger {
 	l := &Ledger{
+		legacy:            newLegacyLedger(log),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
 		frontier:          rangeFactory.NewEmptyRange(0),
@@ -146,6 +150,9 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
 	}
 	batch.VerifySignatures(l.log)
+	if l.legacy != nil {
+		return l.executeLegacy(header, batch)
+	}
 	result := &Result{}
 	l.header, l.result = header, result
 
@@ -213,7 +220,9 @@ func (l *Ledger) FindAttempt(id signing.Digest) *Attempt { return l.attempts[id]
 func (l *Ledger) ListAttempts() iter.Seq[*Attempt] { return iterateList[*Attempt](&l.attemptOrder) }
 
 // IsPending reports whether the proposal has a pending attempt.
-func (l *Ledger) IsPending(proposalID signing.Digest) bool { return l.pending[proposalID] != nil }
+func (l *Ledger) IsPending(proposalID signing.Digest) bool {
+	return l.pending[proposalID] != nil || l.legacy != nil && l.legacy.IsPending(proposalID)
+}
 
 // IsAvailable reports whether the proposal is pending and has an available attempt.
 func (l *Ledger) IsAvailable(proposalID signing.Digest) bool {

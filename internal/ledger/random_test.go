@@ -18,6 +18,7 @@ import (
 func setShortTimeouts(p *pb.Parameters) {
 	p.MaxProposalLifetimeMs, p.CooldownMs, p.ResponsiveWindowMs = 6_000, 8_000, 1_000
 	p.EvidenceTimeoutMs, p.JudgeTimeoutMs, p.DecisionDeadlineMs = 1_500, 1_000, 2_500
+	p.LeaderTimeoutMs = 250
 	p.MaxAttemptsPerChange, p.MaxPendingPerIngress = 2, 4
 }
 

@@ -26,7 +26,7 @@ func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
 	}
 	l := New(log)
 	l.drain, l.successor = state.GetDrain(), state.GetSuccessor()
-	if err := l.restoreState(state, buckets); err != nil {
+	if err := l.restoreAnyVersion(state, buckets); err != nil {
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}
 	snapshot := l.wrapSnapshotParts(parts)

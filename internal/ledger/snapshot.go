@@ -41,8 +41,8 @@ func decodeSnapshotIndex(first []byte) (*pb.SnapshotIndex, []signing.Digest, err
 	if err := signing.Unmarshal(first, index); err != nil {
 		return nil, nil, fmt.Errorf("decode snapshot index: %w", err)
 	}
-	if index.GetVersion() != signing.FormatVersion {
-		return nil, nil, fmt.Errorf("snapshot has version %d, expected %d", index.GetVersion(), signing.FormatVersion)
+	if err := signing.CheckProtocolVersion("snapshot", index.GetVersion()); err != nil {
+		return nil, nil, err
 	}
 	var digests []signing.Digest
 	for number, encoded := range index.GetPartDigests() {
@@ -81,7 +81,7 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 		addBucket(&state.AuthorizationBuckets, b)
 	}
 
-	index := &pb.SnapshotIndex{Version: signing.FormatVersion, LogId: l.log.ID[:]}
+	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:]}
 	parts := make([][]byte, 1)
 	addPart := func(part []byte, digest signing.Digest) {
 		parts, index.PartDigests = append(parts, slices.Clip(part)), append(index.PartDigests, digest[:])

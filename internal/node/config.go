@@ -42,7 +42,7 @@ type Config struct {
 	Archive        ArchiveConfig    `toml:"archive,omitempty"`
 	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
 	Seeds []string `toml:"seeds,omitempty"`
-	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after the first epoch.
+	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after a membership change.
 	Peers map[string]string `toml:"peers,omitempty"`
 }
 
@@ -106,7 +106,7 @@ func (c *Config) listPeers(log *genesis.Log, self int) ([]transport.Peer, error)
 	var peers []transport.Peer
 	for index, validator := range log.ListPeers() {
 		address, hasDeparted := validator.GetPeerAddress(), index >= len(log.Validators)
-		if log.GetEpoch() == genesis.Epoch {
+		if log.HasGenesisCommittee() {
 			address = cmp.Or(c.Peers[validator.GetName()], address)
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil && index != self && !hasDeparted {

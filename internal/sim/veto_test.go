@@ -105,7 +105,9 @@ func TestLeaderThatStarvesALineageCannotRemoveItsVeto(t *testing.T) {
 
 func TestCensoredLineageKeepsItsVetoWithALongLeaderTimeout(t *testing.T) {
 	runWithoutHeal(t, func(s *simulation) {
-		s.startClusterWithConfig(loadShippedCommittee("healthy"), editParameters(func(parameters *pb.Parameters) { parameters.LeaderTimeoutMs = 1500 }))
+		s.startClusterWithConfig(loadShippedCommittee("healthy"), editParameters(func(parameters *pb.Parameters) {
+			parameters.LeaderTimeoutMs, parameters.ResponsiveWindowMs = 1500, 6000
+		}))
 		term := s.getTerm()
 		s.getLeader(term).setBehaviors(adversary.CensoringLeader)
 		s.startSteadyLoad(400 * time.Millisecond)

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -81,7 +83,7 @@ func (d directory) readSuffix(name string, offset int64) ([]byte, error) {
 
 // writeChecksummed replaces the named file atomically with a version byte, payload and a checksum.
 func (d directory) writeChecksummed(name string, payload []byte) error {
-	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), formatVersion), payload...)
+	data := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), signing.ProtocolVersion), payload...)
 	data = binary.BigEndian.AppendUint32(data, computeChecksum(0, data))
 	return d.replaceFile(name, data)
 }
@@ -104,18 +106,24 @@ func (d directory) replaceFile(name string, data []byte) error {
 
 // readChecksummed returns the payload that writeChecksummed stored.
 func (d directory) readChecksummed(name string) ([]byte, error) {
+	payload, _, err := d.readVersioned(name)
+	return payload, err
+}
+
+// readVersioned is readChecksummed, and also returns the protocol version of the release that wrote the file.
+func (d directory) readVersioned(name string) (payload []byte, version uint32, err error) {
 	data, err := d.readSuffix(name, 0)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	end := len(data) - checksumBytes
 	if end < 1 || binary.BigEndian.Uint32(data[end:]) != computeChecksum(0, data[:end]) {
-		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, d.getPath(name))
+		return nil, 0, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, d.getPath(name))
 	}
-	if data[0] != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", d.getPath(name), data[0], formatVersion)
+	if err := signing.CheckProtocolVersion(d.getPath(name), uint32(data[0])); err != nil {
+		return nil, 0, err
 	}
-	return data[1:end:end], nil
+	return data[1:end:end], uint32(data[0]), nil
 }
 
 // isDataLoss reports whether a read failed because the data is missing or damaged, as opposed to a

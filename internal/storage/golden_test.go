@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const goldenDirectory = "testdata/version1"
@@ -32,7 +34,7 @@ func copyGoldenFiles(t *testing.T, prefix string) vfs.FS {
 }
 
 // TestGoldenDirectory opens a data directory of format version 1, and writes it again from the same secrets.
-// Only Pebble's files may differ.
+// Only Pebble's files may differ, and the version byte of each checksummed file.
 func TestGoldenDirectory(t *testing.T) {
 	h := newHistory(testHeight)
 	if *updatesGoldenFiles {
@@ -43,10 +45,33 @@ func TestGoldenDirectory(t *testing.T) {
 	}
 	golden, rewritten := copyGoldenFiles(t, ""), copyGoldenFiles(t, "identity")
 	h.writeDirectory(t, makeOptions(rewritten, OpenPebbleIndex))
+	expected := copyGoldenFiles(t, "")
 	for _, path := range listFiles(t, golden, testDirectory) {
-		if !strings.Contains(path, "/"+indexDirectoryName+"/") && !bytes.Equal(readFile(t, rewritten, path), readFile(t, golden, path)) {
+		parent := directory{expected, filepath.Dir(path)}
+		if payload, err := parent.readChecksummed(filepath.Base(path)); err == nil {
+			require.NoError(t, parent.writeChecksummed(filepath.Base(path), payload))
+		}
+		if !strings.Contains(path, "/"+indexDirectoryName+"/") && !bytes.Equal(readFile(t, rewritten, path), readFile(t, expected, path)) {
 			t.Errorf("%s differs from its golden file", path)
 		}
 	}
 	h.checkRecovery(t, makeOptions(golden, OpenPebbleIndex), progress{syncedHeight: testHeight, snapshotHeight: 12})
+}
+
+func TestIdentityNamesTheLatestVersionThatOpenedIt(t *testing.T) {
+	root := directory{copyGoldenFiles(t, ""), testDirectory}
+	store, _, err := Open(makeOptions(root.fs, OpenPebbleIndex))
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	for _, name := range identityFileNames {
+		content := readFile(t, root.fs, root.getPath(name))
+		if content[0] != signing.ProtocolVersion {
+			t.Errorf("%s has version %d, expected %d", name, content[0], signing.ProtocolVersion)
+		}
+		content = content[:len(content)-checksumBytes]
+		content[0]++
+		writeFile(t, root.fs, root.getPath(name), binary.BigEndian.AppendUint32(content, computeChecksum(0, content)))
+	}
+	_, _, err = Open(makeOptions(root.fs, OpenPebbleIndex))
+	require.ErrorContains(t, err, "has version 3")
 }

@@ -23,16 +23,19 @@ type identity struct {
 // The log is unreadable without the identity, so there are two copies.
 var identityFileNames = [...]string{"identity.0", "identity.1"}
 
-// loadIdentity reads or creates the identity, and rewrites a copy that is missing or corrupt.
+// loadIdentity reads or creates the identity, and rewrites a copy that is missing, corrupt or of an earlier version.
+// An earlier release therefore refuses the directory before it can hold anything that the release would misread.
 func loadIdentity(root directory, options Options) (*identity, error) {
 	var encoded []byte
-	var lostNames []string
+	var staleNames []string
 	for _, name := range identityFileNames {
-		switch payload, err := root.readChecksummed(name); {
+		switch payload, version, err := root.readVersioned(name); {
 		case err == nil:
-			encoded = payload
+			if encoded = payload; version != signing.ProtocolVersion {
+				staleNames = append(staleNames, name)
+			}
 		case isDataLoss(err):
-			lostNames = append(lostNames, name)
+			staleNames = append(staleNames, name)
 		default:
 			return nil, err
 		}
@@ -51,7 +54,7 @@ func loadIdentity(root directory, options Options) (*identity, error) {
 		return nil, fmt.Errorf("directory belongs to validator %d of log %s, expected validator %d of log %s",
 			loaded.Validator, loaded.LogID, options.Validator, options.LogID)
 	}
-	for _, name := range lostNames {
+	for _, name := range staleNames {
 		if err := root.writeChecksummed(name, encoded); err != nil {
 			return nil, err
 		}

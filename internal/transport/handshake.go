@@ -16,7 +16,7 @@ import (
 
 const handshakeTimeout = 3 * time.Second
 
-// handshaker authenticates connections. The ALPN protocol names the format version, the log, the epoch and the lane.
+// handshaker authenticates connections. The ALPN protocol names the protocol version, the log, the epoch and the lane.
 type handshaker struct {
 	config        Config
 	protocols     []string
@@ -27,7 +27,7 @@ type handshaker struct {
 func newHandshaker(config Config) (*handshaker, error) {
 	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
 	for _, laneName := range laneNames {
-		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%d/%s", signing.FormatVersion, config.Scope.LogID, config.Scope.Epoch, laneName))
+		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%d/%s", signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, laneName))
 	}
 	serverConfig, err := identity.NewServerConfig(config.Key, func(publicKey []byte) error {
 		if h.findDialingPeer(publicKey) < 0 {

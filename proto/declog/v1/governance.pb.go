@@ -285,6 +285,8 @@ type Operation struct {
 	//	*Operation_SetMembership
 	//	*Operation_PlaceHold
 	//	*Operation_ReleaseHold
+	//	*Operation_SetProtocolVersion
+	//	*Operation_SetParameters
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -462,6 +464,24 @@ func (x *Operation) GetReleaseHold() string {
 	return ""
 }
 
+func (x *Operation) GetSetProtocolVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetProtocolVersion); ok {
+			return x.SetProtocolVersion
+		}
+	}
+	return 0
+}
+
+func (x *Operation) GetSetParameters() *Parameters {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetParameters); ok {
+			return x.SetParameters
+		}
+	}
+	return nil
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -534,6 +554,16 @@ type Operation_ReleaseHold struct {
 	ReleaseHold string `protobuf:"bytes,22,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
 
+type Operation_SetProtocolVersion struct {
+	// Ends the epoch, and converts the profiles in use to the new version. It must be the first operation.
+	SetProtocolVersion uint32 `protobuf:"varint,50,opt,name=set_protocol_version,json=setProtocolVersion,proto3,oneof"`
+}
+
+type Operation_SetParameters struct {
+	// Ends the epoch, and replaces each parameter that is not 0.
+	SetParameters *Parameters `protobuf:"bytes,51,opt,name=set_parameters,json=setParameters,proto3,oneof"`
+}
+
 func (*Operation_SetPolicy) isOperation_Body() {}
 
 func (*Operation_InstallProfile) isOperation_Body() {}
@@ -563,6 +593,10 @@ func (*Operation_SetMembership) isOperation_Body() {}
 func (*Operation_PlaceHold) isOperation_Body() {}
 
 func (*Operation_ReleaseHold) isOperation_Body() {}
+
+func (*Operation_SetProtocolVersion) isOperation_Body() {}
+
+func (*Operation_SetParameters) isOperation_Body() {}
 
 // OperatorChange is the complete next OperatorSet.
 type OperatorChange struct {
@@ -1866,7 +1900,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xb7\x06\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xab\a\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -1887,7 +1921,9 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembership\x125\n" +
 	"\n" +
 	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
-	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHoldB\x06\n" +
+	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHold\x122\n" +
+	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
+	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParametersB\x06\n" +
 	"\x04body\"c\n" +
 	"\x0eOperatorChange\x123\n" +
 	"\amembers\x18\x01 \x03(\v2\x19.declog.v1.ProvenOperatorR\amembers\x12\x1c\n" +
@@ -2041,13 +2077,14 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*Client)(nil),                 // 28: declog.v1.Client
 	(*Attestor)(nil),               // 29: declog.v1.Attestor
 	(*LegalHold)(nil),              // 30: declog.v1.LegalHold
-	(*Operator)(nil),               // 31: declog.v1.Operator
-	(*Validator)(nil),              // 32: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 33: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 34: declog.v1.Proposal
-	(*Configuration)(nil),          // 35: declog.v1.Configuration
-	(*Membership)(nil),             // 36: declog.v1.Membership
-	(*OperatorSet)(nil),            // 37: declog.v1.OperatorSet
+	(*Parameters)(nil),             // 31: declog.v1.Parameters
+	(*Operator)(nil),               // 32: declog.v1.Operator
+	(*Validator)(nil),              // 33: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 34: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 35: declog.v1.Proposal
+	(*Configuration)(nil),          // 36: declog.v1.Configuration
+	(*Membership)(nil),             // 37: declog.v1.Membership
+	(*OperatorSet)(nil),            // 38: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2068,35 +2105,36 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	3,  // 15: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
 	5,  // 16: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
 	30, // 17: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	4,  // 18: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	31, // 19: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 20: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	32, // 21: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	33, // 22: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	34, // 23: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 24: declog.v1.Governance.action:type_name -> declog.v1.Action
-	13, // 25: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 26: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	35, // 27: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	16, // 28: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	36, // 29: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	37, // 30: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	13, // 31: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 32: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	20, // 33: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	18, // 34: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	16, // 35: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	28, // 36: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	22, // 37: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	19, // 38: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	22, // 39: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	26, // 40: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	29, // 41: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 18: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	4,  // 19: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	32, // 20: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 21: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	33, // 22: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	34, // 23: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	35, // 24: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 25: declog.v1.Governance.action:type_name -> declog.v1.Action
+	13, // 26: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 27: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	36, // 28: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	16, // 29: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	37, // 30: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	38, // 31: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	13, // 32: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 33: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	20, // 34: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	18, // 35: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	16, // 36: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	28, // 37: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	22, // 38: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	19, // 39: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	22, // 40: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	26, // 41: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	29, // 42: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2134,6 +2172,8 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_SetMembership)(nil),
 		(*Operation_PlaceHold)(nil),
 		(*Operation_ReleaseHold)(nil),
+		(*Operation_SetProtocolVersion)(nil),
+		(*Operation_SetParameters)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

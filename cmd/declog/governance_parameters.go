@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/domains"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const parameterUsage = "set a timeout or limit: `NAME=VALUE`, such as judge_timeout_ms=60000 or judge_timeout_ms=1m"
+
+// protocolFlags describe the upgrade of the protocol version and changes of parameters.
+type protocolFlags struct {
+	isUpgrade, takesShippedPolicies bool
+	assignments                     []string
+}
+
+func (f *protocolFlags) addFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&f.isUpgrade, "upgrade", false, "move a log of an earlier release to the current protocol version and default judge timeouts")
+	flags.BoolVar(&f.takesShippedPolicies, "shipped-policies", false, "replace each unedited policy of an earlier release with its current revision; needs --votes")
+	flags.StringArrayVar(&f.assignments, "parameter", nil, parameterUsage)
+}
+
+func (f *protocolFlags) listOperations(app *application, state governance.State) (operations []*pb.Operation, err error) {
+	if f.isUpgrade {
+		operations = state.ListUpgradeOperations()
+	}
+	revised := domains.ListRevisedPolicies(state.Log.Configuration.GetPolicies())
+	if f.takesShippedPolicies && len(revised) == 0 {
+		return nil, newUsageError("--shipped-policies: no policy in force is an earlier revision of a shipped one")
+	}
+	for _, source := range revised {
+		if f.takesShippedPolicies {
+			operations = append(operations, &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}})
+		} else if f.isUpgrade {
+			fmt.Fprintf(app.stderr, "This release ships revision %d of the policy of domain %q. Install it with --shipped-policies and new --votes.\n", source.GetRevision(), source.GetDomain())
+		}
+	}
+	if len(f.assignments) == 0 {
+		return operations, nil
+	}
+	changes := &pb.Parameters{}
+	return append(operations, &pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: changes}}), assignParameters(changes, f.assignments)
+}
+
+func assignParameters(parameters *pb.Parameters, assignments []string) error {
+	for _, assignment := range assignments {
+		name, value, err := splitAssignment(assignment)
+		if err == nil {
+			err = genesis.SetParameter(parameters, name, value)
+		}
+		if err != nil {
+			return newUsageError("--parameter: %v", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,276 @@
+//go:build linux
+
+package integration
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// clusterLockAddress is on the loopback address of the saved cluster, whose ports its log has signed.
+	clusterLockAddress = "127.77.12.1:9399"
+	clientFlags        = " --config cluster/client.toml --timeout 2m"
+	operatorFlags      = clientFlags + " --key cluster/operators/operator-0.key --key cluster/operators/operator-1.key"
+)
+
+// TestUpgrade continues the cluster of testdata/version1/save-cluster.sh with the current source.
+func TestUpgrade(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "declog")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../cmd/declog").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	lockClusterAddresses(t)
+
+	t.Run("dev upgrades after SIGTERM", func(t *testing.T) {
+		c := unpackCluster(t, executable, "sigterm")
+		stopDev := c.startDev()
+		c.checkHistory()
+		c.requireCommit("after-upgrade")
+		if output := c.runCommand("verify observed/certificates/genesis-commit-receipt.json --genesis cluster/genesis.json"); strings.Contains(output, "retired") {
+			t.Errorf("the upgrade changed no key, but verify prints:\n%s", output)
+		}
+		c.runCommand("audit" + clientFlags)
+
+		logSize := len(c.readLog())
+		stopDev()
+		c.startDev()
+		if actual := len(c.readLog()); actual != logSize {
+			t.Errorf("log has %d entries after another start, expected %d", actual, logSize)
+		}
+	})
+
+	t.Run("operators upgrade after SIGKILL", func(t *testing.T) {
+		c := unpackCluster(t, executable, "sigkill")
+		// This quorum needs validator-03 and validator-05, which were killed before the others.
+		stopNodes := c.startNodes("validator-00", "validator-01")
+		c.startNodes("validator-02", "validator-03", "validator-05")
+		c.checkHistory()
+		c.attestEvidence()
+		c.requireFailure("submit cluster/examples/commit.json --idempotency-key before-upgrade --config cluster/client.toml --timeout 3s", "no decision within")
+
+		c.runCommand("governance apply --upgrade" + operatorFlags)
+		c.requireCommit("after-upgrade")
+		c.requireFailure("governance apply --parameter leader_timeout_ms=1500"+operatorFlags, "responsive_window_ms is 3000, expected at least 6000")
+		c.runCommand("governance apply --parameter leader_timeout_ms=1500 --parameter responsive_window_ms=6s --parameter max_proposal_lifetime_ms=2m" + operatorFlags)
+		if status := c.runCommand("governance status" + clientFlags); !regexp.MustCompile(`(?s)judge_timeout_ms: +90000\n.*leader_timeout_ms: +1500\n`).MatchString(status) {
+			t.Errorf("status is\n%s\nexpected the default judge timeout and the new leader timeout", status)
+		}
+
+		// One validator returns with its disk of the first epoch and one with none. The quorum then needs both.
+		getDataPath := func(stop, name string) string {
+			return filepath.Join(c.directory, "..", stop, "cluster/nodes", name, "data")
+		}
+		require.NoError(t, errors.Join(os.RemoveAll(getDataPath("sigkill", "validator-04")), os.RemoveAll(getDataPath("sigkill", "validator-06"))))
+		require.NoError(t, os.Rename(getDataPath("sigterm", "validator-04"), getDataPath("sigkill", "validator-04")))
+		c.startNodes("validator-04", "validator-06")
+		c.runCommand("member handover" + clientFlags)
+		stopNodes()
+		c.requireCommit("after-return")
+		c.runCommand("audit" + clientFlags)
+	})
+}
+
+// lockClusterAddresses waits for any other run of the test on this machine.
+func lockClusterAddresses(t *testing.T) {
+	t.Helper()
+	for {
+		listener, err := net.Listen("tcp", clusterLockAddress)
+		if err == nil {
+			t.Cleanup(func() { require.NoError(t, listener.Close()) })
+			return
+		}
+		require.ErrorIs(t, err, syscall.EADDRINUSE)
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// savedCluster runs commands in the directory of one stop of the saved cluster.
+type savedCluster struct {
+	t                     *testing.T
+	executable, directory string
+}
+
+func unpackCluster(t *testing.T, executable, stop string) *savedCluster {
+	t.Helper()
+	root := t.TempDir()
+	decompressed := require.Value(zstd.NewReader(bytes.NewReader(require.Value(os.ReadFile("testdata/version1/cluster.tar.zst")))))
+	defer decompressed.Close()
+	for files := tar.NewReader(decompressed); ; {
+		header, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			return &savedCluster{t: t, executable: executable, directory: filepath.Join(root, stop)}
+		}
+		require.NoError(t, err)
+		path := filepath.Join(root, header.Name)
+		if header.FileInfo().IsDir() {
+			require.NoError(t, os.Mkdir(path, 0o700))
+			continue
+		}
+		content := require.Value(io.ReadAll(files))
+		if filepath.Base(path) == "node.toml" { // A valid proposal must commit in every run.
+			content = regexp.MustCompile(`(?m)_rate = .*$`).ReplaceAll(content, []byte("_rate = 0.0"))
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		// dev rewrites the examples by their age.
+		require.NoError(t, os.Chtimes(path, header.ModTime, header.ModTime))
+	}
+}
+
+func (c *savedCluster) buildCommand(ctx context.Context, arguments string) *exec.Cmd {
+	command := exec.CommandContext(ctx, c.executable, strings.Fields(arguments)...)
+	command.Dir, command.SysProcAttr = c.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	return command
+}
+
+// runCommand returns the output of a command that must succeed.
+func (c *savedCluster) runCommand(arguments string) string {
+	c.t.Helper()
+	output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput()
+	if err != nil {
+		c.t.Fatalf("declog %s: %v\n%s", arguments, err, output)
+	}
+	return string(output)
+}
+
+func (c *savedCluster) requireFailure(arguments, expectedText string) {
+	c.t.Helper()
+	if output, err := c.buildCommand(c.t.Context(), arguments).CombinedOutput(); err == nil || !strings.Contains(string(output), expectedText) {
+		c.t.Fatalf("declog %s: error is %v, expected one with %q\n%s", arguments, err, expectedText, output)
+	}
+}
+
+// startNodes returns a function that stops the nodes, as the end of the test does.
+func (c *savedCluster) startNodes(names ...string) (stopNodes func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var commands []*exec.Cmd
+	for _, name := range names {
+		command, output := c.buildCommand(ctx, "node --cores 2 --config cluster/nodes/"+name+"/node.toml"), &bytes.Buffer{}
+		command.Stderr = output
+		require.NoError(c.t, command.Start())
+		commands = append(commands, command)
+		c.t.Cleanup(func() {
+			if _ = command.Wait(); c.t.Failed() {
+				c.t.Logf("%s:\n%s", name, output)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		for _, command := range commands {
+			_ = command.Wait() // It reports the cancellation.
+		}
+	}
+}
+
+// startDev returns once the cluster is ready, with a function that stops it.
+func (c *savedCluster) startDev() (stopDev func()) {
+	c.t.Helper()
+	ctx, cancel := context.WithCancel(c.t.Context())
+	command := c.buildCommand(ctx, "dev --dir cluster")
+	startUntilReady(c.t, command)
+	return func() {
+		cancel()
+		_ = command.Wait() // It reports the cancellation.
+	}
+}
+
+// entrySummary is part of what `declog log --json` and `declog verify --json` print.
+type entrySummary struct {
+	Index            int    `json:"index"`
+	Outcome          string `json:"outcome"`
+	EscalationReason string `json:"escalation_reason"`
+	ProposalID       string `json:"proposal_id"`
+	Time             string `json:"time"`
+	EndorsingWeight  int    `json:"endorsing_weight"`
+	RejectingWeight  int    `json:"rejecting_weight"`
+}
+
+// parseEntries skips the lines that are not JSON objects, which are warnings.
+func (c *savedCluster) parseEntries(output string) (entries []entrySummary) {
+	c.t.Helper()
+	for line := range strings.Lines(output) {
+		if strings.HasPrefix(line, "{") {
+			var entry entrySummary
+			require.NoError(c.t, json.Unmarshal([]byte(line), &entry))
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func (c *savedCluster) readLog() []entrySummary {
+	c.t.Helper()
+	return c.parseEntries(c.runCommand("log --json" + clientFlags))
+}
+
+func (c *savedCluster) readFile(path string) string {
+	return string(require.Value(os.ReadFile(filepath.Join(c.directory, path))))
+}
+
+// checkHistory compares the log with everything that clients of the release had verified.
+func (c *savedCluster) checkHistory() {
+	c.t.Helper()
+	var stored []entrySummary
+	for _, proposalID := range strings.Fields(c.readFile("observed/stored.txt")) {
+		stored = append(stored, c.parseEntries(c.runCommand("get --wait --full --json "+proposalID+clientFlags))...)
+	}
+	if !slices.ContainsFunc(stored, func(entry entrySummary) bool { return entry.EscalationReason == "epoch_ended" }) {
+		c.t.Errorf("stored proposals have the entries %v, expected one that the upgrade escalated", stored)
+	}
+	expected := c.parseEntries(c.readFile("observed/log.jsonl"))
+	if actual := c.parseEntries(c.runCommand("log --json --count " + strconv.Itoa(len(expected)) + clientFlags)); !slices.Equal(actual, expected) {
+		c.t.Errorf("log begins with\n%v\nexpected\n%v", actual, expected)
+	}
+	for _, file := range require.Value(os.ReadDir(filepath.Join(c.directory, "observed/certificates"))) {
+		path := "observed/certificates/" + file.Name()
+		// The exit codes above 2 name the outcomes of valid certificates.
+		output, err := c.buildCommand(c.t.Context(), "verify --json --genesis cluster/genesis.json "+path).CombinedOutput()
+		if exit, isExit := errors.AsType[*exec.ExitError](err); err != nil && (!isExit || exit.ExitCode() <= 2) {
+			c.t.Fatalf("verify %s: %v\n%s", path, err, output)
+		}
+		index := c.parseEntries(string(output))[0].Index
+		c.runCommand("get --certificate current.json " + strconv.Itoa(index) + clientFlags)
+		saved, current := &pb.Certificate{}, &pb.Certificate{}
+		require.NoError(c.t, errors.Join(protojson.Unmarshal([]byte(c.readFile(path)), saved), protojson.Unmarshal([]byte(c.readFile("current.json")), current)))
+		if !proto.Equal(current.GetEntry(), saved.GetEntry()) {
+			c.t.Errorf("entry %d is %v, but %s certifies %v", index, current.GetEntry(), path, saved.GetEntry())
+		}
+	}
+}
+
+// attestEvidence renews the attestations of the example that commits.
+func (c *savedCluster) attestEvidence() {
+	c.t.Helper()
+	for _, name := range []string{"approval.json", "policy-hash.json", "reachability.json"} {
+		c.runCommand("attest --config cluster/client.toml cluster/examples/commit-evidence/" + name)
+	}
+}
+
+func (c *savedCluster) requireCommit(idempotencyKey string) {
+	c.t.Helper()
+	c.runCommand("submit cluster/examples/commit.json --full --idempotency-key " + idempotencyKey + clientFlags)
+}
