@@ -81,6 +81,9 @@ func (v *voter) startJudging(t *task) {
 	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
 		t.judging = nil
 		v.delay.recordJudgeTime(v.getElapsed() - t.judgeStartedAt)
+		if !t.isRemoved { // Otherwise the call was canceled.
+			v.prober.judge.HandleLiveResult(result, err)
+		}
 		switch {
 		case t.isRemoved:
 			endWork()
