@@ -140,7 +140,7 @@ func (d *Decision) Describe() string {
 	case pb.EscalationReason_ESCALATION_REASON_SUSPENDED:
 		return fmt.Sprintf("suspended: domain %q commits nothing until operators resume it", record.GetDomain())
 	case pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
-		return "epoch ended: the validators changed before the proposal was decided; submit it again with a new idempotency key"
+		return "epoch ended: the validators, the parameters or the protocol version changed before the proposal was decided; submit it again with a new idempotency key"
 	case pb.EscalationReason_ESCALATION_REASON_REVOKED:
 		return "revoked: the client's permission, or an attestor that the policy relies on, was revoked while the proposal was pending"
 	case pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT:
