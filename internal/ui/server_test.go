@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +18,9 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/health"
 	"github.com/pilgrim-cloud/declog/internal/node"
@@ -152,7 +155,8 @@ func TestServer(t *testing.T) {
 		var detail entryDetail
 		requireNoError(t, json.Unmarshal(body, &detail))
 		rejections := slices.DeleteFunc(slices.Clone(detail.Validators), func(vote audit.ValidatorVote) bool { return vote.State != audit.VoteReject })
-		if len(detail.Validators) != 4 || len(rejections) < 2 || uint64(len(rejections)) != detail.RejectingWeight || !strings.Contains(detail.Citations[0].Excerpt, markup) {
+		if len(detail.Validators) != 4 || len(rejections) < 2 || uint64(len(rejections)) != detail.RejectingWeight || !strings.Contains(detail.Citations[0].Excerpt, markup) ||
+			!strings.Contains(detail.Objections[0].Cause, "notes.html") || detail.Objections[0].Rationale == "" {
 			t.Errorf("entry 1 is %s", body)
 		}
 	})
@@ -166,6 +170,45 @@ func TestStoppedClusterIsNotAnEmptyLog(t *testing.T) {
 			t.Errorf("%s returns %s, expected %s", path, body, expected)
 		}
 	}
+}
+
+func (f *fixture) waitForResponse(t *testing.T, path, expected string) {
+	t.Helper()
+	for {
+		_, _, body := f.sendRequest(t, path, func(*http.Request) {})
+		if strings.Contains(string(body), expected) {
+			return
+		} else if !clock.Sleep(f.ctx, 100*time.Millisecond) {
+			t.Fatalf("%s returns %s, expected %s", path, body, expected)
+		}
+	}
+}
+
+func TestFailedJudgesAreAProblem(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.waitForResponse(t, "/api/health", `"problems":[]`)
+	for index := range f.deployment.Log.Validators {
+		requireNoError(t, f.server.cluster.SetFaults(f.ctx, index, &pb.Faults{JudgeDown: true}))
+	}
+	require.Value(f.server.cluster.SubmitDetached(f.ctx, require.Value(client.ReadProposalFile(f.deployment.GetExamplePath("commit")))))
+	f.waitForResponse(t, "/api/health", "have a working judge weigh 0")
+	f.waitForResponse(t, "/api/calibration", `"state":"blocked"`)
+}
+
+func TestHarmfulLabelIsShown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	cluster := f.server.cluster
+	state := require.Value(cluster.GetGovernance(f.ctx))
+	label := require.Value(state.DraftLabel("audit", require.Value(cluster.GetByIndex(f.ctx, 0)), true))
+	for _, path := range require.Value(filepath.Glob(filepath.Join(f.deployment.Directory, "operators", "*.key"))) {
+		requireNoError(t, governance.Sign(state.Log, label, require.Value(signing.ReadKeyFile(path))))
+	}
+	require.Value(cluster.SubmitAction(f.ctx, label))
+	f.waitForResponse(t, "/api/entries/0", `"harmful":true`)
+	f.waitForResponse(t, "/api/entries/1", `"harmful":false`)
+	f.waitForResponse(t, "/api/log", `"harmful_indexes":[0]`)
 }
 
 func TestPageReportsUnreadEntries(t *testing.T) {
