@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,7 +96,7 @@ func TestResultsShowAFailingDomainUntilItCommits(t *testing.T) {
 		}
 		later := tracker.ListFailingDomains(now.Add(resultLifetime))
 		tracker.RecordDecision(now, &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED})
-		if failing := append(later, tracker.ListFailingDomains(now)...); len(failing) > 0 {
+		if failing := slices.Concat(later, tracker.ListFailingDomains(now)); len(failing) > 0 {
 			t.Errorf("%v remain after resultLifetime or a commit", failing)
 		}
 	}

@@ -1,5 +1,5 @@
 import { drawTally } from "./charts.js";
-import { createBadge, createElement, createEntryLink, createNote, createNotice, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+import { createBadge, createElement, createEntryLink, createNote, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
 
 /** @param {Summary} summary */
 function renderSubject(summary) {
