@@ -216,6 +216,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		Ready:            readinessErr == nil,
 		HistoryComplete:  r.history.isComplete() && r.shardRepair.isComplete() && r.archiver.service.IsComplete(),
 		MissingShards:    r.shardRepair.countQueued(),
+		Outage:           r.ledger.GetOutageStatus(),
 		Drift:            r.ledger.ListDriftStatuses(),
 		EpochEnding:      r.ledger.IsEpochEnding(),
 		Term:             coreStatus.Term,
