@@ -79,12 +79,12 @@ func (a assessor) selectState(domain Domain, rule *policy.Rule) (state, cause st
 	switch {
 	case a.status.GetUnreadyCause() != "":
 		return DomainUnavailable, a.status.GetUnreadyCause()
+	case a.state.Log.NeedsUpgrade():
+		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol"
 	case a.state.FindSuspension(domain.Name) != nil:
 		return DomainSuspended, "it commits nothing until operators resume it"
 	case rule == nil:
 		return DomainUncalibrated, "no profile matches its policy and the validators"
-	case rule.Profile.GetVersion() != policy.Version:
-		return DomainUpgradePending, "operators have yet to sign the upgrade of the protocol"
 	case !rule.IsInForce(a.status.GetLedgerTimeMs()):
 		return DomainExpired, "its profile expired at " + formatTime(domain.ProfileExpiresAtMs)
 	case a.status.GetArchive().GetHotWindowFull():
