@@ -58,7 +58,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 	// The catalog of the archive grows by a few kB in each round, so one must be large enough for a leak to exceed that.
 	const smallCount, largeCount, maxGrowthBytesPerRequest = 50, 1000, 16
 	runScenario(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, cooldown: 2 * time.Minute})
 		flooder, observed := s.nodes[6], s.nodes[0]
 		var sizes []int
 		for _, requestCount := range []int{smallCount, smallCount, largeCount, smallCount} {
@@ -71,9 +71,9 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			unblock()
 			s.runFor(2 * time.Second)
 			s.runUntilAnswered()
-			// Timeouts of the ledger advance with blocks, and its windows with the clocks.
+			// The duplicate window and the cooldowns must also pass on the steady clock, which skips the outage.
 			s.runLongOutage(3*time.Hour, 3)
-			s.runFor(25 * time.Second)
+			s.runFor(4 * time.Minute)
 			s.checkCommitResumes()
 			size := math.MaxInt
 			for range 20 { // The minimum leaves out the blocks and ballots that are in flight.

@@ -35,6 +35,8 @@ type committee struct {
 	retention time.Duration
 	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
 	hasLongSegments bool
+	// cooldown, if not 0, replaces the default.
+	cooldown time.Duration
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -62,6 +64,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			if c.cooldown > 0 {
+				configuration.Parameters.CooldownMs = c.cooldown.Milliseconds()
+			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)
 			}
