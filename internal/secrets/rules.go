@@ -1,0 +1,188 @@
+package secrets
+
+import (
+	_ "embed"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	ahocorasick "github.com/BobuSumisu/aho-corasick"
+	"github.com/pelletier/go-toml/v2"
+	gitleaks "github.com/zricethezav/gitleaks/v8/config"
+)
+
+const (
+	planDescription = "a Terraform plan or state, or an excerpt of one"
+	// A rule is tried from leadingBytes before each of its keywords to trailingBytes after it.
+	leadingBytes, trailingBytes = 320, 480
+)
+
+//go:embed rules.toml
+var additionalRules string
+
+// lazyPattern compiles at its first use, because most content has the keywords of few rules.
+type lazyPattern struct {
+	load func() *regexp.Regexp
+}
+
+// UnmarshalText drops the optional identifier prefix of gitleaks' rules, which only lengthens the reported match.
+func (p *lazyPattern) UnmarshalText(text []byte) error {
+	source := strings.ReplaceAll(string(text), `[\w.-]{0,50}?`, "")
+	p.load = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(source) })
+	return nil
+}
+
+// rule and allowlist have the members of a gitleaks configuration. Conditions on file paths are ignored.
+type rule struct {
+	ID          string
+	Regex       *lazyPattern
+	SecretGroup int
+	Entropy     float64
+	Keywords    []string
+	Allowlists  []allowlist
+}
+
+type allowlist struct {
+	RegexTarget string
+	Regexes     []lazyPattern
+	Stopwords   []string
+}
+
+type ruleSet struct {
+	keywords *ahocorasick.Trie
+	// rulesByKeyword is indexed by the number of a pattern in keywords.
+	rulesByKeyword [][]*rule
+}
+
+var loadRuleSet = sync.OnceValue(func() *ruleSet {
+	rulesByKeyword := map[string][]*rule{}
+	for _, source := range []string{additionalRules, gitleaks.DefaultConfig} {
+		var config struct {
+			Rules     []*rule
+			Allowlist allowlist
+		}
+		if err := toml.Unmarshal([]byte(source), &config); err != nil {
+			panic(fmt.Sprintf("embedded secret rules: %v", err))
+		}
+		for _, r := range config.Rules {
+			if r.Regex == nil || r.ID == "generic-api-key" {
+				continue
+			}
+			r.Allowlists = append(r.Allowlists, config.Allowlist)
+			for _, keyword := range r.Keywords {
+				rulesByKeyword[strings.ToLower(keyword)] = append(rulesByKeyword[strings.ToLower(keyword)], r)
+			}
+		}
+	}
+	set, builder := &ruleSet{}, ahocorasick.NewTrieBuilder()
+	for keyword, rules := range rulesByKeyword {
+		builder.AddString(keyword)
+		set.rulesByKeyword = append(set.rulesByKeyword, rules)
+	}
+	set.keywords = builder.Build()
+	return set
+})
+
+// window is a range of text around one or more keywords of a rule.
+type window struct {
+	rule       *rule
+	start, end int
+}
+
+// findMatch returns a secret that has a keyword in text[start:end]. Without one, description is empty.
+func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, description string) {
+	folded := slices.Clone(text[start:end])
+	for index, character := range folded { // bytes.ToLower would change the offsets in invalid UTF-8.
+		if 'A' <= character && character <= 'Z' {
+			folded[index] += 'a' - 'A'
+		}
+	}
+	var windows []*window
+	lastWindows := map[*rule]*window{}
+	s.keywords.Walk(folded, func(position, _, keyword int64) bool {
+		first, last := max(start+int(position)-leadingBytes, 0), min(start+int(position)+trailingBytes, len(text))
+		for _, r := range s.rulesByKeyword[keyword] {
+			if previous := lastWindows[r]; previous != nil && previous.end >= first {
+				previous.end = last
+			} else {
+				lastWindows[r] = &window{r, first, last}
+				windows = append(windows, lastWindows[r])
+			}
+		}
+		return true
+	})
+	for _, w := range windows {
+		if offset = w.findSecret(text); offset < 0 {
+			continue
+		}
+		if strings.HasPrefix(w.rule.ID, "terraform-") {
+			return offset, planDescription
+		}
+		return offset, fmt.Sprintf("a credential (rule %s)", w.rule.ID)
+	}
+	return 0, ""
+}
+
+// findSecret returns the offset in text of the rule's first match that is not allowed, or -1.
+func (w *window) findSecret(text []byte) int {
+	// A window that split a token would miss a long credential, and give a pattern a false word boundary.
+	isToken := func(character byte) bool {
+		return isBase64Character(character) || strings.IndexByte("_-.", character) >= 0
+	}
+	start, end := w.start, w.end
+	for start > max(w.start-maxMatchBytes, 0) && isToken(text[start]) {
+		start--
+	}
+	for end < min(w.end+maxMatchBytes, len(text)) && isToken(text[end-1]) {
+		end++
+	}
+	excerpt := string(text[start:end])
+	for _, match := range w.rule.Regex.load().FindAllStringSubmatchIndex(excerpt, -1) {
+		if w.rule.isSecret(excerpt, match) {
+			return start + match[0]
+		}
+	}
+	return -1
+}
+
+// auditKeyMember precedes the identifier of the caller's key in each CloudTrail event. The secret key is never there.
+var auditKeyMember = regexp.MustCompile(`"accessKeyId\\*"\s*:\s*\\*"$`)
+
+func (r *rule) isSecret(text string, match []int) bool {
+	matched := text[match[0]:match[1]]
+	secret := matched
+	for group := max(r.SecretGroup, 1); 2*group < len(match); group++ {
+		if start, end := match[2*group], match[2*group+1]; end > start {
+			secret = text[start:end]
+			break
+		}
+	}
+	if computeEntropy(secret) <= r.Entropy || r.ID == "aws-access-token" && auditKeyMember.MatchString(text[max(match[0]-32, 0):match[0]]) {
+		return false
+	}
+	return !slices.ContainsFunc(r.Allowlists, func(list allowlist) bool {
+		target := secret
+		if list.RegexTarget != "" {
+			target = matched
+		}
+		return slices.ContainsFunc(list.Regexes, func(pattern lazyPattern) bool { return pattern.load().MatchString(target) }) ||
+			slices.ContainsFunc(list.Stopwords, func(word string) bool { return strings.Contains(strings.ToLower(secret), word) })
+	})
+}
+
+// computeEntropy returns the Shannon entropy of text in bits per byte.
+func computeEntropy(text string) (entropy float64) {
+	var counts [256]int
+	for _, character := range []byte(text) {
+		counts[character]++
+	}
+	for _, count := range counts {
+		if frequency := float64(count) / float64(len(text)); count > 0 {
+			entropy -= frequency * math.Log2(frequency)
+		}
+	}
+	return entropy
+}

@@ -1,0 +1,211 @@
+package secrets
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+const alphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+
+// generateToken keeps strings that look like credentials out of the source.
+func generateToken(prefix, alphabet string, length int) string {
+	random := rand.New(rand.NewPCG(1, uint64(length)))
+	for range length {
+		prefix += string(alphabet[random.IntN(len(alphabet))])
+	}
+	return prefix
+}
+
+func generateBytes(length int) []byte {
+	content := make([]byte, length)
+	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
+	return content
+}
+
+func compressText(text string) string {
+	var buffer bytes.Buffer
+	writer := gzip.NewWriter(&buffer)
+	require.Value(writer.Write([]byte(text)))
+	require.Value(0, writer.Close())
+	return buffer.String()
+}
+
+func createZip(name, text string) string {
+	var buffer bytes.Buffer
+	writer := zip.NewWriter(&buffer)
+	require.Value(require.Value(writer.Create(name)).Write([]byte(text)))
+	require.Value(0, writer.Close())
+	return buffer.String()
+}
+
+func escapeText(text string) string {
+	return string(require.Value(json.Marshal(map[string]string{"output": text})))
+}
+
+// encodings lists ways to save a file, with the line on which its third line is then reported.
+var encodings = map[string]struct {
+	encode func(string) string
+	line   int
+}{
+	"plain":        {func(text string) string { return text }, 3},
+	"BOM and CRLF": {func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") }, 3},
+	"UTF-16": {func(text string) string {
+		return require.Value(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
+	}, 3},
+	"UTF-16 without BOM": {func(text string) string {
+		return require.Value(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().String(text))
+	}, 3},
+	"gzip": {compressText, 3},
+	"zip":  {func(text string) string { return createZip("output.txt", text) }, 3},
+	"tar.gz": {func(text string) string {
+		var buffer bytes.Buffer
+		writer := tar.NewWriter(&buffer)
+		require.Value(0, writer.WriteHeader(&tar.Header{Name: "output.txt", Size: int64(len(text))}))
+		require.Value(writer.Write([]byte(text)))
+		require.Value(0, writer.Close())
+		return compressText(buffer.String())
+	}, 3},
+	"JSON string":        {escapeText, 1},
+	"nested JSON string": {func(text string) string { return escapeText(escapeText(text)) }, 1},
+	"base64":             {func(text string) string { return "data: " + base64.StdEncoding.EncodeToString([]byte(text)) }, 1},
+}
+
+func TestSecretsAreFoundInEveryEncoding(t *testing.T) {
+	privateKey := string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: generateBytes(48)}))
+	for _, text := range []string{
+		privateKey, privateKey[:80],
+		generateToken("key AKIA", alphanumerics[:26], 16),
+		generateToken("aws_secret_access_key = ", alphanumerics+"/+", 40),
+		generateToken(`{"SecretAccessKey": "`, alphanumerics+"/+", 40) + `"}`,
+		generateToken("ghp_", alphanumerics, 36),
+		generateToken("glpat-", alphanumerics, 20),
+		generateToken("AIza", alphanumerics, 35),
+		generateToken("sk_live_", alphanumerics, 24),
+		generateToken("xoxb-1234567890-1234567890123-", alphanumerics, 24),
+		generateToken("eyJ", alphanumerics, 30) + generateToken(".eyJ", alphanumerics[:26], 2000) + generateToken(".", alphanumerics, 43),
+		generateToken("AccountName=logs;AccountKey=", alphanumerics, 86) + "==;",
+		generateToken("Authorization: Bearer ", alphanumerics, 32),
+		generateToken("postgres://orders:", alphanumerics, 12) + "@db.example.com/orders",
+		`{"password":"EXAMPLE-PASSWORD"}`, `{"db_password":{"value":"EXAMPLE-PASSWORD"}}`, "DB_PASSWORD=example-value", "password: example2",
+		`{"format_version":"1.2","resource_changes":[{"address":"a.b"`,
+		`{'after': {'value': 'x'}, 'after_sensitive': {'value': True}}`,
+		`{"actions": ["delete", "create"], "before": {}}`,
+		`{"url": {"sensitive": true, "type": "string", "value": "x"}}`,
+		`{"version": 4, "terraform_version": "1.11.4", "serial": 3`,
+		"resource_changes:\n- address: a.b",
+		"\x1b[1m  # aws_instance.web\x1b[0m will be created\n  \x1b[32m+\x1b[0m resource \"aws_instance\" \"web\" {",
+		"# aws_instance.web:\nresource \"aws_instance\" \"web\" {",
+	} {
+		for name, encoding := range encodings {
+			err := ScanContent([]byte(encoding.encode("first line\nsecond line\n" + text + "\n")))
+			if finding, isFound := errors.AsType[*Finding](err); !isFound || finding.Line != encoding.line {
+				t.Errorf("%.60q as %s: result is %v, expected a finding on line %d", text, name, err, encoding.line)
+			}
+		}
+	}
+}
+
+func TestPlansStatesAndExcerptsAreFound(t *testing.T) {
+	plan := string(require.Value(os.ReadFile("../../examples/terraform/plan.json")))
+	state := string(require.Value(os.ReadFile("../../examples/terraform/terraform.tfstate")))
+	texts := []string{plan, plan[:len(plan)/2], plan[len(plan)/2:], state, createZip("tfplan", ""), base64.StdEncoding.EncodeToString([]byte(createZip("tfplan", "")))}
+	for _, excerpt := range append(
+		gjson.GetMany(plan, "resource_changes", "resource_changes.1.change", "planned_values", "planned_values.root_module.resources.0", "prior_state", "configuration.provider_config"),
+		gjson.GetMany(state, "resources", "resources.0.instances.0")...) {
+		texts = append(texts, excerpt.Raw)
+	}
+	for _, text := range texts {
+		if err := ScanContent([]byte(text)); err == nil || !strings.Contains(err.Error(), planDescription) {
+			t.Errorf("result for %.80q is %v, expected %s", text, err, planDescription)
+		}
+	}
+}
+
+func TestOrdinaryEvidenceHasNoFinding(t *testing.T) {
+	digest, signature := fmt.Sprintf("%x", generateBytes(32)), base64.StdEncoding.EncodeToString(generateBytes(64))
+	for _, text := range []string{
+		"", string(generateBytes(1 << 16)),
+		fmt.Sprintf(`{"access":"sha256:%s","idempotency_key":"%.32[1]s","key":"%[1]s","commit":"%.40[1]s"}`, digest),
+		fmt.Sprintf(`{"signature":%q,"public_key":%[1]q,"nextToken":%[1]q,"next_token":%[1]q}`, signature),
+		string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: generateBytes(900)})),
+		generateToken(`{"userIdentity":{"accessKeyId":"ASIA`, alphanumerics[:26], 16) + `"},"masterUserPassword":"HIDDEN_DUE_TO_SECURITY_REASONS"}`,
+		`{"password":"********","db_password":"${var.password}","has_password":true,"admin_password":"<redacted>","old_password":"(sensitive)"}`,
+		`{"secret":"production/orders/database-v2","password":"enabled"}`,
+		"Reset the password: see the ticket.\nhttps://example.com:8443/a@b ssh://git@example.com postgres://orders:****@db PASSWORD=$PASSWORD",
+		`{"tool":"scanner","terraform_version":"1.11.4","resource_changes":3,"actions":["create"]}`,
+		"# aws_instance.web will be created\nPlan: 1 to add, 0 to change, 0 to destroy.",
+		"+resource \"aws_instance\" \"web\" {\n+  password = var.password\n+}",
+	} {
+		for name, encoding := range encodings {
+			if err := ScanContent([]byte(encoding.encode(text))); err != nil {
+				t.Errorf("%.60q as %s: %v", text, name, err)
+			}
+		}
+	}
+}
+
+func TestSecretAcrossChunksIsFound(t *testing.T) {
+	for lineCount := chunkBytes - 24; lineCount <= chunkBytes; lineCount += 4 {
+		err := ScanContent([]byte(strings.Repeat("\n", lineCount) + escapeText(`"password":"EXAMPLE-PASSWORD"`)))
+		if finding, isFound := errors.AsType[*Finding](err); !isFound || finding.Line != lineCount+1 {
+			t.Errorf("result is %v, expected a finding on line %d", err, lineCount+1)
+		}
+	}
+}
+
+func TestOversizedArchiveIsRefused(t *testing.T) {
+	s := &scanner{}
+	s.decompressedBytes.Store(maxDecompressedBytes - 3)
+	if err := s.scanFile([]byte(compressText("text")), 0); err == nil || !strings.Contains(err.Error(), "expands to more than") {
+		t.Errorf("result is %v, expected the size limit", err)
+	}
+}
+
+func TestEveryPatternCompiles(t *testing.T) {
+	rules := map[string]bool{}
+	for _, r := range slices.Concat(loadRuleSet().rulesByKeyword...) {
+		rules[r.Regex.load().String()] = true
+		for _, list := range r.Allowlists {
+			for _, pattern := range list.Regexes {
+				pattern.load()
+			}
+		}
+	}
+	if len(rules) < 200 {
+		t.Errorf("%d rules are loaded, expected at least 200", len(rules))
+	}
+}
+
+func BenchmarkScanContent(b *testing.B) {
+	const size = 16 << 20
+	record := `{"time":"2026-03-02T09:14:07Z","event":"object.read","key":"reports/2026.csv","url":"https://example.com/a","actor":"user/alice"}` + "\n"
+	for name, content := range map[string][]byte{
+		"audit log": bytes.Repeat([]byte(record), size/len(record)),
+		"binary":    generateBytes(size),
+		"base64":    base64.StdEncoding.AppendEncode(nil, generateBytes(size/4*3)),
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(content)))
+			for b.Loop() {
+				require.NoError(b, ScanContent(content))
+			}
+		})
+	}
+}
