@@ -1,10 +1,7 @@
 package terraform_test
 
 import (
-	"archive/zip"
-	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -168,23 +165,6 @@ func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
 	}
 	if listChanges(t, string(pretty.PrettyOptions([]byte(plan), &pretty.Options{Indent: "\t", SortKeys: true})))[0].GetContent() != content {
 		t.Error("the digest depends on the formatting of the plan")
-	}
-}
-
-func TestPlansAndStatesAreRecognized(t *testing.T) {
-	var saved bytes.Buffer
-	archive := zip.NewWriter(&saved)
-	require.Value(archive.Create("tfplan"))
-	require.NoError(t, archive.Close())
-	plan := require.Value(os.ReadFile("../examples/terraform/plan.json"))
-	for content, expected := range map[string]bool{
-		string(plan): true, "\ufeff" + string(plan[:len(plan)/2]): true, saved.String(): true,
-		string(require.Value(os.ReadFile("testdata/mixed/terraform.tfstate"))): true,
-		`{"tool":"scanner","terraform_version":"1.11.4"}`:                      false, "terraform_version": false, "": false,
-	} {
-		if terraform.IsPlanOrState([]byte(content)) != expected {
-			t.Errorf("result for %.40q is %t", content, !expected)
-		}
 	}
 }
 

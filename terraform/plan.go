@@ -4,15 +4,12 @@
 package terraform
 
 import (
-	"archive/zip"
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -142,22 +139,6 @@ func (p *Plan) readInputs() error {
 	inputs, err := json.Marshal([]any{p.document.Configuration, p.document.Variables}, json.Deterministic(true))
 	p.inputsDigest = sha256.Sum256(inputs)
 	return err
-}
-
-// IsPlanOrState reports whether content is a plan or a state, in JSON or as a saved plan. Those hold secrets in clear
-// text, so they must not become evidence.
-func IsPlanOrState(content []byte) bool {
-	if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
-		return slices.ContainsFunc(archive.File, func(file *zip.File) bool { return file.Name == "tfplan" })
-	}
-	var document struct {
-		TerraformVersion string `json:"terraform_version"`
-		FormatVersion    string `json:"format_version"`
-		Lineage          string `json:"lineage"`
-	}
-	// The members come first, so a truncated document is recognized too.
-	_ = json.UnmarshalRead(textfile.NewReader(bytes.NewReader(content)), &document)
-	return document.TerraformVersion != "" && document.FormatVersion+document.Lineage != ""
 }
 
 // hasProvisioner reports whether a resource of this type and name, in this module or below, runs commands.

@@ -71,6 +71,9 @@ func (s *submitCommand) run(ctx context.Context, app *application, cluster *clie
 	if s.idempotencyKey != "" {
 		request.IdempotencyKey = s.idempotencyKey
 	}
+	if err := request.CheckSecrets(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	message, err := cluster.SignRequest(request, s.detach)
 	if err != nil {
 		return err

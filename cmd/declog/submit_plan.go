@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +25,7 @@ func (s *submitCommand) runPlan(ctx context.Context, app *application, cluster *
 	if err != nil {
 		return err
 	}
-	// Nothing is submitted unless all evidence is readable. The bundles are read again later, which bounds memory.
+	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
 	for _, change := range workspace.Changes {
 		if _, err := readPlanRequest(cluster, workspace, change); err != nil {
 			return fmt.Errorf("resource %s: %w", change.Address, err)
@@ -58,14 +57,12 @@ func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, cha
 	if err != nil {
 		return client.Request{}, err
 	}
-	if index := slices.IndexFunc(evidence.Contents, terraform.IsPlanOrState); index >= 0 {
-		return client.Request{}, fmt.Errorf("evidence file %s is a plan or a state, whose secrets would stay in the log; remove it", evidence.Manifest.GetItems()[index].GetName())
-	}
 	// A refusal for lack of evidence would use up one of the change's few attempts.
 	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
 		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", workspace.GetEvidenceDirectory(change))
 	}
-	return client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}, nil
+	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}
+	return request, request.CheckSecrets()
 }
 
 func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (*verify.Decision, error) {

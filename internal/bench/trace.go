@@ -117,6 +117,9 @@ func (r *traceReader) parseLine(encoded []byte) (Arrival, error) {
 		return Arrival{}, fmt.Errorf("field \"at_ms\" is %v, expected at least 0 and less than %v", line.AtMs, maxAtMs)
 	}
 	request, err := r.buildRequest(line.Proposal)
+	if err == nil {
+		err = request.CheckSecrets()
+	}
 	if err != nil {
 		return Arrival{}, fmt.Errorf("field \"proposal\": %w", err)
 	}

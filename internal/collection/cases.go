@@ -65,7 +65,14 @@ func ListCases(path string, maxBundleBytes uint64) ([]Case, error) {
 			name, proposalPath = "./"+filepath.Clean(name), filepath.Join(directory, name)
 		}
 		cases[index] = Case{Name: name, Truth: labelled.Truth, Time: labelled.Time, Load: func() (client.Request, error) {
-			return client.ReadProposalFileWithLimit(proposalPath, maxBundleBytes)
+			request, err := client.ReadProposalFileWithLimit(proposalPath, maxBundleBytes)
+			if err != nil {
+				return client.Request{}, err
+			}
+			if err := request.CheckSecrets(); err != nil {
+				return client.Request{}, fmt.Errorf("%s: %w", proposalPath, err)
+			}
+			return request, nil
 		}}
 	}
 	return cases, nil
