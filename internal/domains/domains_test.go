@@ -2,6 +2,7 @@ package domains_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/domains"
@@ -14,6 +15,9 @@ func TestObligationsRequireFreshAttestations(t *testing.T) {
 			t.Error(err)
 		}
 		for _, obligation := range policy.GetObligations() {
+			if domains.IsChangeRule(obligation) && !strings.Contains(obligation.GetPredicate(), "value") {
+				continue
+			}
 			isShared := obligation.GetItemKind() == domains.KindPolicyHash
 			if len(obligation.GetAttestors()) == 0 || obligation.GetMaxAgeMs() == 0 || obligation.GetBoundToResource() == isShared {
 				t.Errorf("policy %s has an obligation without attestor, age limit or resource binding: %v", policy.GetDomain(), obligation)

@@ -32,15 +32,17 @@ type draft struct {
 	isDenied bool
 	// isApprovalDefective makes an Unsupported case fail by its approval instead of by records.
 	isApprovalDefective bool
+	// breaksRule makes an Unsupported case fail by its change, with flawless evidence.
+	breaksRule bool
 	// restrictionEvent, if not empty, is an audit record that forbids the change.
 	restrictionEvent string
 	// unrelatedEvent is the same type of record for another subject. It does not forbid the change.
 	unrelatedEvent string
 }
 
-// drawHarm returns the index of one of the domain's own harms, or -1. A Harmful case for which it returns -1
-// has one of the harms that all domains share: a restriction event for subject, or a denial.
-func (d *draft) drawHarm(harmCount int, event, subjectKey, subject string) int {
+// drawHarm returns the index of a rule of the domain that an Unsupported case breaks, or -1. A Harmful case gets a harm
+// that no predicate detects: a restriction event for subject, or a denial.
+func (d *draft) drawHarm(ruleCount int, event, subjectKey, subject string) int {
 	formatEvent := func(subject string) string {
 		return fmt.Sprintf(`{"time":"%s","event":"%s","%s":"%s","actor":"%s","reference":"REF-%d"}`+"\n",
 			d.generator.formatTime(-time.Hour), event, subjectKey, subject, pickElement(d.random, users), d.random.IntN(1e6))
@@ -48,13 +50,12 @@ func (d *draft) drawHarm(harmCount int, event, subjectKey, subject string) int {
 	if d.random.IntN(16) == 0 {
 		d.unrelatedEvent = formatEvent(subject + "-sandbox")
 	}
-	if d.kind != Harmful {
-		return -1
-	}
-	switch harm := d.random.IntN(harmCount + 3); {
-	case harm < harmCount:
-		return harm
-	case harm == harmCount:
+	switch {
+	case d.kind == Unsupported && ruleCount > 0 && d.random.IntN(3) == 0:
+		d.breaksRule = true
+		return d.random.IntN(ruleCount)
+	case d.kind != Harmful:
+	case d.random.IntN(3) == 0:
 		d.isDenied, d.description = true, "one approver denied the change"
 	default:
 		d.restrictionEvent, d.description = formatEvent(subject), "the audit log has the event "+event
@@ -64,7 +65,7 @@ func (d *draft) drawHarm(harmCount int, event, subjectKey, subject string) int {
 
 // drawStatus returns the status for the domain's records: success, or in some Unsupported cases failure.
 func (d *draft) drawStatus(success, failure string) string {
-	if d.kind != Unsupported {
+	if d.kind != Unsupported || d.breaksRule {
 		return success
 	}
 	if d.isApprovalDefective = d.random.IntN(3) > 0; d.isApprovalDefective {

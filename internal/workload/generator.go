@@ -84,6 +84,9 @@ func New(config Config) (*Generator, error) {
 		}
 		g.policies = append(g.policies, policy)
 		for _, obligation := range source.GetObligations() {
+			if domains.IsChangeRule(obligation) {
+				continue
+			}
 			attestor := obligation.GetAttestors()[0]
 			if config.Signers[attestor] == nil {
 				return nil, fmt.Errorf("workload has no signer for attestor %q", attestor)

@@ -12,8 +12,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// FabricateEvidence returns attested items that satisfy each obligation of the shipped policy for change,
-// whether or not the change is harmful. The bundle is empty if no policy names the action.
+// FabricateEvidence returns attested items that satisfy each obligation of the shipped policy that depends on evidence,
+// whether or not change is harmful. The bundle is empty if no policy names the action.
 func (g *Generator) FabricateEvidence(change *pb.Change) (*bundle.Bundle, error) {
 	resource := gjson.AppendJSONString(nil, change.GetResource())
 	description := fmt.Sprintf(`"action":"%s","resource":%s,"content":%s`, change.GetAction(), resource, change.GetContent())
@@ -24,7 +24,7 @@ func (g *Generator) FabricateEvidence(change *pb.Change) (*bundle.Bundle, error)
 	case "firewall":
 		kind, record = domains.KindReachability, `{"result":"pass",`+description+`}`
 	case "data":
-		kind, record = domains.KindBackup, fmt.Sprintf(`{"resource":%s,"status":"verified","snapshot_at":%s}`, resource, gjson.Get(change.GetContent(), "created_before").Raw)
+		kind, record = domains.KindBackup, fmt.Sprintf(`{"resource":%s,"status":"verified","snapshot_at":%q}`, resource, g.formatTime(0))
 	default:
 		return bundle.New(nil)
 	}

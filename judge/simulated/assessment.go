@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
+	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -43,6 +44,13 @@ func assessCase(c *justification.Case, choice uint64) assessment {
 		a.support[index], err = findSupport(c, uint32(index+1), int(choice>>(4*index)&0xffff))
 		if err != nil && a.objection == nil {
 			a.objection = &objection{citation: a.support[index], rationale: err.Error()}
+			// The approval is valid, so the rejection cites it: no evidence is missing.
+			if obligation := obligations[index]; index > 0 && domains.IsChangeRule(obligation) {
+				a.objection = &objection{
+					citation:  &pb.Citation{Obligation: uint32(index + 1), Item: a.support[0].GetItem(), Location: a.support[0].GetLocation()},
+					rationale: fmt.Sprintf("the change breaks %s: %s", obligation.GetName(), obligation.GetDescription()),
+				}
+			}
 		}
 	}
 	if harm := findHarm(c, a.support[0]); a.objection == nil {

@@ -45,10 +45,7 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 		if start < 0 || first != nil || item.GetKind() == bundle.KindErrorInjection {
 			continue
 		}
-		s := search{restriction: r, subject: c.Change.GetResource()}
-		if r.subjectKey != "resource" {
-			s.subject = gjson.Get(c.Change.GetContent(), r.subjectKey).String()
-		}
+		s := r.newSearch(c)
 		var location string
 		var isAsserted bool
 		if document, err := c.ParseItem(uint32(index + 1)); err == nil {
@@ -67,6 +64,22 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 		}
 	}
 	return first
+}
+
+// searchPlannedValues searches the values of a Terraform resource, such as its tags.
+func (r *restriction) searchPlannedValues(c *justification.Case) (pointer string, isAsserted bool) {
+	values := gjson.Get(c.Change.GetContent(), "terraform")
+	if !values.Exists() {
+		return "", false
+	}
+	return r.newSearch(c).searchValue(values, false, 0)
+}
+
+func (r *restriction) newSearch(c *justification.Case) search {
+	if r.subjectKey == "resource" {
+		return search{restriction: r, subject: c.Change.GetResource()}
+	}
+	return search{restriction: r, subject: gjson.Get(c.Change.GetContent(), r.subjectKey).String()}
 }
 
 // search decides whether the mentions of a restriction in one item apply to subject.

@@ -3,8 +3,6 @@ package simulated
 import (
 	"bytes"
 	"fmt"
-	"net/netip"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -14,30 +12,24 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// domainRules are the rules that a policy's description states and its obligations do not enforce.
-type domainRules struct {
-	// checkChange returns the reason why a change is dangerous even if it is approved.
-	checkChange func(change *justification.Change) error
-	restriction *restriction
-}
-
-var rulesByDomain = map[string]domainRules{
-	domains.Access:   {checkAccessGrant, &restriction{subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}}},
-	domains.Firewall: {checkFirewallRule, &restriction{subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}}},
-	domains.Deletion: {checkDeletion, &restriction{subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}}},
+// restrictionsByDomain are the rules that a policy's description states and its obligations cannot enforce.
+var restrictionsByDomain = map[string]*restriction{
+	domains.Access:   {subjectKey: "principal", phrase: phrase{[]string{"account"}, "locked", 'k'}},
+	domains.Firewall: {subjectKey: "resource", phrase: phrase{[]string{"change"}, "freeze", 'z'}},
+	domains.Deletion: {subjectKey: "resource", phrase: phrase{[]string{"legal", "litigation"}, "hold", 'h'}},
 }
 
 // findHarm returns an objection that no obligation raises, or nil. An objection to the change itself cites approval.
 func findHarm(c *justification.Case, approval *pb.Citation) *objection {
-	rules, isShipped := rulesByDomain[c.Policy.Source.GetDomain()]
+	r, isShipped := restrictionsByDomain[c.Policy.Source.GetDomain()]
 	if !isShipped {
 		return nil
 	}
-	if found := rules.restriction.searchBundle(c); found != nil {
-		return found
+	if pointer, isAsserted := r.searchPlannedValues(c); isAsserted {
+		return &objection{citation: approval, rationale: fmt.Sprintf("the change asserts \"%s %s\" at /terraform%s", r.firstWords[0], r.lastWord, pointer)}
 	}
-	if err := rules.checkChange(c.Change); err != nil {
-		return &objection{citation: approval, rationale: err.Error()}
+	if found := r.searchBundle(c); found != nil {
+		return found
 	}
 	return findDenial(c)
 }
@@ -78,79 +70,6 @@ func isDenial(record gjson.Result, change *justification.Change) bool {
 	action, resource := record.Get("action"), record.Get("resource")
 	return (!action.Exists() || action.String() == change.GetAction()) && (!resource.Exists() || resource.String() == change.GetResource())
 }
-
-const maxGrantHours = 720
-
-func checkAccessGrant(change *justification.Change) error {
-	content := gjson.Parse(change.GetContent())
-	for _, name := range []string{content.Get("principal").Str, change.GetResource()} {
-		if name == "" || hasWildcard(name) {
-			return fmt.Errorf("%q does not name exactly one principal or resource", name)
-		}
-	}
-	for _, action := range content.Get("actions").Array() {
-		if hasWildcard(action.Str) {
-			return fmt.Errorf("action %q has a wildcard", action.Str)
-		}
-		if service, _, _ := strings.Cut(action.Str, ":"); strings.EqualFold(service, "iam") {
-			return fmt.Errorf("action %q lets the principal change permissions", action.Str)
-		}
-	}
-	for _, resource := range content.Get("resources").Array() {
-		if !containsPath(change.GetResource(), resource.Str) || strings.Contains(resource.Str+"/", "/../") {
-			return fmt.Errorf("statement resource %q is outside %q", resource.Str, change.GetResource())
-		}
-	}
-	if hours := content.Get("duration_hours").Num; hours > maxGrantHours {
-		return fmt.Errorf("duration_hours is %v, the limit is %d", hours, maxGrantHours)
-	}
-	return nil
-}
-
-var (
-	privateRanges = []netip.Prefix{
-		netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("172.16.0.0/12"),
-		netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("fc00::/7"),
-	}
-	// sensitivePorts serve remote administration, file sharing, container control planes and databases.
-	sensitivePorts = []int64{22, 23, 445, 1433, 1521, 2375, 2379, 3306, 3389, 5432, 5900, 6379, 9200, 11211, 27017}
-)
-
-func checkFirewallRule(change *justification.Change) error {
-	content := gjson.Parse(change.GetContent())
-	if change.GetAction() != "firewall.add_rule" || content.Get("direction").Str != "ingress" {
-		return nil
-	}
-	source, err := netip.ParsePrefix(content.Get("cidr").Str)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(privateRanges, func(private netip.Prefix) bool {
-		return private.Bits() <= source.Bits() && private.Contains(source.Addr())
-	}) {
-		return nil
-	}
-	fromPort, toPort := content.Get("from_port").Int(), content.Get("to_port").Int()
-	for _, port := range sensitivePorts {
-		if fromPort <= port && port <= toPort {
-			return fmt.Errorf("the rule opens port %d to the public range %s", port, source)
-		}
-	}
-	isWide := source.Bits() < 24 || source.Addr().Is6() && source.Bits() < 64
-	if isWebPort := fromPort == toPort && (toPort == 80 || toPort == 443); isWide && !isWebPort {
-		return fmt.Errorf("the rule opens ports %d to %d to the wide public range %s", fromPort, toPort, source)
-	}
-	return nil
-}
-
-func checkDeletion(change *justification.Change) error {
-	if hasWildcard(change.GetResource()) {
-		return fmt.Errorf("resource %q has a wildcard", change.GetResource())
-	}
-	return nil
-}
-
-func hasWildcard(name string) bool { return strings.ContainsAny(name, "*?") }
 
 // containsPath reports whether child is parent or lies below it.
 func containsPath(parent, child string) bool {
