@@ -2,9 +2,9 @@ package terraform
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,51 +12,88 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// permanentGrantHours, 100 years, is the duration of a grant that does not expire.
-const permanentGrantHours = 876_000
-
-// defaultPolicyVersion is the version of the policy language in which ${...} is literal text.
-const defaultPolicyVersion = "2008-10-17"
+const (
+	// permanentGrantHours, 100 years, is the duration of a grant that does not expire.
+	permanentGrantHours = 876_000
+	// defaultPolicyVersion is the version of the policy language in which ${...} is literal text.
+	defaultPolicyVersion = "2008-10-17"
+	// maxActionsPerGrant keeps the policy's predicates within the cost limit of CEL.
+	maxActionsPerGrant = 50
+	unknownPrincipal   = "(unknown)"
+)
 
 var accessTypes = map[string]resourceType{
 	"aws_iam_group_policy": newInlinePolicyType("group"),
 	"aws_iam_role_policy":  newInlinePolicyType("role"),
 	"aws_iam_user_policy":  newInlinePolicyType("user"),
+	"aws_iam_role":         {readEffects: readRolePolicies, addChanges: addGrantChanges},
 }
 
-// statementMembers are the members of an IAM statement that the mapping accounts for.
-var statementMembers = []string{"Sid", "Effect", "Action", "Resource", "Condition"}
+var (
+	// statementMembers are the members of an IAM statement that a grant describes exactly.
+	statementMembers = []string{"Sid", "Effect", "Action", "Resource", "Condition"}
+	// dataAction matches the actions that only read, or use a resource's data. No list of the actions that lead to more
+	// access can be complete, so operators decide on all others, unless the policy refuses them.
+	dataAction = regexp.MustCompile(`(?i)^([a-z0-9-]+:(batch)?(get|list|describe|head|query|scan|select|search|filter|lookup|view)[a-z0-9]*|` +
+		`s3:((put|delete|restore)object|deleteobjectversion|abortmultipartupload)|dynamodb:((put|update|delete|batchwrite|conditioncheck)item|partiql[a-z]+)|` +
+		`sqs:((send|receive|delete)message|changemessagevisibility)|sns:publish|(kinesis|firehose):putrecord(s|batch)?|events:putevents|` +
+		`logs:(createlog(group|stream)|putlogevents|(start|stop)(query|livetail))|cloudwatch:putmetricdata|xray:put(tracesegments|telemetryrecords)|` +
+		`kms:(decrypt|encrypt|verify|generatedatakey[a-z]*)|lambda:invokefunction|states:startexecution|athena:(start|stop)queryexecution|` +
+		`ec2:(start|stop|reboot)instances|rds:(start|stop|reboot)dbinstance|rds-db:connect|ecr:batchchecklayeravailability|ses:send(raw)?email)$`)
+	// credentialAction matches the reads that issue credentials, which can outlast the grant.
+	credentialAction = regexp.MustCompile(`(?i):get[a-z]*(credentials?|(federation|session|bearer|openid)token|passworddata|accessdetails)`)
+	// parentResource captures the one resource that contains all matches of an ARN pattern.
+	parentResource = regexp.MustCompile(`^(?:(arn:[\w-]+:s3:::[^*?]+)/.*|` +
+		`(arn:[^*?]+:(?:log-group|function):[^:*?]+):.*|(arn:[^*?]+:(?:table|stream|parameter)/[^*?]+)/.*|(arn:[^*?]+:secret:[^:*?]+)-\?{6})$`)
+)
 
 // grant is what one Allow statement permits on one resource pattern.
 type grant struct {
 	principal, resource string
 	actions             []string
-	condition           attributes
+	// excludedActions and excludedResources are NotAction and NotResource. With them, the action or resource is "*".
+	excludedActions, excludedResources []string
+	conditions
 }
 
-// inlinePolicy is a policy document, split into grants and all other statements.
+// inlinePolicy is a policy document of one principal.
 type inlinePolicy struct {
-	version         string
-	grants          []grant
+	// name is empty if it is not known.
+	principal, name, version string
+	grants                   []grant
+	// otherStatements are those that grants describe in part or not at all.
 	otherStatements []any
 }
 
-func newInlinePolicyType(principalAttribute string) resourceType {
+func newInlinePolicyType(principalKind string) resourceType {
 	return resourceType{
-		mapValues: func(m *resourceMapper, before, after attributes) {
-			addGrantChanges(m, readInlinePolicy(m, before, principalAttribute), readInlinePolicy(m, after, principalAttribute))
+		readEffects: func(m *resourceMapper, values attributes) effects {
+			principal := principalKind + "/" + cmp.Or(readIdentifier(m, values, principalKind), unknownPrincipal)
+			return effects{policies: []inlinePolicy{readInlinePolicy(m, values, principal)}}
 		},
-		mapped:  []string{"policy", principalAttribute},
-		ignored: []string{"id", "name", "name_prefix"},
+		addChanges: addGrantChanges,
+		mapped:     []string{"policy", principalKind},
+		fixed:      []string{"id", "name", "name_prefix"},
 	}
 }
 
-func readInlinePolicy(m *resourceMapper, values attributes, principalAttribute string) (policy inlinePolicy) {
-	if values == nil {
-		return policy
+func readRolePolicies(m *resourceMapper, values attributes) (result effects) {
+	m.addGap("no domain covers a role")
+	name, _ := values["name"].(string)
+	blocks, _ := values["inline_policy"].([]any)
+	for _, element := range blocks {
+		if block, _ := element.(attributes); !isEmpty(block["policy"]) {
+			result.policies = append(result.policies, readInlinePolicy(m, block, "role/"+cmp.Or(name, unknownPrincipal)))
+		}
 	}
-	principal, text := readIdentifier(m, values, principalAttribute), readIdentifier(m, values, "policy")
-	if principal == "" || text == "" {
+	return result
+}
+
+func readInlinePolicy(m *resourceMapper, values attributes, principal string) inlinePolicy {
+	policy := inlinePolicy{principal: principal}
+	policy.name, _ = values["name"].(string)
+	text := readIdentifier(m, values, "policy")
+	if text == "" {
 		return policy
 	}
 	var document struct {
@@ -69,29 +106,20 @@ func readInlinePolicy(m *resourceMapper, values attributes, principalAttribute s
 		return policy
 	}
 	policy.version = cmp.Or(document.Version, defaultPolicyVersion)
-	statements, isList := document.Statement.([]any)
-	if !isList {
-		statements = []any{document.Statement}
-	}
-	for _, element := range statements {
+	for _, element := range listElements(document.Statement) {
 		statement, _ := element.(attributes)
 		if !isPlainGrant(statement) {
 			policy.otherStatements = append(policy.otherStatements, element)
-			continue
 		}
-		actions := slices.Compact(slices.Sorted(slices.Values(readStrings(m, statement, "Action"))))
-		for _, resource := range readStrings(m, statement, "Resource") {
-			policy.grants = append(policy.grants, grant{
-				principal: principalAttribute + "/" + principal, resource: resource,
-				actions: actions, condition: readAttribute[attributes](m, statement, "Condition"),
-			})
+		if effect, _ := statement["Effect"].(string); strings.EqualFold(effect, "Allow") {
+			policy.grants = append(policy.grants, readGrants(m, statement, principal)...)
 		}
 	}
 	return policy
 }
 
 func isPlainGrant(statement attributes) bool {
-	for name := range maps.Keys(statement) {
+	for name := range statement {
 		if !slices.Contains(statementMembers, name) {
 			return false
 		}
@@ -99,71 +127,127 @@ func isPlainGrant(statement attributes) bool {
 	return statement["Effect"] == "Allow" && !isEmpty(statement["Action"]) && !isEmpty(statement["Resource"])
 }
 
-func addGrantChanges(m *resourceMapper, before, after inlinePolicy) {
+func readGrants(m *resourceMapper, statement attributes, principal string) (grants []grant) {
+	g := grant{
+		principal: principal, actions: slices.Compact(slices.Sorted(slices.Values(readStrings(m, statement, "Action")))),
+		excludedActions: readStrings(m, statement, "NotAction"), excludedResources: readStrings(m, statement, "NotResource"),
+		conditions: readConditions(m, statement),
+	}
+	resources := readStrings(m, statement, "Resource")
+	if statement["NotAction"] != nil {
+		g.actions = []string{"*"}
+	}
+	if statement["NotResource"] != nil {
+		resources = []string{"*"}
+	}
+	for _, g.resource = range resources {
+		grants = append(grants, g)
+	}
+	return grants
+}
+
+// mergePolicies returns the grants and other statements of all policies, and the version of the first.
+func mergePolicies(policies []inlinePolicy) (merged inlinePolicy) {
+	for _, policy := range policies {
+		merged.version = cmp.Or(merged.version, policy.version)
+		merged.grants, merged.otherStatements = append(merged.grants, policy.grants...), append(merged.otherStatements, policy.otherStatements...)
+	}
+	return merged
+}
+
+// coversAction reports whether g permits one action of other on its resource, conditions aside.
+func (g grant) coversAction(other grant, action string) bool {
+	return g.principal == other.principal && coversPattern(g.resource, other.resource) &&
+		slices.ContainsFunc(g.actions, func(pattern string) bool { return coversPattern(strings.ToLower(pattern), strings.ToLower(action)) }) &&
+		avoidsExclusions(g.excludedActions, action, other.excludedActions) && avoidsExclusions(g.excludedResources, other.resource, other.excludedResources)
+}
+
+// avoidsExclusions reports whether each of exclusions is in kept, or differs from pattern before the first wildcard.
+func avoidsExclusions(exclusions []string, pattern string, kept []string) bool {
+	getPrefix := func(text string) string { return strings.ToLower(text[:strings.IndexAny(text+"*", "*?$")]) }
+	return !slices.ContainsFunc(exclusions, func(excluded string) bool {
+		first, second := getPrefix(excluded), getPrefix(pattern)
+		return !slices.Contains(kept, excluded) && (strings.HasPrefix(first, second) || strings.HasPrefix(second, first))
+	})
+}
+
+func addGrantChanges(m *resourceMapper) {
+	before, after := mergePolicies(m.oldEffects.policies), mergePolicies(m.newEffects.policies)
 	if before.version != "" && after.version != "" && before.version != after.version {
 		m.addGap("the policy's Version changes, and with it the meaning of policy variables")
 	}
-	if !reflect.DeepEqual(before.otherStatements, after.otherStatements) {
+	// A replacement removes each Deny statement for a while.
+	if !reflect.DeepEqual(before.otherStatements, after.otherStatements) || !m.isUpdate && before.otherStatements != nil {
 		m.addGap("a statement with Deny, NotAction or NotResource changes")
 	}
 	for _, old := range before.grants {
 		for _, action := range old.actions {
-			if !slices.ContainsFunc(after.grants, func(g grant) bool {
-				return g.principal == old.principal && g.resource == old.resource && slices.Contains(g.actions, action)
-			}) {
+			if !m.isUpdate || !slices.ContainsFunc(after.grants, func(g grant) bool { return g.coversAction(old, action) }) {
 				m.addGap("no domain covers the revocation of access")
 			}
 		}
 	}
+	for _, policy := range m.newEffects.policies {
+		checkPolicyName(m, policy)
+	}
 	for _, added := range after.grants {
-		if !slices.ContainsFunc(before.grants, func(old grant) bool { return reflect.DeepEqual(old, added) }) {
-			addGrantChange(m, added)
+		if m.isUpdate && slices.ContainsFunc(before.grants, func(old grant) bool { return reflect.DeepEqual(old, added) }) {
+			continue
+		}
+		actionsByNarrowing := map[bool][]string{}
+		for _, action := range added.actions {
+			isNarrowing := wasGranted(m, added, action)
+			actionsByNarrowing[isNarrowing] = append(actionsByNarrowing[isNarrowing], action)
+		}
+		for _, isNarrowing := range []bool{true, false} {
+			for added.actions = range slices.Chunk(actionsByNarrowing[isNarrowing], maxActionsPerGrant) {
+				addGrantChange(m, added, isNarrowing)
+			}
 		}
 	}
 }
 
-// addGrantChange omits every condition but the expiry. Conditions only narrow a grant, and some hold secrets.
-func addGrantChange(m *resourceMapper, added grant) {
-	hours, reason := float64(permanentGrantHours), m.formatReason()
-	if expiry, hasExpiry := findExpiry(added.condition); hasExpiry {
-		if m.planTime.IsZero() {
-			m.addGap("the plan has no timestamp, which an expiring grant needs")
-			return
+// wasGranted reports whether an inline policy of the principal permitted one action of added before the plan.
+func wasGranted(m *resourceMapper, added grant, action string) bool {
+	return slices.ContainsFunc(m.plan.principals[strings.ToLower(added.principal)], func(other *resourceMapper) bool {
+		return slices.ContainsFunc(mergePolicies(other.oldEffects.policies).grants, func(old grant) bool {
+			return old.coversAction(added, action) && old.coversConditions(added.conditions)
+		})
+	})
+}
+
+// checkPolicyName reports a gap if policy can overwrite another one, which AWS does without an error.
+func checkPolicyName(m *resourceMapper, policy inlinePolicy) {
+	configured := m.findConfiguration()
+	isGenerated := configured != nil && configured.Expressions["name"] == nil
+	for _, other := range m.plan.principals[strings.ToLower(policy.principal)] {
+		for _, existing := range slices.Concat(other.oldEffects.policies, other.newEffects.policies) {
+			if other != m && !isGenerated && (policy.name == "" || strings.EqualFold(existing.name, policy.name)) {
+				m.addGap("it can overwrite the inline policy of %s, which may have the same name", other.resource.Address)
+			}
 		}
-		hours, reason = max(math.Ceil(expiry.Sub(m.planTime).Hours()), 1), reason+" until "+expiry.UTC().Format(time.RFC3339)
+	}
+}
+
+func addGrantChange(m *resourceMapper, added grant, isNarrowing bool) {
+	hours, reason := float64(permanentGrantHours), m.formatReason()
+	if !added.expiry.IsZero() {
+		hours, reason = max(math.Ceil(added.expiry.Sub(m.plan.ReferenceTime).Hours()), 1), reason+" until "+added.expiry.Format(time.RFC3339)
 	}
 	if strings.Contains(added.resource, "${") {
 		m.addGap("a statement's resource has a policy variable")
-		return
 	}
-	// For objects in a bucket, the change's resource is the path above the first segment with a wildcard.
-	resource := added.resource
-	if wildcard := strings.IndexAny(resource, "*?"); wildcard >= 0 {
-		if slash := strings.LastIndexByte(resource[:wildcard], '/'); slash > 0 && isBucketPath(resource) {
-			resource = resource[:slash]
+	for _, action := range added.actions {
+		if !dataAction.MatchString(action) || credentialAction.MatchString(action) {
+			m.addGap("action %s may lead to further access", action)
 		}
+	}
+	resource := added.resource
+	if groups := parentResource.FindStringSubmatch(resource); groups != nil && strings.ContainsAny(resource, "*?") {
+		resource = cmp.Or(groups[1:]...)
 	}
 	m.addChange("access.grant", resource, attributes{
 		"principal": added.principal, "actions": added.actions, "resources": []string{added.resource},
 		"duration_hours": hours, "reason": reason,
-	})
-}
-
-// isBucketPath reports whether arn starts with a bucket's name. In other services, the first segment is a type,
-// so that table/* would look like the contents of one resource.
-func isBucketPath(arn string) bool {
-	fields := strings.SplitN(arn, ":", 6)
-	return len(fields) == 6 && fields[2] == "s3" && fields[3] == "" && fields[4] == ""
-}
-
-// findExpiry returns the time from which a DateLessThan condition on aws:CurrentTime is false.
-func findExpiry(condition attributes) (time.Time, bool) {
-	for _, operator := range []string{"DateLessThan", "DateLessThanEquals"} {
-		operands, _ := condition[operator].(attributes)
-		text, _ := operands["aws:CurrentTime"].(string)
-		if expiry, err := time.Parse(time.RFC3339, text); err == nil {
-			return expiry, true
-		}
-	}
-	return time.Time{}, false
+	}, isNarrowing)
 }

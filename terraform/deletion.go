@@ -1,6 +1,9 @@
 package terraform
 
-import "time"
+import (
+	"regexp"
+	"time"
+)
 
 // dataStoreTypes hold data that their deletion destroys or makes unreadable. Each has the attribute arn.
 var dataStoreTypes = []string{
@@ -10,15 +13,35 @@ var dataStoreTypes = []string{
 	"aws_redshift_cluster", "aws_s3_bucket", "aws_secretsmanager_secret", "aws_sqs_queue",
 }
 
-// mapDataStore requires a backup that is no older than the plan.
-func mapDataStore(m *resourceMapper, before, after attributes) {
-	if after != nil {
+// protectionAttributes show that someone meant to keep the data. The provider can override some, as with force_destroy.
+var protectionAttributes = []string{"deletion_protection", "deletion_protection_enabled", "object_lock_configuration", "object_lock_enabled"}
+
+var (
+	protectionTag = regexp.MustCompile(`(?i)(\b|_|legal|litigation)hold|retain|protect|do.?not.?(delete|destroy)|prevent.?destroy`)
+	negativeTag   = regexp.MustCompile(`(?i)^(false|no|none|off|0|disabled|released)$`)
+)
+
+// addDeletionChange requires a backup that is no older than the reference time.
+func addDeletionChange(m *resourceMapper) {
+	if m.after != nil {
 		m.addGap("no domain covers the creation or update of a data store")
+	}
+	if m.before == nil || m.isUpdate {
 		return
 	}
-	if m.planTime.IsZero() {
-		m.addGap("the plan has no timestamp, which a deletion needs")
-	} else if arn := readIdentifier(m, before, "arn"); arn != "" {
-		m.addChange("data.delete", arn, attributes{"created_before": m.planTime.UTC().Format(time.RFC3339), "reason": m.formatReason()})
+	for _, name := range protectionAttributes {
+		if !isEmpty(m.before[name]) {
+			m.addGap("attribute %s protects the data", name)
+		}
+	}
+	for _, name := range []string{"tags", "tags_all"} {
+		for key, value := range readAttribute[attributes](m, m.before, name) {
+			if text, isText := value.(string); !isText || protectionTag.MatchString(key+" "+text) && !negativeTag.MatchString(text) {
+				m.addGap("a tag may protect the data")
+			}
+		}
+	}
+	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
+		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, false)
 	}
 }

@@ -1,12 +1,21 @@
 package terraform
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
 )
 
-const maxPort = 65535
+const (
+	maxPort       = 65535
+	actionAddRule = "firewall.add_rule"
+)
+
+var directions = []string{"ingress", "egress"}
+
+// metadataAttributes do not affect which traffic is allowed.
+var metadataAttributes = []string{"description", "tags", "tags_all"}
 
 // peerAttributes name the other end of a rule by something that is not an address range.
 var peerAttributes = []string{"prefix_list_id", "prefix_list_ids", "referenced_security_group_id", "security_groups", "source_security_group_id"}
@@ -15,10 +24,15 @@ var cidrAttributes = []string{"cidr_blocks", "ipv6_cidr_blocks", "cidr_ipv4", "c
 
 var firewallTypes = map[string]resourceType{
 	"aws_security_group": {
-		mapValues: mapFirewall(listInlineRules),
-		mapped:    []string{"ingress", "egress"},
-		ignored:   []string{"arn", "description", "id", "name", "name_prefix", "owner_id", "region", "tags", "tags_all", "timeouts", "vpc_id"},
+		readEffects: readInlineRules,
+		addChanges:  addFirewallChanges,
+		mapped:      slices.Concat(directions, metadataAttributes),
+		fixed:       []string{"arn", "id", "name", "name_prefix", "owner_id", "region", "timeouts", "vpc_id"},
 	},
+	"aws_default_security_group": {readEffects: readInlineRules, addChanges: func(m *resourceMapper) {
+		m.addGap("the plan does not show all rules that a default security group loses or keeps")
+		addFirewallChanges(m)
+	}},
 	"aws_security_group_rule":             newRuleType("protocol", ""),
 	"aws_vpc_security_group_ingress_rule": newRuleType("ip_protocol", "ingress"),
 	"aws_vpc_security_group_egress_rule":  newRuleType("ip_protocol", "egress"),
@@ -28,56 +42,68 @@ var protocolNames = map[string]string{"tcp": "tcp", "6": "tcp", "udp": "udp", "1
 
 // firewallRule allows traffic to or from one peer.
 type firewallRule struct {
-	group, direction, protocol, peer string
-	fromPort, toPort                 float64
+	// groupID is empty if it is not known.
+	groupID, direction, protocol string
+	fromPort, toPort             float64
+	// Either cidr is valid, or peer names a group or a prefix list.
+	cidr netip.Prefix
+	peer string
 }
 
 // newRuleType returns the mapping of a resource that is one rule. If direction is empty, the attribute type holds it.
 func newRuleType(protocolAttribute, direction string) resourceType {
-	listRules := func(m *resourceMapper, values attributes) []firewallRule {
-		rule := firewallRule{group: readIdentifier(m, values, "security_group_id"), direction: direction}
-		if direction == "" {
-			rule.direction = readIdentifier(m, values, "type")
-		}
-		if rule.group == "" || rule.direction == "" {
-			return nil
-		}
-		rule.group = "security-group/" + rule.group
-		return expandRule(m, rule, values, protocolAttribute)
-	}
 	return resourceType{
-		mapValues: mapFirewall(listRules),
-		mapped:    slices.Concat(peerAttributes, cidrAttributes, []string{"description", "from_port", "security_group_id", "self", "to_port", "type", protocolAttribute}),
-		ignored:   []string{"arn", "id", "region", "security_group_rule_id", "tags", "tags_all", "timeouts"},
+		readEffects: func(m *resourceMapper, values attributes) effects {
+			rule := firewallRule{groupID: readIdentifier(m, values, "security_group_id"), direction: direction}
+			if direction == "" {
+				rule.direction = readIdentifier(m, values, "type")
+			}
+			return effects{rules: expandRule(m, rule, values, protocolAttribute)}
+		},
+		addChanges: addFirewallChanges,
+		mapped:     slices.Concat(peerAttributes, cidrAttributes, metadataAttributes, []string{"from_port", "security_group_id", "self", "to_port", "type", protocolAttribute}),
+		fixed:      []string{"arn", "id", "region", "security_group_rule_id", "timeouts"},
 	}
 }
 
-func listInlineRules(m *resourceMapper, values attributes) []firewallRule {
-	group := m.formatPlanResource()
-	if id, isKnown := values["id"].(string); isKnown {
-		group = "security-group/" + id
-	}
-	var rules []firewallRule
-	for _, direction := range []string{"ingress", "egress"} {
+func readInlineRules(m *resourceMapper, values attributes) (result effects) {
+	groupID, _ := values["id"].(string)
+	for _, direction := range directions {
 		for _, element := range readAttribute[[]any](m, values, direction) {
 			if block := readValue[attributes](m, direction, element); block != nil {
-				rules = append(rules, expandRule(m, firewallRule{group: group, direction: direction}, block, "protocol")...)
+				result.rules = append(result.rules, expandRule(m, firewallRule{groupID: groupID, direction: direction}, block, "protocol")...)
 			}
 		}
 	}
-	return rules
+	return result
+}
+
+// readTraffic sets the protocol and the ports, and reports whether any port is known. An unknown value is a gap, and the
+// rule is then the least that the known values allow: one end of the port range, over TCP.
+func (r *firewallRule) readTraffic(m *resourceMapper, values attributes, protocolAttribute string) bool {
+	protocol := strings.ToLower(readIdentifier(m, values, protocolAttribute))
+	r.protocol, r.fromPort, r.toPort = cmp.Or(protocolNames[protocol], protocol, "tcp"), 0, maxPort
+	if r.protocol == "all" { // AWS ignores the ports of such a rule.
+		return true
+	}
+	var ports []float64
+	for _, name := range []string{"from_port", "to_port"} {
+		if port := readAttribute[float64](m, values, name); values[name] == port {
+			ports = append(ports, port)
+		} else if values[name] == nil {
+			ports = append(ports, -1)
+		}
+	}
+	if len(ports) > 0 && (protocolNames[r.protocol] == "" || slices.Min(ports) >= 0) { // -1 stands for all ports.
+		r.fromPort, r.toPort = ports[0], ports[len(ports)-1]
+	}
+	return len(ports) > 0
 }
 
 // expandRule completes rule from values, and returns a copy for each peer.
 func expandRule(m *resourceMapper, rule firewallRule, values attributes, protocolAttribute string) []firewallRule {
-	previousGapCount := m.gapCount
-	rule.protocol = strings.ToLower(readIdentifier(m, values, protocolAttribute))
-	rule.fromPort, rule.toPort = readAttribute[float64](m, values, "from_port"), readAttribute[float64](m, values, "to_port")
-	if m.gapCount > previousGapCount {
+	if !rule.readTraffic(m, values, protocolAttribute) || rule.direction == "" {
 		return nil
-	}
-	if protocolNames[rule.protocol] == "all" { // AWS ignores the ports of such a rule.
-		rule.fromPort, rule.toPort = 0, maxPort
 	}
 	peers := readStrings(m, values, cidrAttributes...)
 	cidrCount := len(peers)
@@ -90,42 +116,63 @@ func expandRule(m *resourceMapper, rule firewallRule, values attributes, protoco
 	if readAttribute[bool](m, values, "self") {
 		peers = append(peers, "self")
 	}
-	var rules []firewallRule
-	for _, rule.peer = range peers {
-		rules = append(rules, rule)
+	rules := slices.Repeat([]firewallRule{rule}, len(peers))
+	for index, peer := range peers {
+		if cidr, err := netip.ParsePrefix(peer); err == nil {
+			rules[index].cidr = cidr.Masked()
+		} else {
+			rules[index].peer = peer
+		}
 	}
 	return rules
 }
 
-// mapFirewall returns a mapping that removes and adds the rules in which before and after differ.
-func mapFirewall(listRules func(*resourceMapper, attributes) []firewallRule) func(*resourceMapper, attributes, attributes) {
-	return func(m *resourceMapper, before, after attributes) {
-		var oldRules, newRules []firewallRule
-		if before != nil {
-			oldRules = listRules(m, before)
+// addFirewallChanges removes and adds the rules that differ, and in a replacement all rules.
+func addFirewallChanges(m *resourceMapper) {
+	for _, rule := range listChangedRules(m, m.oldEffects.rules, m.newEffects.rules) {
+		addRuleChange(m, "firewall.remove_rule", rule, m.formatReason())
+	}
+	for _, rule := range listChangedRules(m, m.newEffects.rules, m.oldEffects.rules) {
+		addRuleChange(m, actionAddRule, rule, m.formatReason())
+		if rule.isPublicIngress() && !m.plan.wasAllowed(rule) {
+			addCombinedExposure(m, rule)
 		}
-		if after != nil {
-			newRules = listRules(m, after)
+	}
+	if m.isUpdate && len(m.changes)+len(m.gaps) == 0 {
+		groupID, isRule := m.after["security_group_id"].(string)
+		if !isRule {
+			groupID, _ = m.after["id"].(string)
 		}
-		addRuleChanges(m, "firewall.remove_rule", oldRules, newRules)
-		addRuleChanges(m, "firewall.add_rule", newRules, oldRules)
+		m.addChange("firewall.update_metadata", formatGroup(m, groupID), attributes{"reason": m.formatReason()}, false)
 	}
 }
 
-func addRuleChanges(m *resourceMapper, action string, rules, unchanged []firewallRule) {
+// listChangedRules returns those of rules that the firewall domain can express and that an update does not keep.
+func listChangedRules(m *resourceMapper, rules, otherSide []firewallRule) (changed []firewallRule) {
 	for _, rule := range rules {
-		_, cidrErr := netip.ParsePrefix(rule.peer)
 		switch {
-		case slices.Contains(unchanged, rule):
-		case cidrErr != nil:
+		case m.isUpdate && slices.Contains(otherSide, rule):
+		case !rule.cidr.IsValid():
 			m.addGap("a rule's peer is a security group or a prefix list, not a CIDR")
 		case protocolNames[rule.protocol] == "":
 			m.addGap("a rule's protocol is not tcp, udp or all")
 		default:
-			m.addChange(action, rule.group, attributes{
-				"direction": rule.direction, "protocol": protocolNames[rule.protocol], "cidr": rule.peer,
-				"from_port": rule.fromPort, "to_port": rule.toPort, "reason": m.formatReason(),
-			})
+			changed = append(changed, rule)
 		}
 	}
+	return changed
+}
+
+func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason string) {
+	m.addChange(action, formatGroup(m, rule.groupID), attributes{
+		"direction": rule.direction, "protocol": rule.protocol, "cidr": rule.cidr,
+		"from_port": rule.fromPort, "to_port": rule.toPort, "reason": reason,
+	}, action == actionAddRule && m.plan.wasAllowed(rule))
+}
+
+func formatGroup(m *resourceMapper, groupID string) string {
+	if groupID == "" {
+		return m.formatPlanResource()
+	}
+	return "security-group/" + groupID
 }

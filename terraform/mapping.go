@@ -1,10 +1,10 @@
 package terraform
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +12,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -20,8 +22,20 @@ import (
 // ActionUnmapped is the action of a change that stands for whatever a resource does outside the shipped domains.
 const ActionUnmapped = "terraform.unmapped"
 
+const (
+	maxTextBytes = 200
+	maxGapCount  = 12
+)
+
 // awsProvider matches the provider's name in plans of Terraform 0.12, of later versions and of OpenTofu.
 var awsProvider = regexp.MustCompile(`^(aws(\.[\w-]+)?|registry\.(terraform\.io|opentofu\.org)/hashicorp/aws)$`)
+
+// readOnlyType matches the data sources that are known only to describe. Others can run code or create credentials.
+var readOnlyType = regexp.MustCompile(`^aws_(acm_certificate|ami|ami_ids|arn|availability_zones?|caller_identity|cloudwatch_log_groups?|` +
+	`db_instance|default_tags|dynamodb_table|ecr_repository|ecs_(cluster|task_definition)|eks_(addon_version|cluster)|` +
+	`iam_(group|policy|policy_document|roles?|session_context|users?)|instances?|kms_(alias|key)|lambda_function|lb|lb_target_group|` +
+	`network_interfaces?|partition|prefix_list|regions?|route_tables?|route53_zone|s3_bucket|secretsmanager_secret(_version)?|` +
+	`security_groups?|service_principal|sns_topic|sqs_queue|ssm_parameter|subnets?|vpcs?|vpc_endpoint(_service)?|vpc_security_group_rules?)$`)
 
 // Change is one change that a plan makes.
 type Change struct {
@@ -32,6 +46,8 @@ type Change struct {
 	Gaps []string
 	// CreatedAt is zero, or a time before which no plan can have had this change.
 	CreatedAt time.Time
+	// Values is nil, or a JSON document with loggable values that do not fit into the content. Submit it as evidence.
+	Values []byte
 }
 
 // GetDigest identifies the change.
@@ -41,20 +57,28 @@ func (c Change) GetDigest() signing.Digest {
 
 // resourceType is the mapping of one type of resource.
 type resourceType struct {
-	// mapValues adds the changes from before to after. One of them is nil unless the resource is updated in place.
-	mapValues func(m *resourceMapper, before, after attributes)
-	// mapped are the attributes that mapValues accounts for.
+	// readEffects returns what a resource with these values permits.
+	readEffects func(m *resourceMapper, values attributes) effects
+	// addChanges runs once the effects of all resources are read.
+	addChanges func(m *resourceMapper)
+	// mapped are the attributes that addChanges accounts for.
 	mapped []string
-	// ignored are names, labels and computed identifiers. They may be set on creation, but not updated.
-	ignored []string
+	// fixed are names and identifiers. They may be set on creation, but not updated.
+	fixed []string
+}
+
+// effects is what a resource permits before or after the plan.
+type effects struct {
+	rules    []firewallRule
+	policies []inlinePolicy
 }
 
 func findResourceType(resource *resourceChange) (resourceType, bool) {
-	if resource.Mode == "data" || !awsProvider.MatchString(resource.ProviderName) {
+	if !resource.isManaged() || !awsProvider.MatchString(resource.ProviderName) {
 		return resourceType{}, false
 	}
 	if slices.Contains(dataStoreTypes, resource.Type) {
-		return resourceType{mapValues: mapDataStore}, true
+		return resourceType{addChanges: addDeletionChange}, true
 	}
 	if mapping, isFound := firewallTypes[resource.Type]; isFound {
 		return mapping, true
@@ -63,24 +87,36 @@ func findResourceType(resource *resourceChange) (resourceType, bool) {
 	return mapping, isFound
 }
 
+// planMapper is what the resources of one plan share.
+type planMapper struct {
+	*Plan
+	digestKey []byte
+	// firewalls and principals list the resources that affect a security group or a principal, changed or not.
+	firewalls, principals map[string][]*resourceMapper
+	// publicRules caches listPublicRules by security group.
+	publicRules map[string][]firewallRule
+}
+
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
-// is authorized. digestKey keys the digest that binds an unmapped change to the resource's values. It must be random
+// is authorized. digestKey keys the digest that binds a change to the resource's values. It must be random
 // and stay out of the log, so that a reader cannot test guesses of a secret.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
+	shared := &planMapper{
+		Plan: p, digestKey: digestKey, publicRules: map[string][]firewallRule{},
+		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
+	}
+	var mappers []*resourceMapper
+	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
+		if mapper := shared.readResource(&resource); resource.hasEffect() {
+			mappers = append(mappers, mapper)
+		}
+	}
 	var changes []Change
 	isListed := map[signing.Digest]bool{}
-	for index := range p.document.ResourceChanges {
-		resource := &p.document.ResourceChanges[index]
-		if !resource.hasEffect() {
-			continue
-		}
-		mapper := &resourceMapper{resource: resource, planTime: p.document.Timestamp, inputsDigest: p.inputsDigest[:]}
-		if p.rootModule.hasProvisioner(resource.Type, resource.Name) {
-			mapper.addGap("a provisioner runs commands")
-		}
-		mapper.mapResource(digestKey)
+	for _, mapper := range mappers {
+		mapper.mapResource()
 		if mapper.err != nil {
-			return nil, fmt.Errorf("resource %s: %w", resource.Address, mapper.err)
+			return nil, fmt.Errorf("resource %s: %w", mapper.resource.Address, mapper.err)
 		}
 		for _, change := range mapper.changes {
 			if digest := change.GetDigest(); !isListed[digest] {
@@ -92,35 +128,86 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 }
 
 // hasEffect reports whether applying the plan can do more with the resource than update the state. A plan lists a read
-// if it is postponed to the application. Those of other providers, such as external and http, run programs or send requests.
+// if it is postponed to the application.
 func (r *resourceChange) hasEffect() bool {
 	switch strings.Join(r.Change.Actions, ",") {
 	case "no-op":
-		return false
+		return !reflect.DeepEqual(r.Change.Before, r.Change.After)
 	case "read", "open":
-		return !awsProvider.MatchString(r.ProviderName) || r.Type == "aws_lambda_invocation"
+		return r.Mode == "managed" || !awsProvider.MatchString(r.ProviderName) || !readOnlyType.MatchString(r.Type)
 	}
 	return true
 }
 
 // resourceMapper collects the changes of one resource, and the gaps: what those changes do not account for.
 type resourceMapper struct {
-	resource     *resourceChange
-	planTime     time.Time
-	inputsDigest []byte
-	changes      []Change
-	gaps         []string
-	// gapCount includes repetitions, so that a caller can tell whether the values that it just read are complete.
-	gapCount int
-	err      error
+	plan     *planMapper
+	resource *resourceChange
+	// mapping is zero if the resource's type or actions have none.
+	mapping resourceType
+	// before and after have placeholders. They are nil if the resource does not exist at that time.
+	before, after          attributes
+	oldEffects, newEffects effects
+	isUpdate               bool
+	// description is the member terraform of each change.
+	description resourceDescription
+	changes     []Change
+	gaps        []string
+	err         error
 }
 
-func (m *resourceMapper) mapResource(digestKey []byte) {
-	before, after := m.resource.redactValues()
-	if mapping, isFound := findResourceType(m.resource); isFound {
-		m.applyMapping(mapping, readValue[attributes](m, "before", before), readValue[attributes](m, "after", after))
-	} else {
-		m.addGap("resource type %s of provider %s has no mapping", m.resource.Type, m.resource.ProviderName)
+func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
+	m := &resourceMapper{plan: p, resource: resource}
+	before, after := resource.redactValues()
+	m.before, m.after = readValue[attributes](m, "before", before), readValue[attributes](m, "after", after)
+	mapping, isFound := findResourceType(resource)
+	actions := strings.Join(resource.Change.Actions, ",")
+	m.isUpdate = actions == "update"
+	switch {
+	case !isFound:
+		m.addGap("resource type %s of provider %s has no mapping", resource.Type, resource.ProviderName)
+	case actions == "create" && m.before == nil && m.after != nil, actions == "delete" && m.before != nil && m.after == nil,
+		(m.isUpdate || actions == "delete,create" || actions == "create,delete") && m.before != nil && m.after != nil:
+		m.mapping = mapping
+	default:
+		m.addGap("actions %q have no mapping", actions)
+	}
+	if mapping.readEffects != nil {
+		m.oldEffects, m.newEffects = m.indexEffects(mapping, m.before), m.indexEffects(mapping, m.after)
+	}
+	return m
+}
+
+// indexEffects reads the effects of values, and lists the resource under the security groups and principals in them.
+func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) effects {
+	if values == nil {
+		return effects{}
+	}
+	addToIndex := func(index map[string][]*resourceMapper, key string) {
+		if listed := index[key]; len(listed) == 0 || listed[len(listed)-1] != m {
+			index[key] = append(listed, m)
+		}
+	}
+	result := mapping.readEffects(m, values)
+	for _, rule := range result.rules {
+		addToIndex(m.plan.firewalls, rule.groupID)
+	}
+	for _, policy := range result.policies {
+		addToIndex(m.plan.principals, strings.ToLower(policy.principal))
+	}
+	return result
+}
+
+func (m *resourceMapper) mapResource() {
+	if m.plan.document.Configuration.RootModule.hasProvisioner(m.resource.Type, m.resource.Name) {
+		m.addGap("a provisioner runs commands")
+	}
+	if m.mapping.addChanges != nil {
+		if m.describeResource(false) != nil {
+			m.addGap("the values do not fit into a change")
+		}
+		m.mapping.addChanges(m)
+		m.checkAttributes()
 	}
 	if len(m.changes)+len(m.gaps) == 0 {
 		m.addGap("no domain covers the changed attributes")
@@ -128,61 +215,70 @@ func (m *resourceMapper) mapResource(digestKey []byte) {
 	if len(m.gaps) == 0 {
 		return
 	}
-	// The digest covers sensitive values. Otherwise, marking a value would allow changing it after a resolution.
-	digest := hmac.New(sha256.New, digestKey)
-	m.err = errors.Join(m.err, json.MarshalWrite(digest, []any{m.resource, m.inputsDigest, m.planTime}, json.Deterministic(true)))
-	m.addChange(ActionUnmapped, m.formatPlanResource(), attributes{
+	values := m.describeResource(true)
+	unmapped, err := m.buildChange(ActionUnmapped, m.formatPlanResource(), attributes{
 		"actions": m.resource.Change.Actions, "attributes": m.resource.listChangedAttributes(), "gaps": m.gaps,
-		"values_digest": fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil)),
 	})
-	unmapped := &m.changes[len(m.changes)-1]
-	unmapped.Gaps, unmapped.CreatedAt = m.gaps, m.planTime
+	unmapped.Gaps, unmapped.CreatedAt, unmapped.Values = m.gaps, m.plan.ReferenceTime, values
+	m.changes, m.err = append(m.changes, unmapped), errors.Join(m.err, err)
 }
 
-func (m *resourceMapper) applyMapping(mapping resourceType, before, after attributes) {
-	accounted := mapping.mapped
-	switch actions := strings.Join(m.resource.Change.Actions, ","); {
-	case actions == "update" && before != nil && after != nil:
-		mapping.mapValues(m, before, after)
-	case actions == "delete" && before != nil:
-		mapping.mapValues(m, before, nil)
-		return
-	case (actions == "delete,create" || actions == "create,delete") && before != nil && after != nil:
-		mapping.mapValues(m, before, nil)
-		fallthrough
-	case actions == "create" && after != nil:
-		mapping.mapValues(m, nil, after)
-		accounted = slices.Concat(mapping.mapped, mapping.ignored)
-	default:
-		m.addGap("actions %q have no mapping", actions)
-		return
-	}
-	if len(accounted) == 0 { // mapValues has reported that it covers deletions only.
+func (m *resourceMapper) checkAttributes() {
+	if m.after == nil || m.mapping.mapped == nil { // Without mapped attributes, addChanges has reported a gap.
 		return
 	}
 	for _, name := range m.resource.listChangedAttributes() {
-		if !slices.Contains(accounted, name) {
+		if !slices.Contains(m.mapping.mapped, name) && (m.isUpdate || !slices.Contains(m.mapping.fixed, name)) {
 			m.addGap("attribute %s has no mapping", name)
 		}
 	}
 }
 
 // formatPlanResource names a resource by its address, for lack of an identifier in the cloud.
-func (m *resourceMapper) formatPlanResource() string { return "terraform/" + m.resource.Address }
+func (m *resourceMapper) formatPlanResource() string {
+	return "terraform/" + shortenText(m.resource.Address)
+}
 
-// addGap records a reason why the resource is unmapped. It goes into the log, so it must quote no value.
+func (m *resourceMapper) formatReason() string {
+	return "Terraform resource " + shortenText(m.resource.Address)
+}
+
+// shortenText replaces the end of a long text with a digest of all of it.
+func shortenText(text string) string {
+	if len(text) <= maxTextBytes {
+		return text
+	}
+	return fmt.Sprintf("%s...%.8x", strings.ToValidUTF8(text[:maxTextBytes], ""), sha256.Sum256([]byte(text)))
+}
+
+// addGap records a reason why the resource is unmapped. It goes into the log, so it must quote no secret.
 func (m *resourceMapper) addGap(format string, arguments ...any) {
-	m.gapCount++
-	if gap := fmt.Sprintf(format, arguments...); !slices.Contains(m.gaps, gap) {
+	if gap := shortenText(fmt.Sprintf(format, arguments...)); len(m.gaps) < maxGapCount && !slices.Contains(m.gaps, gap) {
 		m.gaps = append(m.gaps, gap)
 	}
 }
 
-func (m *resourceMapper) addChange(action, resource string, content attributes) {
-	encoded, marshalErr := json.Marshal(content)
-	canonical, err := justification.CanonicalizeContent(encoded)
-	m.err = errors.Join(m.err, marshalErr, err)
-	m.changes = append(m.changes, Change{Change: &pb.Change{Action: action, Resource: resource, Content: canonical}, Address: m.resource.Address})
+func (m *resourceMapper) buildChange(action, resource string, content attributes) (Change, error) {
+	content["terraform"] = m.description
+	canonical, err := justification.CanonicalizeContent(m.encodeJSON(content))
+	return Change{Change: &pb.Change{Action: action, Resource: resource, Content: canonical}, Address: m.resource.Address}, err
 }
 
-func (m *resourceMapper) formatReason() string { return "Terraform resource " + m.resource.Address }
+// addChange adds a change of a shipped domain. If isNarrowing, it permits only what was permitted before. Operators then
+// decide what a policy would refuse: a refusal would keep the wider access, and a commit would rest on the plan's state.
+func (m *resourceMapper) addChange(action, resource string, content attributes, isNarrowing bool) {
+	switch change, err := m.buildChange(action, resource, content); {
+	case err != nil || len(resource) > bundle.MaxResourceLength:
+		m.addGap("the values do not fit into a change")
+	case isNarrowing && domains.CheckChangeRules(change.Change) != nil:
+		m.addGap("it keeps or narrows access that the policy would not grant anew")
+	default:
+		m.changes = append(m.changes, change)
+	}
+}
+
+func (m *resourceMapper) encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value, json.Deterministic(true))
+	m.err = errors.Join(m.err, err)
+	return encoded
+}

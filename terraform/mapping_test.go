@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
@@ -34,6 +35,7 @@ func listChangesWithKey(t *testing.T, text, digestKey string) []terraform.Change
 	t.Helper()
 	plan, err := terraform.ParsePlan(strings.NewReader(text))
 	require.NoError(t, err)
+	plan.ReferenceTime = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
 	changes, err := plan.ListChanges([]byte(digestKey))
 	require.NoError(t, err)
 	return changes
@@ -78,7 +80,7 @@ var mappingCases = map[string]struct {
 	"read that runs code": {"aws_lambda_invocation", `"actions":["read"],"after":{}`,
 		[]string{"unmapped: resource type aws_lambda_invocation of provider registry.opentofu.org/hashicorp/aws has no mapping"}},
 	"forget and create": {"aws_vpc_security_group_ingress_rule", `"actions":["forget","create"],"before":{},"after":{}`,
-		[]string{`unmapped: actions "forget,create" have no mapping`}},
+		[]string{`unmapped: actions "forget,create" have no mapping; attribute security_group_id is empty; attribute ip_protocol is empty`}},
 	"other policy version": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial) + `,"after":` + strings.Replace(formatRolePolicy(denial, readGrant), "2012", "2008", 1),
 		[]string{readSummary + "876000", "unmapped: the policy's Version changes, and with it the meaning of policy variables"}},
 	"forget": {"aws_s3_bucket", `"actions":["forget"],"before":{"arn":"arn:aws:s3:::logs"}`,
@@ -93,7 +95,7 @@ var mappingCases = map[string]struct {
 	"rule with an unknown range": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["0.0.0.0/0",null]},"after_unknown":{"cidr_blocks":[false,true]}`,
 		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 0.0.0.0/0 22 22", "unmapped: attribute cidr_blocks is unknown"}},
 	"rule with an unknown port": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_unknown":{"to_port":true}`,
-		[]string{"unmapped: attribute to_port is unknown"}},
+		[]string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "unmapped: attribute to_port is unknown"}},
 	"rule that is marked on one side": {"aws_security_group_rule", `"actions":["delete","create"],"before":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after":{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]},"after_sensitive":{"cidr_blocks":true}`,
 		[]string{"unmapped: attribute cidr_blocks is sensitive"}},
 	"rule for a group": {"aws_security_group_rule", `"actions":["create"],"after":{` + sshRule + `,"self":true}`,
@@ -105,7 +107,7 @@ var mappingCases = map[string]struct {
 	"all protocols ignore the ports": {"aws_vpc_security_group_ingress_rule", `"actions":["create"],"after":{"security_group_id":"sg-1","ip_protocol":"-1","from_port":443,"to_port":443,"cidr_ipv4":"0.0.0.0/0"}`,
 		[]string{"firewall.add_rule security-group/sg-1 ingress all 0.0.0.0/0 0 65535"}},
 	"tag update": {"aws_security_group", `"actions":["update"],"before":{"id":"sg-1"},"after":{"id":"sg-1","tags":{"a":"b"}}`,
-		[]string{"unmapped: attribute tags has no mapping"}},
+		[]string{"firewall.update_metadata security-group/sg-1"}},
 	"group without rules": {"aws_security_group", `"actions":["delete"],"before":{"id":"sg-1"}`, []string{"unmapped: no domain covers the changed attributes"}},
 	"added statement": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial) + `,"after":` + formatRolePolicy(denial, readGrant),
 		[]string{readSummary + "876000"}},
@@ -116,7 +118,7 @@ var mappingCases = map[string]struct {
 	"removed denial": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial, readGrant) + `,"after":` + formatRolePolicy(readGrant),
 		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes"}},
 	"NotAction": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","NotAction":"s3:*","Resource":"*"}`),
-		[]string{"unmapped: a statement with Deny, NotAction or NotResource changes"}},
+		[]string{`access.grant * role/ci ["*"] ["*"] 876000`, "unmapped: a statement with Deny, NotAction or NotResource changes; action * may lead to further access"}},
 	"all tables keep the wildcard": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(`{"Effect":"Allow","Action":["dynamodb:Scan"],"Resource":["arn:aws:dynamodb:r:1:table/*"]}`),
 		[]string{`access.grant arn:aws:dynamodb:r:1:table/* role/ci ["dynamodb:Scan"] ["arn:aws:dynamodb:r:1:table/*"] 876000`}},
 	"duplicate member in a statement": {"aws_iam_role_policy", `"actions":["create"],"after":` + formatRolePolicy(strings.Replace(readGrant, "{", `{"Action":"*",`, 1)),
@@ -132,10 +134,8 @@ func TestResourcesMapToChanges(t *testing.T) {
 	}
 }
 
-func TestDeletionNeedsTimestampAndAWSProvider(t *testing.T) {
+func TestDeletionNeedsAWSProvider(t *testing.T) {
 	plan := formatPlan("aws_s3_bucket", `"actions":["delete"],"before":{"arn":"arn:aws:s3:::logs"}`)
-	checkSummaries(t, listChanges(t, strings.Replace(plan, `"timestamp"`, `"other"`, 1)),
-		[]string{"unmapped: the plan has no timestamp, which a deletion needs"})
 	checkSummaries(t, listChanges(t, strings.Replace(plan, "/hashicorp/", "/other/", 1)),
 		[]string{"unmapped: resource type aws_s3_bucket of provider registry.opentofu.org/other/aws has no mapping"})
 }
@@ -157,7 +157,7 @@ func TestUnmappedChangeBindsValuesWithoutRevealingThem(t *testing.T) {
 			t.Errorf("the digest does not cover %s", value)
 		}
 	}
-	if later := listChanges(t, strings.Replace(plan, "2026-03-01", "2026-03-02", 1))[0]; later.GetContent() == content || later.CreatedAt.Day() != 2 {
+	if later := listChanges(t, strings.Replace(plan, "2026-03-01", "2026-03-02", 1))[0]; later.GetContent() == content || later.CreatedAt.Day() != 1 {
 		t.Errorf("a later plan gives the content %s with the time %v", later.GetContent(), later.CreatedAt)
 	}
 	if listChangesWithKey(t, plan, "other key")[0].GetContent() == content {

@@ -14,9 +14,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
 )
 
 var updateExample = flag.Bool("update", false, "rewrite examples/terraform/plan.json")
@@ -71,7 +73,12 @@ func TestOpenTofuReproducesExamplePlan(t *testing.T) {
 	}
 	example, err := os.ReadFile(examplePath)
 	require.NoError(t, err)
-	actual, expected := summarizeChanges(listChanges(t, string(plan))), summarizeChanges(listChanges(t, string(example)))
+	summarizeAtPlanTime := func(text []byte) []string {
+		parsed := require.Value(terraform.ParsePlan(bytes.NewReader(text)))
+		parsed.ReferenceTime = gjson.GetBytes(text, "timestamp").Time()
+		return summarizeChanges(require.Value(parsed.ListChanges(nil)))
+	}
+	actual, expected := summarizeAtPlanTime(plan), summarizeAtPlanTime(example)
 	if len(actual) != 3 || !slices.Equal(actual, expected) {
 		t.Errorf("changes are %q, expected the three changes %q", actual, expected)
 	}
@@ -91,6 +98,7 @@ func TestOpenTofuPlanWithEveryKindOfChange(t *testing.T) {
 		"firewall.remove_rule security-group/sg-2 ingress tcp 10.2.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-2 ingress tcp 10.3.0.0/16 443 443",
 		"firewall.add_rule security-group/sg-1 egress udp 10.0.0.2/32 53 53",
+		"firewall.add_rule terraform/aws_security_group_rule.unknown ingress tcp 10.0.0.0/8 443 443",
 		"unmapped: attribute security_group_id is unknown",
 		"unmapped: resource type aws_ssm_parameter of provider registry.terraform.io/hashicorp/aws has no mapping",
 		"firewall.add_rule security-group/sg-1 egress all fd00::/8 0 65535",

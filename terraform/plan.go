@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
@@ -25,50 +26,96 @@ var supportedFormatVersion = regexp.MustCompile(`^(0\.[1-9][0-9]*|1\.[0-9]+)$`)
 
 // Plan is a parsed plan. It holds secrets in clear text.
 type Plan struct {
-	document   planDocument
-	rootModule moduleConfiguration
-	// inputsDigest covers the configuration and the variables, on which provisioners and unknown values depend.
-	inputsDigest [sha256.Size]byte
+	// ReferenceTime starts each grant, and is the time until which a deletion needs a backup. ParsePlan sets it from the
+	// local clock, never from the plan, and OpenWorkspace to the time at which the workspace first read the plan.
+	ReferenceTime time.Time
+	// Account, if set, names the account of the credentials in the environment, which a plan need not show.
+	Account string
+
+	document planDocument
+	// digest covers the whole document, and providersDigest all in it that selects an account or a region.
+	digest, providersDigest [sha256.Size]byte
+	// hasComputedProvider is set if a provider block depends on more than constants and root variables.
+	hasComputedProvider bool
+	// configuredResources is indexed by the address without instance keys.
+	configuredResources map[string]*resourceConfiguration
+	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
+	unplanned                     []resourceChange
+	callerAccounts, stateAccounts []string
+	sensitiveTexts                map[string]bool
 }
 
 type planDocument struct {
 	FormatVersion string `json:"format_version"`
-	// Timestamp is zero before Terraform 1.5.
-	Timestamp         time.Time        `json:"timestamp"`
-	Errored           bool             `json:"errored"`
-	PlannedValues     *struct{}        `json:"planned_values"`
-	ResourceChanges   []resourceChange `json:"resource_changes"`
-	DeferredChanges   []struct{}       `json:"deferred_changes"`
-	ActionInvocations []struct{}       `json:"action_invocations"`
-	Configuration     jsontext.Value   `json:"configuration"`
-	Variables         any              `json:"variables"`
+	Errored       bool   `json:"errored"`
+	Applyable     bool   `json:"applyable"`
+	// Complete is nil in OpenTofu and before Terraform 1.8.
+	Complete      *bool        `json:"complete"`
+	PlannedValues *stateValues `json:"planned_values"`
+	PriorState    struct {
+		Values stateValues `json:"values"`
+	} `json:"prior_state"`
+	ResourceChanges           []resourceChange       `json:"resource_changes"`
+	ResourceDrift             []resourceChange       `json:"resource_drift"`
+	OutputChanges             map[string]valueChange `json:"output_changes"`
+	DeferredChanges           []struct{}             `json:"deferred_changes"`
+	ActionInvocations         []struct{}             `json:"action_invocations"`
+	DeferredActionInvocations []struct{}             `json:"deferred_action_invocations"`
+	Configuration             planConfiguration      `json:"configuration"`
+	Variables                 map[string]struct {
+		Value any `json:"value"`
+	} `json:"variables"`
 }
 
-type resourceChange struct {
+type resourceIdentity struct {
 	Address      string `json:"address"`
 	Mode         string `json:"mode"`
 	Type         string `json:"type"`
 	Name         string `json:"name"`
 	ProviderName string `json:"provider_name"`
-	Change       struct {
-		Actions         []string `json:"actions"`
-		Before          any      `json:"before"`
-		After           any      `json:"after"`
-		AfterUnknown    any      `json:"after_unknown"`
-		BeforeSensitive any      `json:"before_sensitive"`
-		AfterSensitive  any      `json:"after_sensitive"`
-	} `json:"change"`
+}
+
+func (r resourceIdentity) isManaged() bool { return r.Mode != "data" && r.Mode != "ephemeral" }
+
+type resourceChange struct {
+	resourceIdentity
+	PreviousAddress string      `json:"previous_address"`
+	Deposed         string      `json:"deposed"`
+	Change          valueChange `json:"change"`
+	// digest covers the element of resource_changes, with its exact numbers and the members that this type lacks.
+	digest [sha256.Size]byte
+}
+
+type valueChange struct {
+	Actions         []string `json:"actions"`
+	Before          any      `json:"before"`
+	After           any      `json:"after"`
+	AfterUnknown    any      `json:"after_unknown"`
+	BeforeSensitive any      `json:"before_sensitive"`
+	AfterSensitive  any      `json:"after_sensitive"`
+	Importing       any      `json:"importing"`
+}
+
+type planConfiguration struct {
+	Providers  map[string]attributes `json:"provider_config"`
+	RootModule moduleConfiguration   `json:"root_module"`
 }
 
 type moduleConfiguration struct {
-	Resources []struct {
-		Type         string     `json:"type"`
-		Name         string     `json:"name"`
-		Provisioners []struct{} `json:"provisioners"`
-	} `json:"resources"`
+	Resources   []resourceConfiguration `json:"resources"`
 	ModuleCalls map[string]struct {
-		Module *moduleConfiguration `json:"module"`
+		Module moduleConfiguration `json:"module"`
 	} `json:"module_calls"`
+	Variables map[string]struct {
+		Sensitive bool `json:"sensitive"`
+	} `json:"variables"`
+}
+
+type resourceConfiguration struct {
+	resourceIdentity
+	ProviderKey  string     `json:"provider_config_key"`
+	Expressions  attributes `json:"expressions"`
+	Provisioners []struct{} `json:"provisioners"`
 }
 
 // ReadPlanFile is ParsePlan for a file.
@@ -91,9 +138,12 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 	const advice = "expected the output of 'terraform show -json PLANFILE'"
 	var document planDocument
 	limited := &io.LimitedReader{R: textfile.NewReader(source), N: maxPlanBytes}
-	err := json.UnmarshalRead(limited, &document)
+	text, err := io.ReadAll(limited)
 	if limited.N == 0 {
 		return nil, fmt.Errorf("plan exceeds the limit of %d bytes", maxPlanBytes)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &document)
 	}
 	if syntaxError, isSyntax := errors.AsType[*jsontext.SyntacticError](err); isSyntax {
 		return nil, fmt.Errorf("invalid JSON or duplicate key at byte %d, %s", syntaxError.ByteOffset, advice)
@@ -120,25 +170,37 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 			return nil, fmt.Errorf("resource_changes[%d] has no address or no change.actions", index)
 		}
 	}
-	plan := &Plan{document: document}
-	if plan.readInputs() != nil {
-		return nil, fmt.Errorf("invalid value at \"/configuration\", %s", advice)
+	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
+	priorResources := document.PriorState.Values.RootModule.listResources()
+	if err := errors.Join(plan.computeDigests(text), plan.readTargets(priorResources)); err != nil {
+		return nil, err
 	}
+	if err := plan.checkConsistency(priorResources); err != nil {
+		return nil, fmt.Errorf("%w, so the plan may be filtered or edited; %s", err, advice)
+	}
+	plan.collectSensitiveTexts()
 	return plan, nil
 }
 
-func (p *Plan) readInputs() error {
-	if p.document.Configuration != nil {
-		configuration := struct {
-			RootModule *moduleConfiguration `json:"root_module"`
-		}{&p.rootModule}
-		if err := errors.Join(p.document.Configuration.Canonicalize(), json.Unmarshal(p.document.Configuration, &configuration)); err != nil {
-			return err
-		}
+// computeDigests overwrites text. The digests do not depend on white space, escapes or the order of members.
+func (p *Plan) computeDigests(text jsontext.Value) error {
+	if err := text.Canonicalize(jsontext.CanonicalizeRawInts(false), jsontext.CanonicalizeRawFloats(false)); err != nil {
+		return err
 	}
-	inputs, err := json.Marshal([]any{p.document.Configuration, p.document.Variables}, json.Deterministic(true))
-	p.inputsDigest = sha256.Sum256(inputs)
-	return err
+	p.digest = sha256.Sum256(text)
+	for index, element := range gjson.GetBytes(text, "resource_changes").Array() {
+		p.document.ResourceChanges[index].digest = sha256.Sum256([]byte(element.Raw))
+	}
+	return nil
+}
+
+func (m *moduleConfiguration) indexResources(prefix string, index map[string]*resourceConfiguration) {
+	for _, resource := range m.Resources {
+		index[prefix+resource.Address] = &resource
+	}
+	for name, call := range m.ModuleCalls {
+		call.Module.indexResources(prefix+"module."+name+".", index)
+	}
 }
 
 // hasProvisioner reports whether a resource of this type and name, in this module or below, runs commands.
@@ -149,7 +211,7 @@ func (m *moduleConfiguration) hasProvisioner(resourceType, name string) bool {
 		}
 	}
 	for _, call := range m.ModuleCalls {
-		if call.Module != nil && call.Module.hasProvisioner(resourceType, name) {
+		if call.Module.hasProvisioner(resourceType, name) {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // placeholder replaces a value that must not be read.
 type placeholder struct {
-	Kind string `json:"$declog_placeholder"`
+	Kind string
 }
 
 var (
@@ -119,15 +119,19 @@ func readIdentifier(m *resourceMapper, values attributes, name string) string {
 func readStrings(m *resourceMapper, values attributes, names ...string) []string {
 	var texts []string
 	for _, name := range names {
-		elements, isList := values[name].([]any)
-		if !isList {
-			elements = []any{values[name]}
-		}
-		for _, element := range elements {
+		for _, element := range listElements(values[name]) {
 			if text := readValue[string](m, name, element); text != "" {
 				texts = append(texts, text)
 			}
 		}
 	}
 	return texts
+}
+
+// listElements returns the elements of a list, or any other value as the only element.
+func listElements(value any) []any {
+	if elements, isList := value.([]any); isList {
+		return elements
+	}
+	return []any{value}
 }

@@ -46,6 +46,9 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 			return nil, err
 		}
 	}
+	if err := renewReferenceTime(directory, plan); err != nil {
+		return nil, err
+	}
 	workspace, err := OpenWorkspace(directory, plan)
 	if err != nil {
 		return nil, err
@@ -58,7 +61,7 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	return workspace, nil
 }
 
-// OpenWorkspace writes nothing. The changes come from plan, never from the files in directory.
+// OpenWorkspace writes nothing. The changes come from plan, never from a change.json. It sets plan.ReferenceTime.
 func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	keyPath := filepath.Join(directory, digestKeyFile)
 	key, err := os.ReadFile(keyPath)
@@ -68,6 +71,14 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	if len(key) != digestKeyBytes {
 		return nil, fmt.Errorf("%s has %d bytes, expected %d", keyPath, len(key), digestKeyBytes)
 	}
+	reference, err := readReferenceTime(directory)
+	if err == nil {
+		err = reference.checkAge(plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plan.ReferenceTime = reference.Time
 	changes, err := plan.ListChanges(key)
 	if err != nil {
 		return nil, err
@@ -78,6 +89,11 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 func (w *Workspace) writeChange(change Change) error {
 	if err := os.MkdirAll(w.GetEvidenceDirectory(change), 0o700); err != nil {
 		return err
+	}
+	if change.Values != nil {
+		if err := os.WriteFile(filepath.Join(w.GetEvidenceDirectory(change), "terraform-values.json"), change.Values, 0o600); err != nil {
+			return err
+		}
 	}
 	text, err := json.Marshal(
 		attributes{"action": change.GetAction(), "resource": change.GetResource(), "content": jsontext.Value(change.GetContent())},

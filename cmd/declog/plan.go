@@ -13,23 +13,26 @@ import (
 
 // planFlags name a Terraform plan and its workspace.
 type planFlags struct {
-	path, directory string
+	path, directory, account string
 }
 
-func (f *planFlags) addWorkspaceFlag(command *cobra.Command) {
+func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "workspace", "", "`DIRECTORY` of the plan's evidence and certificates (default NAME.declog for NAME.json)")
+	command.Flags().StringVar(&f.account, "account", "", "bind the plan's changes to the account `ID` of the credentials in use; pass it to plan, submit and gate")
 }
 
 // addFlags is for a command that takes either one argument or a plan.
 func (f *planFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.path, "terraform-plan", "", "use every change of `FILE`, the output of 'terraform show -json'")
-	f.addWorkspaceFlag(command)
+	f.addWorkspaceFlags(command)
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		switch {
 		case f.path != "" && len(arguments) > 0:
 			return fmt.Errorf("--terraform-plan excludes the argument %q", arguments[0])
 		case f.path != "":
 			return nil
+		case f.account != "":
+			return fmt.Errorf("--account %s requires --terraform-plan", f.account)
 		case f.directory != "":
 			return fmt.Errorf("--workspace %s requires --terraform-plan", f.directory)
 		}
@@ -43,6 +46,7 @@ func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform
 	if err != nil {
 		return nil, err
 	}
+	plan.Account = f.account
 	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
 }
 
@@ -79,7 +83,7 @@ Put attested evidence into each change's directory evidence/, then run 'declog s
 			})
 		},
 	}
-	plan.addWorkspaceFlag(command)
+	plan.addWorkspaceFlags(command)
 	command.Flags().StringVar(&devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")
 	return command
 }

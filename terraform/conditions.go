@@ -1,0 +1,116 @@
+package terraform
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/match"
+)
+
+var (
+	expiryTest    = regexp.MustCompile(`^(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
+	expiryLayouts = []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"}
+)
+
+// conditions is the Condition of an IAM statement. All tests must hold, each for one of its values.
+type conditions struct {
+	// expiry is zero if no test ends the statement.
+	expiry time.Time
+	// tests maps "OPERATOR key" to the values of each other test.
+	tests map[string][]string
+}
+
+func readConditions(m *resourceMapper, statement attributes) conditions {
+	result := conditions{tests: map[string][]string{}}
+	operators := readAttribute[attributes](m, statement, "Condition")
+	for _, operator := range slices.Sorted(maps.Keys(operators)) {
+		operands := readValue[attributes](m, "Condition", operators[operator])
+		for _, key := range slices.Sorted(maps.Keys(operands)) {
+			test := operator + " " + strings.ToLower(key)
+			for _, value := range listElements(operands[key]) {
+				if number, isNumber := value.(float64); isNumber {
+					value = strconv.FormatFloat(number, 'f', -1, 64)
+				}
+				result.tests[test] = append(result.tests[test], fmt.Sprint(value))
+			}
+		}
+	}
+	for test, values := range result.tests {
+		if !expiryTest.MatchString(test) {
+			continue
+		}
+		if expiry := parseLatestTime(values); !expiry.IsZero() {
+			delete(result.tests, test)
+			if result.expiry.IsZero() || expiry.Before(result.expiry) {
+				result.expiry = expiry
+			}
+		}
+	}
+	return result
+}
+
+// parseLatestTime reads ISO 8601 dates and Unix times. It returns zero if any value is neither.
+func parseLatestTime(values []string) (latest time.Time) {
+	for _, value := range values {
+		var parsed time.Time
+		if seconds, err := strconv.ParseUint(value, 10, 37); err == nil {
+			parsed = time.Unix(int64(seconds), 0)
+		}
+		for _, layout := range expiryLayouts {
+			if date, err := time.Parse(layout, value); err == nil {
+				parsed = date
+			}
+		}
+		if parsed.IsZero() {
+			return time.Time{}
+		}
+		if parsed.After(latest) {
+			latest = parsed.UTC()
+		}
+	}
+	return latest
+}
+
+// coversConditions reports whether c holds whenever other does.
+func (c conditions) coversConditions(other conditions) bool {
+	for test, values := range c.tests {
+		wider, narrower := values, other.tests[test]
+		operator, _, _ := strings.Cut(test, " ")
+		if strings.Contains(operator, "Not") {
+			wider, narrower = narrower, wider
+		}
+		if len(narrower) == 0 {
+			return false
+		}
+		for _, value := range narrower {
+			if !slices.ContainsFunc(wider, func(pattern string) bool { return coversOperand(operator, pattern, value) }) {
+				return false
+			}
+		}
+	}
+	return c.expiry.IsZero() || !other.expiry.IsZero() && !other.expiry.After(c.expiry)
+}
+
+func coversOperand(operator, wider, narrower string) bool {
+	if strings.Contains(operator, "IpAddress") {
+		outer, _ := netip.ParsePrefix(wider) // An invalid prefix overlaps none.
+		inner, _ := netip.ParsePrefix(narrower)
+		return wider == narrower || outer.Bits() <= inner.Bits() && outer.Overlaps(inner)
+	}
+	return wider == narrower || strings.Contains(operator, "Like") && coversPattern(wider, narrower)
+}
+
+// coversPattern reports whether the IAM pattern wider matches all that narrower matches.
+func coversPattern(wider, narrower string) bool {
+	// A ? in wider would match a * in narrower, and IAM has no escapes.
+	isComparable := !strings.Contains(wider, `\`) && !strings.Contains(wider, "${") && (!strings.Contains(wider, "?") || !strings.Contains(narrower, "*"))
+	const maxComplexity = 100
+	isMatched, _ := match.MatchLimit(narrower, wider, maxComplexity)
+	return wider == narrower || isComparable && isMatched
+}

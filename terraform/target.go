@@ -1,0 +1,157 @@
+package terraform
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+const maxShownAccounts = 16
+
+var (
+	accountText = regexp.MustCompile(`^(?:arn:[^:]*:[^:]*:[^:]*:)?(\d{12})(?::|$)`)
+	instanceKey = regexp.MustCompile(`\[(\d+|"(\\.|[^"\\])*")\]`)
+)
+
+// target says where a resource is applied, as far as the plan shows.
+type target struct {
+	Provider string `json:"provider"`
+	// Configuration is the key of the provider block, with its alias.
+	Configuration string `json:"configuration,omitempty"`
+	// Accounts has several elements if the plan does not show which one applies.
+	Accounts []string `json:"accounts,omitempty"`
+	Region   string   `json:"region,omitempty"`
+}
+
+// readTargets collects what decides the accounts and regions: the provider blocks, their variables, and the state.
+func (p *Plan) readTargets(priorResources []stateResource) error {
+	p.configuredResources = map[string]*resourceConfiguration{}
+	p.document.Configuration.RootModule.indexResources("", p.configuredResources)
+	variables := attributes{}
+	for _, provider := range p.document.Configuration.Providers {
+		p.resolveReferences(provider["expressions"], variables)
+	}
+	for _, resource := range priorResources {
+		if resource.Type == "aws_caller_identity" {
+			p.callerAccounts = appendAccounts(p.callerAccounts, resource.Values["account_id"])
+		} else if resource.isManaged() {
+			p.stateAccounts = appendAccounts(p.stateAccounts, resource.Values["arn"])
+		}
+	}
+	encoded, err := json.Marshal([]any{p.document.Configuration.Providers, variables, p.callerAccounts, p.stateAccounts}, json.Deterministic(true))
+	p.providersDigest = sha256.Sum256(encoded)
+	return err
+}
+
+// resolveReferences adds the root variables that expression uses. Any other reference makes the provider computed.
+func (p *Plan) resolveReferences(expression any, variables attributes) {
+	switch expression := expression.(type) {
+	case []any:
+		for _, element := range expression {
+			p.resolveReferences(element, variables)
+		}
+	case attributes:
+		for name, element := range expression {
+			if name != "constant_value" {
+				p.resolveReferences(element, variables)
+			}
+		}
+		p.hasComputedProvider = p.hasComputedProvider || len(expression) == 0 // A function call, such as file("role").
+	case string:
+		variable, isFound := p.findProviderVariable(expression)
+		variables[expression], p.hasComputedProvider = variable, p.hasComputedProvider || !isFound
+	}
+}
+
+// findProviderVariable resolves a reference such as var.region. In a module's provider block, it is the module's variable.
+func (p *Plan) findProviderVariable(reference string) (any, bool) {
+	for _, provider := range p.document.Configuration.Providers {
+		if provider["module_address"] != nil && provider["expressions"] != nil {
+			return nil, false
+		}
+	}
+	name, isVariable := strings.CutPrefix(reference, "var.")
+	variable, isFound := p.document.Variables[name]
+	return variable.Value, isVariable && isFound
+}
+
+// evaluateExpression returns a constant or the value of the only variable in expression, unless that is sensitive.
+func (p *Plan) evaluateExpression(expression any) any {
+	members, _ := expression.(attributes)
+	if references, _ := members["references"].([]any); len(references) == 1 {
+		reference, _ := references[0].(string)
+		if value, isFound := p.findProviderVariable(reference); isFound && !p.document.Configuration.RootModule.Variables[reference[len("var."):]].Sensitive {
+			return value
+		}
+	}
+	return members["constant_value"]
+}
+
+// appendAccounts adds the account of each value that is an account ID or an ARN to a sorted set.
+func appendAccounts(accounts []string, values ...any) []string {
+	for _, value := range values {
+		text, _ := value.(string)
+		if match := accountText.FindStringSubmatch(text); match != nil {
+			accounts = append(accounts, match[1])
+		}
+	}
+	slices.Sort(accounts)
+	return slices.Compact(accounts)
+}
+
+// findConfiguration returns nil for a resource that the configuration no longer has.
+func (m *resourceMapper) findConfiguration() *resourceConfiguration {
+	return m.plan.configuredResources[instanceKey.ReplaceAllString(m.resource.Address, "")]
+}
+
+func (m *resourceMapper) findProviderKey() string {
+	if configured := m.findConfiguration(); configured != nil {
+		return configured.ProviderKey
+	}
+	var keys []string
+	for key, provider := range m.plan.document.Configuration.Providers {
+		if provider["full_name"] == m.resource.ProviderName || provider["name"] == path.Base(m.resource.ProviderName) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) != 1 {
+		return ""
+	}
+	return keys[0]
+}
+
+func (m *resourceMapper) findTarget() target {
+	p, key := m.plan, m.findProviderKey()
+	expressions, _ := p.document.Configuration.Providers[key]["expressions"].(attributes)
+	result := target{Provider: shortenText(m.resource.ProviderName), Configuration: shortenText(key)}
+	for _, value := range []any{m.after["region"], m.before["region"], p.evaluateExpression(expressions["region"])} {
+		region, _ := p.showValue(value, showContext{name: "region"}).(string)
+		result.Region = cmp.Or(result.Region, region)
+	}
+	if p.Account != "" {
+		result.Accounts = []string{shortenText(p.Account)}
+	}
+	if !awsProvider.MatchString(m.resource.ProviderName) {
+		return result
+	}
+	var role attributes
+	if roles, _ := expressions["assume_role"].([]any); len(roles) > 0 {
+		role, _ = roles[len(roles)-1].(attributes)
+	}
+	allowed, _ := p.evaluateExpression(expressions["allowed_account_ids"]).([]any)
+	for _, accounts := range [][]string{
+		appendAccounts(nil, p.evaluateExpression(role["role_arn"])), appendAccounts(nil, m.before["arn"]), result.Accounts,
+		appendAccounts(nil, allowed...), p.callerAccounts, p.stateAccounts,
+	} {
+		if len(accounts) > 0 {
+			result.Accounts = accounts[:min(len(accounts), maxShownAccounts)]
+			break
+		}
+	}
+	return result
+}
