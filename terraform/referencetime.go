@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 )
 
 const (
@@ -61,5 +62,5 @@ func renewReferenceTime(directory string, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, referenceTimeFile), text, 0o600)
+	return durable.WriteFile(filepath.Join(directory, referenceTimeFile), text, 0o600)
 }

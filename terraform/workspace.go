@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/pilgrim-cloud/declog/internal/durable"
 )
 
 const (
@@ -35,14 +36,14 @@ func GetDefaultDirectory(planPath string) string {
 
 // CreateWorkspace creates or completes directory, with a subdirectory and a change.json for each change of plan.
 func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
-	if err := os.MkdirAll(filepath.Join(directory, evidenceDirectory), 0o700); err != nil {
+	if err := durable.CreateDirectory(filepath.Join(directory, evidenceDirectory), 0o700); err != nil {
 		return nil, err
 	}
 	keyPath := filepath.Join(directory, digestKeyFile)
 	if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) {
 		key := make([]byte, digestKeyBytes)
 		_, _ = rand.Read(key) // Never fails.
-		if err := os.WriteFile(keyPath, key, 0o600); err != nil {
+		if err := durable.CreateFile(keyPath, key, 0o600); err != nil {
 			return nil, err
 		}
 	}

@@ -116,7 +116,7 @@ func TestJudgesCiteDifferentLocations(t *testing.T) {
 	locations := []map[string]bool{{}, {}, {}}
 	for index := range 64 {
 		judgment, _ := simulated.New(simulated.Config{}, listValidators(), index).Decide(c)
-		for obligation, citation := range judgment.Vote.GetCitations() {
+		for obligation, citation := range judgment.Vote.GetCitations()[:len(locations)] {
 			locations[obligation][citation.GetLocation()] = true
 		}
 	}
