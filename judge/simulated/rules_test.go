@@ -84,11 +84,11 @@ func judgeEdit(t *testing.T, policy *justification.Policy, e edit, save func([]b
 	for index, record := range []string{
 		fmt.Sprintf(`{"approver":"user/ann","role":"owner","decision":"approved","action":%q,"resource":%q,"content":%s}`, f.action, f.resource, f.content),
 		strings.Replace(f.record, "CONTENT", f.content, 1),
-		fmt.Sprintf(`{%q:"sha256:%s"}`, domain, policy.Digest),
+		fmt.Sprintf(`{%q:"sha256:DIGEST"}`, domain),
 	} {
 		obligation := policy.Source.GetObligations()[index]
 		items = append(items, bundle.Item{
-			Name: obligation.GetName(), Kind: replace(obligation.GetItemKind(), e.evidence), Content: save([]byte(replace(record, e.evidence))),
+			Name: obligation.GetName(), Kind: replace(obligation.GetItemKind(), e.evidence), Content: save([]byte(strings.Replace(replace(record, e.evidence), "DIGEST", policy.Digest.String(), 1))),
 			Attestation: &pb.Attestation{
 				Attestor: replace(obligation.GetAttestors()[0], e.evidence), Resource: replace(f.resource, nil), IssuedAtMs: nowMs, Signature: make([]byte, 64),
 			},
