@@ -132,7 +132,7 @@ func (g *blockGenerator) makeVote(index uint64) *pb.Vote {
 		return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 4, Location: "/findings/0"}}}
 	}
 	vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE}
-	for obligation := range uint32(3) {
+	for obligation := range uint32(4) {
 		location := "/passed"
 		if !g.isCompact {
 			location = fmt.Sprint("/records/", (index*uint64(obligation+7)+g.random.Uint64N(3))%40)

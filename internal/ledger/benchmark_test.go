@@ -75,13 +75,13 @@ func buildSteadyLoad(blockCount int, minLatency, maxLatency uint64) (*genesistes
 		header, payload := c.buildBlock(blockIntervalMs)
 		blocks = append(blocks, testBlock{header, payload})
 		for number, id := range ids {
-			var citations [3][2]*pb.Citation
-			for index := range 6 {
+			var citations [4][2]*pb.Citation
+			for index := range 8 {
 				location := fmt.Sprintf("/records/%d", random.IntN(20))
 				citations[index/2][index%2] = &pb.Citation{Obligation: uint32(index/2 + 1), Item: uint32(index/2 + 1), Location: location}
 			}
 			for validator := range validatorCount {
-				vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0][validator%2], citations[1][validator/2%2], citations[2][validator/4%2]}}
+				vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: []*pb.Citation{citations[0][validator%2], citations[1][validator/2%2], citations[2][validator/4%2], citations[3][validator/8%2]}}
 				if (validator+number)%validatorCount == 0 && random.IntN(3) > 0 {
 					vote = newRejection("/findings/0")
 				}
