@@ -101,6 +101,7 @@ func (s *submitCommand) run(ctx context.Context, app *application, cluster *clie
 	if err != nil {
 		return s.explainFailure(proposalID, err)
 	}
+	s.certificate.evidence = request.Bundle
 	if err := s.certificate.deliverDecision(ctx, app, cluster, decision); err != nil {
 		return err
 	}

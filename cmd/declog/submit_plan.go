@@ -43,7 +43,7 @@ func (s *submitCommand) runPlan(ctx context.Context, app *application, cluster *
 				return nil
 			}
 			report.Status, report.Index, report.ProposalID = audit.FormatEnum(decision.Outcome), &decision.Index, decision.ProposalID.String()
-			report.Reason, failures[index] = strings.Join(append([]string{decision.Describe()}, change.Gaps...), "; "), convertOutcome(decision.Outcome)
+			report.Reason, failures[index] = strings.Join(append(describePlanDecision(cluster, workspace, change, decision), change.Gaps...), "; "), convertOutcome(decision.Outcome)
 			return nil
 		})
 	}
@@ -89,4 +89,17 @@ func (s *submitCommand) submitPlanChange(ctx context.Context, cluster *client.Cl
 		return nil, err
 	}
 	return decision, verify.WriteCertificateFile(path, decision.Certificate)
+}
+
+// describePlanDecision returns the reason for the outcome and, unless it is a commit, the cause of the main objection.
+func describePlanDecision(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change, decision *verify.Decision) []string {
+	reasons := []string{decision.Describe()}
+	if decision.RejectingWeight == 0 || convertOutcome(decision.Outcome) == nil {
+		return reasons
+	}
+	request, _ := readPlanRequest(cluster, workspace, change) // Without the evidence, the cause names no item.
+	if objections := audit.ListObjections(decision, request.Bundle); len(objections) > 0 {
+		reasons = append(reasons, objections[0].Cause)
+	}
+	return reasons
 }
