@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"time"
 
@@ -120,7 +119,7 @@ type resourceConfiguration struct {
 
 // ReadPlanFile is ParsePlan for a file.
 func ReadPlanFile(path string) (*Plan, error) {
-	file, err := os.Open(path)
+	file, err := textfile.OpenFile(path, maxPlanBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read plan: %w", err)
 	}

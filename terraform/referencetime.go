@@ -3,13 +3,13 @@ package terraform
 import (
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (
@@ -27,7 +27,7 @@ type referenceTime struct {
 
 func readReferenceTime(directory string) (record referenceTime, err error) {
 	path := filepath.Join(directory, referenceTimeFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path, textfile.MaxSettingsBytes)
 	if err == nil {
 		err = json.Unmarshal(text, &record)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (
@@ -65,7 +66,7 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 // OpenWorkspace writes nothing. The changes come from plan, never from a change.json. It sets plan.ReferenceTime.
 func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	keyPath := filepath.Join(directory, digestKeyFile)
-	key, err := os.ReadFile(keyPath)
+	key, err := textfile.ReadBytes(keyPath, textfile.MaxSettingsBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not the workspace of a plan: %w", directory, err)
 	}

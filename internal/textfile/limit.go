@@ -1,6 +1,7 @@
 package textfile
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -47,12 +48,21 @@ func OpenFile(path string, maxBytes int64) (io.ReadCloser, error) {
 	return &limitedFile{file: file, maxBytes: maxBytes}, nil
 }
 
-// ReadFile returns the text of a file of at most maxBytes, converted as by NewReader.
-func ReadFile(path string, maxBytes int64) ([]byte, error) {
+// ReadBytes returns the unchanged content of a file of at most maxBytes.
+func ReadBytes(path string, maxBytes int64) ([]byte, error) {
 	file, err := OpenFile(path, maxBytes)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(NewReader(file))
+	return io.ReadAll(file)
+}
+
+// ReadFile is ReadBytes with the conversion of NewReader.
+func ReadFile(path string, maxBytes int64) ([]byte, error) {
+	content, err := ReadBytes(path, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(NewReader(bytes.NewReader(content)))
 }
