@@ -140,7 +140,7 @@ func (c *Client) checkExecutable(ctx context.Context, decisions []*verify.Decisi
 // submitClaim returns the entry that answers claim. The nonce proves that it was appended during this call.
 func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Decision, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.log.Parameters.GetMaxProposalLifetimeMs()/2)
+		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)
 		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})
 		if err != nil {
 			return nil, err

@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -26,6 +29,9 @@ func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
 		log, err := c.GetLatestEpoch().OpenVersion(response.GetVersion())
 		if err != nil {
 			return account{}, newVerificationError("%w", err)
+		}
+		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known {
+			return account{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("validator has a configuration of epoch %d, expected %d", log.GetEpoch(), known))
 		}
 		return account{governance.State{Log: log, Suspensions: response.GetSuspensions()}, target}, nil
 	}

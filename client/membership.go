@@ -89,12 +89,27 @@ func (c *Client) surveyUntil(ctx context.Context, findObstacle func(survey Surve
 	}
 }
 
+// WaitForEpoch returns once the client has the proof of the given epoch. It makes no call if it has that already.
+func (c *Client) WaitForEpoch(ctx context.Context, epoch uint64) error {
+	if c.GetLatestEpoch().GetEpoch() >= epoch {
+		return nil
+	}
+	return c.surveyUntil(ctx, func(survey Survey, _ validatorset.Set) error { return survey.checkEpoch(epoch) })
+}
+
+func (s Survey) checkEpoch(epoch uint64) error {
+	if s.Epoch.GetEpoch() < epoch {
+		return fmt.Errorf("epoch %d has not begun", epoch)
+	}
+	return nil
+}
+
 // WaitForHandover returns once every validator of the given or a later epoch has reported a complete history.
 // Departed validators are then no longer needed. It calls observe with each survey and the validators still awaited.
 func (c *Client) WaitForHandover(ctx context.Context, epoch uint64, observe func(survey Survey, incomplete validatorset.Set)) error {
 	return c.surveyUntil(ctx, func(survey Survey, incomplete validatorset.Set) error {
-		if survey.Epoch.GetEpoch() < epoch {
-			return fmt.Errorf("epoch %d has not begun", epoch)
+		if err := survey.checkEpoch(epoch); err != nil {
+			return err
 		}
 		if observe(survey, incomplete); !incomplete.IsEmpty() {
 			return fmt.Errorf("the validators %q are unreachable or lack history", survey.ListNames(incomplete))

@@ -128,6 +128,10 @@ func (app *application) submitDraft(ctx context.Context, cluster *client.Client,
 	} else if err != nil {
 		return err
 	}
+	// The next command then finds the new epoch in the epoch store.
+	if err := cluster.WaitForEpoch(ctx, draft.After.Log.GetEpoch()); err != nil {
+		fmt.Fprintf(app.stderr, "The change is in the log, but %v\n", err)
+	}
 	return certificate.deliverDecision(ctx, app, cluster, decision)
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/domains"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -38,10 +37,8 @@ func (c *Cluster) UpgradeLog(ctx context.Context) (*genesis.Log, error) {
 			return nil, fmt.Errorf("upgrade the log to protocol version %d: %w", signing.ProtocolVersion, err)
 		}
 	}
-	for c.Client.SurveyValidators(ctx).Epoch.NeedsUpgrade() {
-		if !clock.Sleep(ctx, statusPollInterval) {
-			return nil, ctx.Err()
-		}
+	if err := c.Client.WaitForEpoch(ctx, upgraded.GetEpoch()); err != nil {
+		return nil, err
 	}
 	return upgraded, c.WaitUntilReady(ctx)
 }
