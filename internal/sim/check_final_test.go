@@ -37,7 +37,9 @@ func (s *simulation) checkCommitResumes() time.Duration {
 }
 
 func (s *simulation) runUntilAnswered() {
-	s.runUntil(settlingTimeout, pollInterval, s.findUnansweredRequest)
+	// The clock of the decision deadline is slower on an idle log.
+	timeout := max(settlingTimeout, 3*time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond)
+	s.runUntil(timeout, pollInterval, s.findUnansweredRequest)
 }
 
 // findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.
