@@ -36,10 +36,13 @@ func (s *simulation) checkCommitResumes() time.Duration {
 	return probe.decidedAt - submittedAt
 }
 
+// getSettlingTimeout allows for the clock of the decision deadline, which is slower on an idle log.
+func (s *simulation) getSettlingTimeout() time.Duration {
+	return max(settlingTimeout, 3*time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond)
+}
+
 func (s *simulation) runUntilAnswered() {
-	// The clock of the decision deadline is slower on an idle log.
-	timeout := max(settlingTimeout, 3*time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond)
-	s.runUntil(timeout, pollInterval, s.findUnansweredRequest)
+	s.runUntil(s.getSettlingTimeout(), pollInterval, s.findUnansweredRequest)
 }
 
 // findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.

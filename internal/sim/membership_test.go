@@ -48,7 +48,7 @@ func (o *operator) changeMembership(entering, departing []*node) {
 }
 
 func (s *simulation) runUntilChanged() {
-	s.runUntil(settlingTimeout, pollInterval, func() error {
+	s.runUntil(s.getSettlingTimeout(), pollInterval, func() error {
 		if s.operator.pending != nil {
 			return errors.New("the membership change is not in the log")
 		}
