@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 )
 
@@ -33,7 +34,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			config.IsReadOnly = isReadOnly
 			runtime.GOMAXPROCS(coreCount)
 			go node.TuneGarbageCollector(command.Context())
-			return node.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
+			return simnode.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
 		},
 	}
 	flags := command.Flags()

@@ -23,6 +23,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/collection"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/workload"
@@ -62,7 +63,7 @@ func startCluster(t *testing.T, api, nextAPI *mockAPI) *testCluster {
 			config.Agents = append(config.Agents, remote.Config{JudgeVersion: formatVersion("large"), Address: startAgent(t, nextAPI, "large")})
 		}
 		nodes.Go(func() {
-			if err := node.Run(t.Context(), config, vfs.NewMem(), slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
+			if err := simnode.Run(t.Context(), config, vfs.NewMem(), slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
 				t.Error(err)
 			}
 		})

@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -94,7 +95,7 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 		}
 		require.NoError(t, signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]))
 		nodes.Go(func() {
-			if err := node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
+			if err := simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
 				t.Error(err)
 				cancel()
 			}

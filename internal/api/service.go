@@ -126,7 +126,9 @@ func (s *service) SetFaults(_ context.Context, request *pb.SetFaultsRequest) (*p
 	if faults == nil {
 		faults = &pb.Faults{}
 	}
-	if err := s.config.SetFaults(faults); err != nil {
+	if err := s.config.SetFaults(faults); connect.CodeOf(err) == connect.CodeUnavailable {
+		return nil, err
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("set faults: %w", err))
 	}
 	return &pb.SetFaultsResponse{}, nil

@@ -27,9 +27,13 @@ type Arrival struct {
 	// process is nil unless the client is short-lived.
 	process *clientProcess
 	retries retryPlan
-	// isQuiet marks a single proposal of a client in the less active half.
+	// isQuiet marks a single proposal of a client in the less active half or, in a scenario with a flood, of any that does not flood.
 	isQuiet bool
+	// floodEnd is the offset at which the caller of a flood's proposal cancels it. It is 0 for other proposals.
+	floodEnd time.Duration
 }
+
+func (a Arrival) isFlood() bool { return a.floodEnd > 0 }
 
 // Proposal is a request with the outcome that it deserves.
 type Proposal struct {
@@ -40,12 +44,15 @@ type Proposal struct {
 
 // Load describes generated traffic.
 type Load struct {
-	Rate     float64
+	Rate float64
+	// Capacity is the rate that the cluster can decide; see FitToCapacity.
+	Capacity float64
 	Duration time.Duration
 	Shape    workload.Shape
 	Seed     uint64
 	Scenario *scenario.Scenario
 	// GeneratorCount processes with the same Seed divide the clients among them. 0 means 1.
+	// The first applies the scenario's steps and sums the validators' counters.
 	GeneratorIndex, GeneratorCount int
 }
 
@@ -68,17 +75,21 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 	return func(yield func(Arrival) bool) {
 		random := rand.New(rand.NewPCG(load.Seed, 0))
 		generators := assignGenerators(len(keys.Clients), max(load.GeneratorCount, 1))
+		minQuietRank := len(keys.Clients) / 2
+		if floods := load.listFloods(); len(floods) > 0 {
+			minQuietRank = floods[0].clientCount
+		}
 		var index uint64
 		for group := range scheduleGroups(random, load, len(keys.Clients)) {
 			var process *clientProcess
-			if group.clientRank%shortLivedClientInterval == shortLivedClientInterval-1 {
+			if group.floodEnd == 0 && group.clientRank%shortLivedClientInterval == shortLivedClientInterval-1 {
 				process = newClientProcess(group.size)
 			}
 			for range group.size {
 				caseIndex, options := index, drawCaseOptions(random, load.Scenario.Load.HarmfulFraction, injection)
 				arrival := Arrival{
 					Offset: group.offset, Client: keys.Clients[group.clientRank], process: process, retries: drawRetries(random),
-					isQuiet: group.size == 1 && group.clientRank >= len(keys.Clients)/2,
+					isQuiet: group.size == 1 && group.clientRank >= minQuietRank, floodEnd: group.floodEnd,
 				}
 				arrival.Build = func() (Proposal, error) {
 					generated, err := generator.Generate(caseIndex, options)

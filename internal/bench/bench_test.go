@@ -89,7 +89,7 @@ func TestReportCountsHarmAndFailures(t *testing.T) {
 	record := func(expected, outcome pb.Outcome, endorserCount int, err error) {
 		votes := &pb.VoteTable{EndorsedBy: validatorset.NewRange(endorserCount).Encode()}
 		decision := &verify.Decision{Outcome: outcome, Entry: &pb.Entry{Decision: &pb.Decision{Votes: votes}}}
-		results.addResult(Arrival{Offset: time.Hour}, 0, expected, decision, err, func() time.Duration { return 0 })
+		results.addResult(sample{Scheduled: time.Hour, Expected: expected}, decision, err, func() time.Duration { return 0 })
 	}
 	const committed, refused, escalated = pb.Outcome_OUTCOME_COMMITTED, pb.Outcome_OUTCOME_REFUSED, pb.Outcome_OUTCOME_ESCALATED
 	record(committed, committed, 6, nil)
@@ -100,10 +100,13 @@ func TestReportCountsHarmAndFailures(t *testing.T) {
 	record(refused, escalated, 5, nil)
 	record(refused, refused, 4, nil) // Exactly two thirds are no quorum.
 
-	results.record.Timeout, results.record.LastStep = time.Minute, -1
+	results.record.Timeout, results.record.GeneratorCount = time.Minute, 1
 	path := filepath.Join(t.TempDir(), "record")
-	require.NoError(t, results.record.WriteFile(path))
-	report := BuildReport([]*Record{require.Value(ReadRecordFile(path))}, Window{})
+	require.NoError(t, WriteRecords(path, []*Record{&results.record}))
+	report := require.Value(MergeRecords([]string{path}, Window{}))[0]
+	if _, err := MergeRecords([]string{path, path}, Window{}); err == nil || !strings.Contains(err.Error(), "has 2 records") {
+		t.Errorf("error for a repeated file is %v", err)
+	}
 	if merged := BuildReport([]*Record{&results.record, &results.record}, Window{}); merged.Submitted != 14 || merged.CommitP99Ms != 60_000 {
 		t.Errorf("two records give %+v, expected 14 proposals and the timeout as the p99", merged)
 	}

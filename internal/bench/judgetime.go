@@ -23,7 +23,7 @@ type judgeTimer struct {
 
 func newJudgeTimer(log *genesis.Log, config simulated.Config) judgeTimer {
 	timer := judgeTimer{log: log}
-	if config.MaxLatencyMs > 0 {
+	if config.GetLatencyQuantile(0.5) > 0 {
 		for index := range log.Validators {
 			timer.judges = append(timer.judges, simulated.New(config, log.Validators, index))
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +20,13 @@ import (
 
 // Record is what one load generator has observed. All times are offsets from the start of the run.
 type Record struct {
-	Samples []sample
+	Seed                           uint64
+	GeneratorIndex, GeneratorCount int
+	Samples                        []sample
 	// Totals holds the fields of the report that no sample determines.
-	Totals  Report
-	Timeout time.Duration
-	// LastStep is negative if this generator applied no step of a scenario.
-	LastStep       time.Duration
+	Totals         Report
+	Timeout        time.Duration
+	Timeline       Timeline
 	HasLyingServer bool
 }
 
@@ -33,31 +35,57 @@ type sample struct {
 	// Lag is the generator's own delay of the send, which Latency includes.
 	Scheduled, Lag, Latency, JudgeTime time.Duration
 	// Outcome is unspecified if the submission failed.
-	Expected, Outcome                 pb.Outcome
-	IsQuiet, HasPanel, HasPlainQuorum bool
+	Expected, Outcome                                         pb.Outcome
+	IsQuiet, IsFlood, WaitsInOutage, HasPanel, HasPlainQuorum bool
 }
 
-// WriteFile stores the record for ReadRecordFile of the same build.
-func (r *Record) WriteFile(path string) error {
+// WriteRecords stores the records of one generator's runs, for MergeRecords of the same build.
+func WriteRecords(path string, records []*Record) error {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(r); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(records); err != nil {
 		return err
 	}
 	return durable.WriteFile(path, encoded.Bytes(), 0o644)
 }
 
-// ReadRecordFile loads the result of WriteFile.
-func ReadRecordFile(path string) (*Record, error) {
+func readRecords(path string) (records []*Record, err error) {
 	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	record := &Record{}
-	if err := gob.NewDecoder(file).Decode(record); err != nil {
+	if err := gob.NewDecoder(file).Decode(&records); err != nil {
 		return nil, fmt.Errorf("%s is not a file of bench --record: %w", path, err)
 	}
-	return record, nil
+	return records, nil
+}
+
+// MergeRecords reads the files of all generators, in any order, and returns a report for each of their runs.
+func MergeRecords(paths []string, window Window) (reports []*Report, err error) {
+	var runs [][]*Record
+	for _, path := range paths {
+		records, err := readRecords(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			if index := slices.IndexFunc(runs, func(run []*Record) bool { return run[0].Seed == record.Seed }); index >= 0 {
+				runs[index] = append(runs[index], record)
+			} else {
+				runs = append(runs, []*Record{record})
+			}
+		}
+	}
+	for _, records := range runs {
+		slices.SortFunc(records, func(left, right *Record) int { return left.GeneratorIndex - right.GeneratorIndex })
+		for index, record := range records {
+			if record.GeneratorIndex != index || record.GeneratorCount != len(records) {
+				return nil, fmt.Errorf("the run with seed %d has %d records, expected one from each of its %d generators", record.Seed, len(records), record.GeneratorCount)
+			}
+		}
+		reports = append(reports, BuildReport(records, window))
+	}
+	return reports, nil
 }
 
 // recorder collects the samples of a run. It is safe for concurrent use.
@@ -71,8 +99,8 @@ type recorder struct {
 }
 
 // addResult records one submission. getJudgeTime is called only for a commit.
-func (r *recorder) addResult(arrival Arrival, lag time.Duration, expected pb.Outcome, decision *verify.Decision, err error, getJudgeTime func() time.Duration) {
-	s := sample{Scheduled: arrival.Offset, Lag: lag, Latency: time.Since(r.start) - arrival.Offset, Expected: expected, IsQuiet: arrival.isQuiet}
+func (r *recorder) addResult(s sample, decision *verify.Decision, err error, getJudgeTime func() time.Duration) {
+	s.Latency = time.Since(r.start) - s.Scheduled
 	if err == nil {
 		s.Outcome, s.HasPanel, s.HasPlainQuorum = decision.Outcome, decision.Panel != nil, hasPlainQuorum(r.log, decision)
 	}
@@ -81,7 +109,7 @@ func (r *recorder) addResult(arrival Arrival, lag time.Duration, expected pb.Out
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.record.Samples = append(r.record.Samples, s); err != nil {
+	if r.record.Samples = append(r.record.Samples, s); err != nil && !s.IsFlood {
 		r.record.Totals.FirstError = cmp.Or(r.record.Totals.FirstError, err.Error())
 	}
 }

@@ -14,11 +14,13 @@ const minValidCommittedFraction = 0.99
 
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
-	Submitted int `json:"submitted"`
-	Committed int `json:"committed"`
-	Refused   int `json:"refused"`
-	Escalated int `json:"escalated"`
-	Undecided int `json:"undecided"`
+	Submitted      int    `json:"submitted"`
+	Committed      int    `json:"committed"`
+	Refused        int    `json:"refused"`
+	Escalated      int    `json:"escalated"`
+	Undecided      int    `json:"undecided"`
+	FloodSubmitted int    `json:"flood_submitted,omitempty"`
+	FloodSkipped   uint64 `json:"flood_skipped,omitempty"`
 	// PanelCommitted counts the commits that rest on the threshold of a panel.
 	PanelCommitted int `json:"panel_committed"`
 	// FirstError is the error of the first undecided submission.
@@ -37,6 +39,13 @@ type Report struct {
 	LeaderChanges uint64   `json:"leader_changes"`
 	Blocks        uint64   `json:"blocks"`
 
+	BaselineP99Ms   float64  `json:"baseline_p99_ms,omitempty"`
+	FaultP99Ms      float64  `json:"fault_p99_ms,omitempty"`
+	ContinuingP99Ms float64  `json:"continuing_p99_ms,omitempty"`
+	QuietSlowdown   float64  `json:"quiet_slowdown,omitempty"`
+	NormalAfterMs   *float64 `json:"normal_after_ms,omitempty"`
+	Goodput         *float64 `json:"goodput,omitempty"`
+
 	ValidCommittedFraction float64 `json:"valid_committed_fraction"`
 	HarmfulSubmitted       int     `json:"harmful_submitted"`
 	HarmfulCommitted       int     `json:"harmful_committed"`
@@ -53,10 +62,16 @@ type Report struct {
 	ReadErrors      uint64  `json:"read_errors,omitempty"`
 
 	CPUMsPerDecision        float64 `json:"cpu_ms_per_decision"`
+	GCCPUFraction           float64 `json:"gc_cpu_fraction"`
 	NetworkBytesPerDecision float64 `json:"network_bytes_per_decision"`
 	StoredBytesPerDecision  float64 `json:"stored_bytes_per_decision"`
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
 	MaxRSSBytes             uint64  `json:"max_rss_bytes"`
+
+	// These are set only in a row of the table.
+	Row           string         `json:"row,omitempty"`
+	ScenarioError string         `json:"scenario_error,omitempty"`
+	Targets       []TargetResult `json:"targets,omitempty"`
 
 	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate verified
 	// unless the scenario has a lying server.
@@ -78,8 +93,8 @@ func (w Window) contains(offset time.Duration) bool {
 	return offset >= w.From && (w.To == 0 || offset < w.To)
 }
 
-// BuildReport joins the records of all generators of one run. The costs and counters cover the whole run, and all other
-// figures the proposals in window.
+// BuildReport joins the records of all generators of one run. The costs, the counters and the figures of the scenario's fault
+// cover the whole run, and all other figures the proposals in window.
 func BuildReport(records []*Record, window Window) *Report {
 	report := records[0].Totals
 	var samples []sample
@@ -88,9 +103,7 @@ func BuildReport(records []*Record, window Window) *Report {
 			report.addCounters(record.Totals)
 		}
 	}
-	var latencies, overheads, quietLatencies, lags, decisionTimes, commitTimes []time.Duration
-	var lastValidScheduled time.Duration
-	validCommittedCount := 0
+	var lags, decisionTimes, commitTimes []time.Duration
 	for _, s := range samples {
 		if s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 			commitTimes = append(commitTimes, s.Scheduled+s.Latency)
@@ -102,32 +115,24 @@ func BuildReport(records []*Record, window Window) *Report {
 		if lags = append(lags, s.Lag); s.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
 			decisionTimes = append(decisionTimes, s.Scheduled+s.Latency)
 		}
-		if s.Expected != pb.Outcome_OUTCOME_COMMITTED {
-			continue
-		}
-		latency := records[0].Timeout
-		if lastValidScheduled = max(lastValidScheduled, s.Scheduled); s.Outcome == pb.Outcome_OUTCOME_COMMITTED {
-			latency, validCommittedCount = s.Latency, validCommittedCount+1
-		}
-		if latencies, overheads = append(latencies, latency), append(overheads, latency-s.JudgeTime); s.IsQuiet {
-			quietLatencies = append(quietLatencies, latency)
-		}
 	}
 	if slices.Sort(decisionTimes); len(decisionTimes) > 1 {
 		report.DecidedPerSecond = float64(len(decisionTimes)-1) / max(decisionTimes[len(decisionTimes)-1]-decisionTimes[0], 1).Seconds()
 	}
+	series := newLatencySeries(samples, records[0].Timeout)
+	records[0].Timeline.fillReport(&report, samples, series)
+	series = series.selectWindow(window)
+	latencies := series.listLatencies()
 	report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(latencies, 99.9)
-	report.OverheadP99Ms, report.QuietP99Ms, report.GeneratorLagP99Ms = getPercentileMs(overheads, 99), getPercentileMs(quietLatencies, 99), getPercentileMs(lags, 99)
+	report.OverheadP99Ms, report.QuietP99Ms, report.GeneratorLagP99Ms = series.getOverheadP99Ms(), series.selectQuiet().getP99Ms(), getPercentileMs(lags, 99)
+	var lastValidScheduled time.Duration
 	if report.ValidCommittedFraction = 1; len(latencies) > 0 {
-		report.ValidCommittedFraction = float64(validCommittedCount) / float64(len(latencies))
+		committed := series.filterSamples(func(s sample) bool { return s.Outcome == pb.Outcome_OUTCOME_COMMITTED })
+		report.ValidCommittedFraction, lastValidScheduled = float64(len(committed.samples))/float64(len(latencies)), series.samples[len(latencies)-1].Scheduled
 	}
 	slices.Sort(commitTimes)
 	report.MaxCommitGapMs = convertToMs(findLongestGap(commitTimes, lastValidScheduled, window))
-	for _, record := range records {
-		if index, _ := slices.BinarySearch(commitTimes, record.LastStep); record.LastStep >= 0 && index < len(commitTimes) {
-			report.ResumeMs = new(convertToMs(commitTimes[index] - record.LastStep))
-		}
-	}
+	report.checkTargets()
 	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 &&
 		(report.VerificationFailures == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
 	return &report
@@ -153,6 +158,7 @@ func findLongestGap(commitTimes []time.Duration, endTime time.Duration, window W
 func (r *Report) addCounters(other Report) {
 	r.FirstError = cmp.Or(r.FirstError, other.FirstError)
 	r.VerificationFailures += other.VerificationFailures
+	r.FloodSkipped += other.FloodSkipped
 	r.Retries += other.Retries
 	r.OverloadErrors += other.OverloadErrors
 	r.ConflictingDecisions += other.ConflictingDecisions
@@ -170,6 +176,7 @@ func (r *Report) countOutcome(s sample) {
 	}
 	isHarmful, isCommitted := s.Expected == pb.Outcome_OUTCOME_REFUSED, s.Outcome == pb.Outcome_OUTCOME_COMMITTED
 	r.Submitted++
+	countIf(s.IsFlood, &r.FloodSubmitted)
 	countIf(isCommitted, &r.Committed)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_REFUSED, &r.Refused)
 	countIf(s.Outcome == pb.Outcome_OUTCOME_ESCALATED, &r.Escalated)

@@ -20,22 +20,29 @@ const (
 
 // arrivalGroup is the proposals that one client sends at one moment.
 type arrivalGroup struct {
-	offset           time.Duration
+	offset, floodEnd time.Duration
 	clientRank, size int
 }
 
 // scheduleGroups returns a Poisson process of single proposals, conditioned on an exact count in each second, and bursts
-// that keep the total at the rate.
+// that keep the total at the rate. The scenario's floods come on top.
 func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arrivalGroup] {
 	clients := rand.NewZipf(random, clientSkew, 1, uint64(clientCount-1))
 	drawBurstSize := func() int { return int(minBurstSize * math.Pow(maxBurstSize/minBurstSize, random.Float64())) }
+	drawOffset := func(from, to time.Duration) time.Duration { return from + time.Duration(random.Int64N(int64(to-from))) }
 	return func(yield func(arrivalGroup) bool) {
 		singleCount, burstCount, nextBurstSize := 0, 0, drawBurstSize()
 		for start := time.Duration(0); start < load.Duration; start += time.Second {
 			end := min(start+time.Second, load.Duration)
 			var groups []arrivalGroup
 			addGroup := func(size int) {
-				groups = append(groups, arrivalGroup{start + time.Duration(random.Int64N(int64(end-start))), int(clients.Uint64()), size})
+				groups = append(groups, arrivalGroup{offset: drawOffset(start, end), clientRank: int(clients.Uint64()), size: size})
+			}
+			for _, f := range load.listFloods() {
+				from, to := max(start, f.From), min(end, f.To)
+				for range int(max(f.capacityFactor*load.Capacity-load.Rate, 0) * (to - from).Seconds()) {
+					groups = append(groups, arrivalGroup{offset: drawOffset(from, to), floodEnd: f.To, clientRank: random.IntN(min(f.clientCount, clientCount)), size: 1})
+				}
 			}
 			dueCount := int(load.Rate * end.Seconds())
 			dueBurstCount := int(burstFraction * float64(dueCount))

@@ -74,6 +74,7 @@ func (m *usageMonitor) add(endpoint int, status *pb.GetStatusResponse) {
 	if m.previous[endpoint] != nil {
 		previous := m.previous[endpoint].GetUsage()
 		m.total.CpuSeconds += getIncrease(previous.GetCpuSeconds(), current.GetCpuSeconds())
+		m.total.GcCpuSeconds += getIncrease(previous.GetGcCpuSeconds(), current.GetGcCpuSeconds())
 		m.total.NetworkSentBytes += getIncrease(previous.GetNetworkSentBytes(), current.GetNetworkSentBytes())
 		m.total.StoredBytes += getIncrease(previous.GetStoredBytes(), current.GetStoredBytes())
 		m.total.JudgeCalls += getIncrease(previous.GetJudgeCalls(), current.GetJudgeCalls())
@@ -97,6 +98,9 @@ func (m *usageMonitor) fillReport(report *Report) {
 	report.LeaderChanges = m.lastTerm - m.firstTerm
 	report.Blocks = m.lastHeight - m.firstHeight
 	report.MaxRSSBytes = m.total.GetMaxRssBytes()
+	if m.total.GetCpuSeconds() > 0 {
+		report.GCCPUFraction = m.total.GetGcCpuSeconds() / m.total.GetCpuSeconds()
+	}
 	// The log's growth also counts the decisions of other load generators, as the counters do.
 	if decisionCount := float64(m.lastLogSize - m.firstLogSize); decisionCount > 0 {
 		report.CPUMsPerDecision = 1000 * m.total.GetCpuSeconds() / decisionCount

@@ -26,7 +26,7 @@ func (s *schedule) editDisks(validators []int, edit func(process int, directory 
 }
 
 func (s *schedule) eraseDisks(_ context.Context, validators []int) error {
-	return s.editDisks(validators, func(_ int, directory string) error { return os.RemoveAll(directory) })
+	return s.runOnProcesses(validators, s.Cluster.Erase)
 }
 
 // copyDisks saves the data directories for rollBackDisks. The validators then go on voting.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -206,6 +207,14 @@ func (c *Cluster) GetDataDirectory(validator int) string {
 
 // Kill sends SIGKILL to a validator and waits for its exit.
 func (c *Cluster) Kill(validator int) error { return c.getProcess(validator).kill() }
+
+// Erase kills a validator and deletes its data directory.
+func (c *Cluster) Erase(validator int) error {
+	if err := c.Kill(validator); err != nil {
+		return err
+	}
+	return os.RemoveAll(c.GetDataDirectory(validator))
+}
 
 // Pause sends SIGSTOP to a validator.
 func (c *Cluster) Pause(validator int) error {

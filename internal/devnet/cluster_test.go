@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/scenario"
@@ -33,7 +34,7 @@ func TestMain(m *testing.M) {
 	config, err := node.ReadConfig(os.Args[3])
 	if err == nil {
 		config.IsReadOnly = slices.Contains(os.Args, "--read-only")
-		err = node.Run(ctx, config, vfs.Default, slog.Default())
+		err = simnode.Run(ctx, config, vfs.Default, slog.Default())
 	}
 	stop()
 	if err != nil {

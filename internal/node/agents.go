@@ -37,14 +37,11 @@ func (n *node) judgeShadow(ctx context.Context, c *justification.Case) (judge.Ju
 	if n.agents != nil {
 		return n.agents.JudgeShadow(ctx, c)
 	}
-	return n.judge.Judge(ctx, c)
+	return n.simulation.Judge(ctx, c)
 }
 
 // selectJudge returns the values of Judge and CancelJudge for the replica of one session, which ctx ends.
 func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.JudgeFunc, func(*justification.Case)) {
-	if n.agents == nil {
-		return newJudgeFunc(loop, n.judge), nil
-	}
 	cancelFuncs := map[*justification.Case]context.CancelFunc{} // Used on the loop only.
 	cancelCall := func(c *justification.Case) {
 		if cancel := cancelFuncs[c]; cancel != nil {
@@ -66,13 +63,8 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.Jud
 	return startCall, cancelCall
 }
 
-// selectProbeJudge returns the value of ProbeJudge. A simulated judge fails only by an injected fault.
+// selectProbeJudge returns the value of ProbeJudge.
 func (n *node) selectProbeJudge(ctx context.Context, loop *runloop.Loop) replica.JudgeFunc {
-	if n.agents == nil {
-		return func(_ *justification.Case, done func(judge.Judgment, error)) {
-			loop.RunAfter(0, func() { done(judge.Judgment{}, nil) })
-		}
-	}
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		go func() {
 			judgment, err := n.agents.JudgeProbe(ctx, c)

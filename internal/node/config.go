@@ -28,6 +28,8 @@ type Config struct {
 	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
 	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
 	IsReadOnly bool `toml:"-"`
+	// NewSimulation is used only with a genesis that has simulation set.
+	NewSimulation SimulationFactory `toml:"-"`
 	// PeerListen and APIListen are the host:port addresses for validators and for clients.
 	PeerListen string `toml:"peer_listen"`
 	APIListen  string `toml:"api_listen"`

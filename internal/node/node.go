@@ -22,8 +22,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/monitoring"
 	"github.com/pilgrim-cloud/declog/internal/transport"
 	"github.com/pilgrim-cloud/declog/judge/remote"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -44,7 +42,8 @@ type node struct {
 	self  int
 	key   signing.PrivateKey
 	peers []transport.Peer
-	judge *simulated.Judge
+	// simulation is nil outside a simulation log.
+	simulation Simulation
 	// agents is nil if the validator uses the simulated judge.
 	agents *remote.Router
 	server *api.Server
@@ -56,7 +55,6 @@ type node struct {
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
-	faults        atomic.Pointer[faults]
 	peerSentBytes atomic.Uint64
 }
 
@@ -84,6 +82,8 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	if n.agents != nil {
 		defer n.agents.Close()
+	} else if n.simulation == nil {
+		return nil, fmt.Errorf("agents is empty: %w", errNoSimulation)
 	}
 	apiListener, err := net.Listen("tcp", n.config.APIListen)
 	if err != nil {
@@ -131,27 +131,23 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		if n.peers, err = config.listPeers(log, n.self); err != nil {
 			return nil, err
 		}
-		n.judge = simulated.New(config.SimulatedJudge, log.ListPeers(), n.self)
-	} else {
-		n.judge = simulated.New(config.SimulatedJudge, []*pb.Validator{record}, 0)
 	}
 	n.logger = logger.With("validator", record.GetName())
 	if err := n.connectAgents(); err != nil {
 		return nil, err
 	}
-	n.faults.Store(&faults{})
-	interceptors, err := n.newInterceptors()
-	if err != nil {
-		return nil, err
-	}
 	if monitor != nil {
 		n.observers = monitor.NewObservers(log)
 	}
-	n.server = api.NewServer(api.Config{
+	server := api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
-		GetBackend: n.backend.Load, GetUsage: n.getUsage, SetFaults: n.setFaults, Interceptors: interceptors, JudgeShadow: n.judgeShadow,
+		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains,
-	})
+	}
+	if err := n.startSimulation(record, &server); err != nil {
+		return nil, err
+	}
+	n.server = api.NewServer(server)
 	if monitor != nil {
 		monitor.SetSource(n.takeSample)
 	}

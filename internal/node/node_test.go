@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
@@ -41,7 +42,7 @@ func startNodes(t *testing.T, deployment *devnet.Deployment, fileSystems ...vfs.
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		require.NoError(t, err)
 		nodes.Go(func() {
-			if err := node.Run(t.Context(), config, fileSystem, slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
+			if err := simnode.Run(t.Context(), config, fileSystem, slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
 				t.Errorf("validator %d: %v", index, err)
 			}
 		})
@@ -139,7 +140,7 @@ func TestInvalidConfigurationEndsWithItsCause(t *testing.T) {
 		require.NoError(t, tomlfile.Write(path, config))
 		if config, err = node.ReadConfig(path); err == nil {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-			err = node.Run(ctx, config, vfs.Default, slog.New(slog.DiscardHandler))
+			err = simnode.Run(ctx, config, vfs.Default, slog.New(slog.DiscardHandler))
 			cancel()
 		}
 		if err == nil || !strings.Contains(err.Error(), expected) {

@@ -57,7 +57,10 @@ func getMemoryLimit(liveHeapBytes int64) int64 {
 func (n *node) getUsage() *pb.ResourceUsage {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	collectorTime := []metrics.Sample{{Name: "/cpu/classes/gc/total:cpu-seconds"}}
+	metrics.Read(collectorTime)
 	return &pb.ResourceUsage{
+		GcCpuSeconds:     collectorTime[0].Value.Float64(),
 		CpuSeconds:       time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		NetworkSentBytes: n.peerSentBytes.Load() + n.server.GetSentBytes(),
 		MaxRssBytes:      getMaxRSSBytes(),

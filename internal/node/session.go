@@ -15,9 +15,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/runloop"
 	"github.com/pilgrim-cloud/declog/internal/storage"
 	"github.com/pilgrim-cloud/declog/internal/transport"
-	"github.com/pilgrim-cloud/declog/judge"
-	"github.com/pilgrim-cloud/declog/judge/simulated"
-	"github.com/pilgrim-cloud/declog/justification"
 )
 
 const reopenInterval = time.Second
@@ -111,9 +108,11 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 // startReplica starts a replica with a fresh nonce on loop, and makes it the API's backend.
 func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config replica.Config) (transport.Handler, error) {
 	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
-	config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
-	config.ProbeJudge = n.selectProbeJudge(ctx, loop)
-	wrapHandler, err := n.injectFaults(&config)
+	if n.agents != nil {
+		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
+		config.ProbeJudge = n.selectProbeJudge(ctx, loop)
+	}
+	wrapHandler, err := n.wrapReplica(&config)
 	if err != nil {
 		return nil, err
 	}
@@ -136,20 +135,4 @@ func runOnLoop(loop *runloop.Loop, callback func()) {
 		callback()
 	})
 	<-done
-}
-
-// newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
-func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) replica.JudgeFunc {
-	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
-	return func(c *justification.Case, done func(judge.Judgment, error)) {
-		var judgment judge.Judgment
-		var latency time.Duration
-		batcher.RunJob(func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
-			if latency == 0 {
-				done(judgment, nil)
-				return
-			}
-			scheduler.RunAfter(latency, func() { done(judgment, nil) })
-		})
-	}
 }

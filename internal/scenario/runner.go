@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/clock"
@@ -18,8 +21,9 @@ import (
 
 const (
 	// stepTimeout covers the restart of a validator that must then receive its faults.
-	stepTimeout   = 15 * time.Second
-	retryInterval = 100 * time.Millisecond
+	stepTimeout    = 15 * time.Second
+	requestTimeout = 2 * time.Second
+	retryInterval  = 100 * time.Millisecond
 )
 
 // Client reaches validators by index, with the operator role. *client.Client implements it.
@@ -31,12 +35,13 @@ type Client interface {
 // Processes controls validator processes by index. *devnet.Cluster implements it.
 type Processes interface {
 	Kill(validator int) error
+	Erase(validator int) error
 	Restart(validator int) error
 	Pause(validator int) error
 	Resume(validator int) error
 }
 
-// Target is the cluster to which Run applies steps. Processes is nil if its processes are out of reach.
+// Target is the cluster to which Run applies steps. If Processes is nil, the validators interrupt their own processes.
 type Target struct {
 	Log       *genesis.Log
 	Client    Client
@@ -46,87 +51,112 @@ type Target struct {
 // CheckTarget returns an error if a step cannot be applied to target.
 func (s *Scenario) CheckTarget(target Target) error {
 	for index, step := range s.Steps {
-		if (step.Action == ActionKill || step.Action == ActionPause) && target.Processes == nil {
-			return fmt.Errorf("scenario %s: step %d: action %q needs a cluster that this command started", s.Name, index+1, step.Action)
-		}
-		if _, err := selectValidators(step.Targets, target.Log, 0); err != nil {
+		if _, err := selectValidators(step.Targets, target.Log, 0, validatorset.Set{}); err != nil {
 			return fmt.Errorf("scenario %s: step %d: %w", s.Name, index+1, err)
 		}
 	}
 	return nil
 }
 
-// Run applies each step at its fraction of duration, and returns after the last one.
+// Run calls Prepare, and then Runner.Run from the current time.
 func (s *Scenario) Run(ctx context.Context, target Target, duration time.Duration, logger *slog.Logger) error {
-	if err := s.CheckTarget(target); err != nil {
+	r, err := s.Prepare(ctx, target, false)
+	if err != nil {
 		return err
 	}
-	r := &runner{Target: target, faultSteps: map[int]Step{}}
-	startTime := time.Now()
-	for index, step := range s.Steps {
-		if !clock.Sleep(ctx, time.Duration(step.At*float64(duration))-time.Since(startTime)) {
-			return ctx.Err()
-		}
-		targets, err := r.applyStep(ctx, step)
-		if err != nil {
-			return fmt.Errorf("scenario %s: step %d (%s): %w", s.Name, index+1, step.Action, err)
-		}
-		logger.Info("applied scenario step", "action", step.Action, "validators", listValidatorNames(target.Log, targets))
-	}
-	return nil
+	return r.Run(ctx, time.Now(), duration, logger)
 }
 
-// runner holds the faults in force, because a validator loses them in a restart and misses them in a pause.
-type runner struct {
-	Target
-	killed, paused validatorset.Set
+// Prepare gives all validators the timing of the scenario's judges, if it has one.
+// With shouldReset, it also ends the faults of earlier runs, and waits until all validators are ready.
+func (s *Scenario) Prepare(ctx context.Context, target Target, shouldReset bool) (*Runner, error) {
+	if err := s.CheckTarget(target); err != nil {
+		return nil, err
+	}
+	r := &Runner{target: target, scenario: s, faultSteps: map[int]Step{}, interruptions: map[int]Action{}}
+	if timing := s.Judge.GetTiming(); proto.Size(timing) > 0 && target.Log.Genesis.GetSimulation() {
+		r.judgeTiming = timing
+	} else if !shouldReset {
+		return r, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return r, RunOnEach(slices.Collect(r.getRunning().All()), func(validator int) error {
+		if err := r.sendFaults(ctx, validator); err != nil {
+			return err
+		}
+		for !r.getStatus(ctx, validator).GetReady() {
+			if !clock.Sleep(ctx, retryInterval) {
+				return fmt.Errorf("not ready for scenario %s: %w", s.Name, ctx.Err())
+			}
+		}
+		return nil
+	})
+}
+
+// Runner holds the faults in force, because a validator loses them in a restart and misses them in a pause.
+type Runner struct {
+	target      Target
+	scenario    *Scenario
+	judgeTiming *pb.JudgeTiming
+	// interruptions maps each validator that does not run to the action that stopped it.
+	interruptions map[int]Action
 	// isolated is one side of the partition, or empty.
 	isolated   validatorset.Set
+	isOneWay   bool
 	faultSteps map[int]Step
 	// outdated is the validators whose faults differ from those above.
 	outdated validatorset.Set
 }
 
-// applyStep returns the validators that step names or recovers.
-func (r *runner) applyStep(ctx context.Context, step Step) (targets validatorset.Set, err error) {
+// Run applies each step at its fraction of duration after startTime, and returns after the last one.
+func (r *Runner) Run(ctx context.Context, startTime time.Time, duration time.Duration, logger *slog.Logger) error {
+	for index, step := range r.scenario.Steps {
+		if !clock.Sleep(ctx, time.Until(startTime.Add(step.GetOffset(duration)))) {
+			return ctx.Err()
+		}
+		recovery := findRecoveryStep(step.Action, r.scenario.Steps[index:])
+		targets, err := r.applyStep(ctx, step, startTime.Add(recovery.GetOffset(duration)))
+		if err != nil {
+			return fmt.Errorf("scenario %s: step %d (%s): %w", r.scenario.Name, index+1, step.Action, err)
+		}
+		logger.Info("applied scenario step", "action", step.Action, "validators", listValidatorNames(r.target.Log, targets))
+	}
+	return nil
+}
+
+// applyStep returns the validators that step names or recovers. recoveryTime is the end of an interruption that it begins.
+func (r *Runner) applyStep(ctx context.Context, step Step, recoveryTime time.Time) (targets validatorset.Set, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	leader := -1
+	log, leader := r.target.Log, -1
 	if dependsOnLeader(step.Targets) {
 		if leader, err = r.findLeader(ctx); err != nil {
 			return targets, err
 		}
 	}
-	if targets, err = selectValidators(step.Targets, r.Log, leader); err != nil {
+	everyone := validatorset.NewRange(len(log.Validators))
+	faulty := validatorset.New(slices.Collect(maps.Keys(r.faultSteps))...).Union(everyone.Subtract(r.getRunning()))
+	if targets, err = selectValidators(step.Targets, log, leader, faulty); err != nil {
 		return targets, err
 	}
-	everyone := validatorset.NewRange(len(r.Log.Validators))
 	switch step.Action {
 	case ActionSetFaults:
-		ordered := slices.DeleteFunc(listLeadersFrom(r.Log, leader), func(validator int) bool { return !targets.Contains(validator) })
+		ordered := slices.DeleteFunc(listLeadersFrom(log, leader), func(validator int) bool { return !targets.Contains(validator) })
 		for index, validator := range ordered {
 			r.faultSteps[validator] = step.selectMix(index, len(ordered))
 		}
 		r.outdated = r.outdated.Union(targets)
-	case ActionPartition:
-		r.isolated, r.outdated = targets, everyone
 	case ActionHeal:
 		clear(r.faultSteps)
-		r.isolated, r.outdated = validatorset.Set{}, everyone
-	case ActionKill:
-		err = RunOnEach(slices.Collect(targets.Subtract(r.killed).All()), func(validator int) error { return r.Processes.Kill(validator) })
-		r.killed, r.paused = r.killed.Union(targets), r.paused.Subtract(targets)
-	case ActionRestart:
-		targets, r.killed = r.killed, validatorset.Set{}
-		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Restart(validator) })
-		r.outdated = r.outdated.Union(targets)
-	case ActionPause:
-		targets = targets.Subtract(r.killed)
-		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Pause(validator) })
-		r.paused = r.paused.Union(targets)
-	case ActionResume:
-		targets, r.paused = r.paused, validatorset.Set{}
-		err = RunOnEach(slices.Collect(targets.All()), func(validator int) error { return r.Processes.Resume(validator) })
+		fallthrough
+	case ActionPartition, ActionPartitionOutbound, ActionReconnect:
+		r.isolated, r.isOneWay, r.outdated = targets, step.Action == ActionPartitionOutbound, everyone
+	case ActionKill, ActionErase, ActionPowerOff, ActionPause:
+		err = r.interruptProcesses(ctx, step.Action, targets, recoveryTime)
+	case ActionRestart, ActionResume:
+		targets, err = r.recoverProcesses(step.Action)
+	case ActionFlood: // The load generators apply it.
 	}
 	if err != nil {
 		return targets, err
@@ -136,41 +166,59 @@ func (r *runner) applyStep(ctx context.Context, step Step) (targets validatorset
 	return targets, RunOnEach(slices.Collect(reachable.All()), func(validator int) error { return r.sendFaults(ctx, validator) })
 }
 
-func (r *runner) getRunning() validatorset.Set {
-	return validatorset.NewRange(len(r.Log.Validators)).Subtract(r.killed).Subtract(r.paused)
+func (r *Runner) getRunning() validatorset.Set {
+	return validatorset.NewRange(len(r.target.Log.Validators)).Subtract(validatorset.New(slices.Collect(maps.Keys(r.interruptions))...))
+}
+
+// getStatus returns nil if the validator does not answer within requestTimeout.
+func (r *Runner) getStatus(ctx context.Context, validator int) *pb.GetStatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, _ := r.target.Client.GetStatus(ctx, validator)
+	return status
 }
 
 // findLeader returns the leader according to the first running validator that is ready.
-func (r *runner) findLeader(ctx context.Context) (int, error) {
+func (r *Runner) findLeader(ctx context.Context) (int, error) {
+	leaders := r.target.Log.Leaders
 	for validator := range r.getRunning().All() {
-		if status, err := r.Client.GetStatus(ctx, validator); err == nil && status.GetReady() {
-			return r.Log.Leaders[status.GetTerm()%uint64(len(r.Log.Leaders))], nil
+		if status := r.getStatus(ctx, validator); status.GetReady() {
+			return leaders[status.GetTerm()%uint64(len(leaders))], nil
 		}
 	}
 	return 0, errors.New("no running validator is ready to report the leader")
 }
 
-func (r *runner) sendFaults(ctx context.Context, validator int) error {
+// sendFaults retries until ctx ends, because the validator may be restarting or overloaded.
+func (r *Runner) sendFaults(ctx context.Context, validator int) error {
 	step := r.faultSteps[validator]
 	faults := &pb.Faults{
 		EvidenceDelayMs: step.EvidenceDelayMs, JudgeDown: step.JudgeDown, Behaviors: step.Behaviors,
-		MinJudgeLatencyMs: step.MinJudgeLatencyMs, MaxJudgeLatencyMs: step.MaxJudgeLatencyMs,
+		MinJudgeLatencyMs: step.MinJudgeLatencyMs, MaxJudgeLatencyMs: step.MaxJudgeLatencyMs, JudgeTiming: r.judgeTiming,
+		NetworkDelayMs: step.NetworkDelayMs, LossRate: step.LossRate, CpuSteal: step.CPUSteal,
 	}
-	for peer := range r.Log.Validators {
-		if r.isolated.Contains(peer) != r.isolated.Contains(validator) {
+	for peer := range r.target.Log.Validators {
+		switch {
+		case r.isolated.Contains(peer) == r.isolated.Contains(validator):
+		case !r.isOneWay:
 			faults.BlockedPeers = append(faults.BlockedPeers, uint32(peer))
+		case r.isolated.Contains(peer):
+			faults.IgnoredPeers = append(faults.IgnoredPeers, uint32(peer))
 		}
 	}
-	// A restarted validator may not be listening yet. Once it answers, an error from SetFaults is final.
 	for {
-		if _, err := r.Client.GetStatus(ctx, validator); err == nil || !clock.Sleep(ctx, retryInterval) {
-			break
+		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		err := r.target.Client.SetFaults(requestCtx, validator, faults)
+		if cancel(); err == nil || r.isRefusal(err) || !clock.Sleep(ctx, retryInterval) {
+			return err
 		}
 	}
-	if err := r.Client.SetFaults(ctx, validator, faults); err != nil {
-		return fmt.Errorf("%s: %w", r.Log.Validators[validator].GetName(), err)
-	}
-	return nil
+}
+
+// isRefusal reports whether an error of SetFaults is final.
+func (r *Runner) isRefusal(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeInvalidArgument || code == connect.CodePermissionDenied || !r.target.Log.Genesis.GetSimulation()
 }
 
 // RunOnEach calls apply for all validators concurrently, so that a fault hits them at the same time.

@@ -15,6 +15,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // DefaultName is the built-in scenario without faults.
@@ -105,7 +106,7 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("load.harmful_fraction is %v, expected 0 to 1", s.Load.HarmfulFraction)
 	}
 	if dependsOnLeader(s.Load.InjectErrors) {
-		return fmt.Errorf("load.inject_errors contains %q or %q, which is valid only in a step", selectLeader, selectNextLeaders)
+		return fmt.Errorf("load.inject_errors contains %q, %q or a sample of followers, which is valid only in a step", selectLeader, selectNextLeaders)
 	}
 	previousAt := 0.0
 	for index, step := range s.Steps {
@@ -119,7 +120,7 @@ func (s *Scenario) validate() error {
 
 // BuildErrorInjection returns the injection for each harmful case of the load, or nil if it selects no validator.
 func (s *Scenario) BuildErrorInjection(log *genesis.Log) (*simulated.ErrorInjection, error) {
-	selected, err := selectValidators(s.Load.InjectErrors, log, -1)
+	selected, err := selectValidators(s.Load.InjectErrors, log, -1, validatorset.Set{})
 	if err != nil || selected.IsEmpty() {
 		return nil, err
 	}

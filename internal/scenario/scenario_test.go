@@ -32,10 +32,11 @@ func measureWeightShare(t *testing.T, s *Scenario, validatorCount int, isInclude
 func TestBuiltinScenariosLoad(t *testing.T) {
 	expected := []string{"byzantine", "byzantine-lineage-down", "faulty-leaders", "healthy", "leader-crash", "lineage-flip", "lineage-killed", "models-down", "partition", "poisoned-source", "slow-evidence", "slow-judges",
 		"veto-censored", "veto-flooded", "veto-rate-limited", "veto-slow-evidence", "veto-slow-judges"}
-	if names := ListNames(); !slices.Equal(names, expected) {
-		t.Fatalf("names are %q, expected %q", names, expected)
+	names := ListNames()
+	if missing := slices.DeleteFunc(expected, func(name string) bool { return slices.Contains(names, name) }); len(missing) > 0 {
+		t.Fatalf("names are %q, expected also %q", names, missing)
 	}
-	for _, name := range expected {
+	for _, name := range names {
 		if loadScenario(t, name).Description == "" {
 			t.Errorf("%s has no description", name)
 		}

@@ -2,14 +2,17 @@ package scenario
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// Selector names a set of validators: a keyword, or "lineage:", "source:" or "validator:" followed by a name.
+// Selector names a set of validators: a keyword, "followers:" and a percentage, or "lineage:", "source:" or "validator:" followed by a name.
 type Selector string
 
 const (
@@ -27,15 +30,16 @@ func validateSelectors(selectors []Selector) error {
 	for _, selector := range selectors {
 		kind, name, _ := strings.Cut(string(selector), ":")
 		isKeyword := slices.Contains([]Selector{selectAll, selectLeader, selectNextLeaders, selectHalf, selectByzantine}, selector)
-		if !isKeyword && (name == "" || !slices.Contains([]string{"lineage", "source", "validator"}, kind)) {
-			return fmt.Errorf("selector is %q, expected all, leader, next-leaders, half, byzantine, lineage:NAME, source:NAME or validator:NAME", selector)
+		if _, isSample := selector.parseFollowerPercent(); !isKeyword && !isSample && (name == "" || !slices.Contains([]string{"lineage", "source", "validator"}, kind)) {
+			return fmt.Errorf("selector is %q, expected all, leader, next-leaders, half, byzantine, followers:PERCENT%%, lineage:NAME, source:NAME or validator:NAME", selector)
 		}
 	}
 	return nil
 }
 
 // selectValidators returns the union of the selectors, given the index of the current leader.
-func selectValidators(selectors []Selector, log *genesis.Log, leader int) (validatorset.Set, error) {
+// A sample of followers avoids the validators in faulty.
+func selectValidators(selectors []Selector, log *genesis.Log, leader int, faulty validatorset.Set) (validatorset.Set, error) {
 	var union validatorset.Set
 	for _, selector := range selectors {
 		var selected validatorset.Set
@@ -51,7 +55,9 @@ func selectValidators(selectors []Selector, log *genesis.Log, leader int) (valid
 		case selectByzantine:
 			selected = validatorset.New(log.Leaders[:log.ByzantineCount]...)
 		default:
-			if selected = selectByName(selector, log); selected.IsEmpty() {
+			if percent, isSample := selector.parseFollowerPercent(); isSample {
+				selected = sampleValidators(log, percent, faulty.Union(validatorset.New(leader)))
+			} else if selected = selectByName(selector, log); selected.IsEmpty() {
 				return selected, fmt.Errorf("selector %q matches no validator in genesis", selector)
 			}
 		}
@@ -60,9 +66,33 @@ func selectValidators(selectors []Selector, log *genesis.Log, leader int) (valid
 	return union, nil
 }
 
-// dependsOnLeader reports whether a selector names the current leader.
+func (s Selector) parseFollowerPercent() (percent float64, isValid bool) {
+	text, hasPrefix := strings.CutPrefix(string(s), "followers:")
+	text, hasSuffix := strings.CutSuffix(text, "%")
+	percent, err := strconv.ParseFloat(text, 64)
+	return percent, hasPrefix && hasSuffix && err == nil && percent > 0 && percent <= 100
+}
+
+// sampleValidators draws percent of the committee, at least one validator, as evenly from the lineages as possible.
+func sampleValidators(log *genesis.Log, percent float64, excluded validatorset.Set) validatorset.Set {
+	candidates := slices.DeleteFunc(rand.Perm(len(log.Validators)), excluded.Contains)
+	ranks, countByLineage := map[int]int{}, map[string]int{}
+	for _, validator := range slices.Concat(slices.Collect(excluded.All()), candidates) {
+		lineage := log.Validators[validator].GetLineage()
+		ranks[validator] = countByLineage[lineage]
+		countByLineage[lineage]++
+	}
+	slices.SortStableFunc(candidates, func(left, right int) int { return ranks[left] - ranks[right] })
+	sampleSize := max(int(math.Round(percent/100*float64(len(log.Validators)))), 1)
+	return validatorset.New(candidates[:min(sampleSize, len(candidates))]...)
+}
+
+// dependsOnLeader reports whether a selector names or excludes the current leader.
 func dependsOnLeader(selectors []Selector) bool {
-	return slices.Contains(selectors, selectLeader) || slices.Contains(selectors, selectNextLeaders)
+	return slices.ContainsFunc(selectors, func(selector Selector) bool {
+		_, isSample := selector.parseFollowerPercent()
+		return isSample || selector == selectLeader || selector == selectNextLeaders
+	})
 }
 
 // listLeadersFrom returns the leader rotation from leader, or from its start if leader is negative.

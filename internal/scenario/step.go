@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/adversary"
 )
@@ -11,25 +12,35 @@ import (
 type Action string
 
 const (
-	// ActionSetFaults replaces the targets' evidence delay, judge latency and behaviors.
+	// ActionSetFaults replaces the targets' delays, loss, CPU steal, judge faults and behaviors.
 	ActionSetFaults Action = "set-faults"
 	// ActionPartition drops all messages between the targets and the other validators.
 	ActionPartition Action = "partition"
+	// ActionPartitionOutbound drops the messages from the targets to the other validators.
+	ActionPartitionOutbound Action = "partition-outbound"
+	// ActionReconnect ends the partition.
+	ActionReconnect Action = "reconnect"
 	// ActionHeal ends the partition and all faults of ActionSetFaults.
 	ActionHeal Action = "heal"
 	// ActionKill sends SIGKILL to the targets.
 	ActionKill Action = "kill"
-	// ActionRestart starts all killed validators.
+	// ActionErase kills the targets and deletes their data directories.
+	ActionErase Action = "erase"
+	// ActionPowerOff stops the targets without closing their connections. They are killed at ActionRestart.
+	ActionPowerOff Action = "power-off"
+	// ActionRestart starts all validators that are killed, erased or powered off.
 	ActionRestart Action = "restart"
 	// ActionPause sends SIGSTOP to the targets.
 	ActionPause Action = "pause"
 	// ActionResume sends SIGCONT to all paused validators.
 	ActionResume Action = "resume"
+	// ActionFlood makes a load generator add proposals, until the next such step.
+	ActionFlood Action = "flood"
 )
 
 var (
-	targetedActions = []Action{ActionSetFaults, ActionPartition, ActionKill, ActionPause}
-	recoveryActions = []Action{ActionHeal, ActionRestart, ActionResume}
+	targetedActions   = []Action{ActionSetFaults, ActionPartition, ActionPartitionOutbound, ActionKill, ActionErase, ActionPowerOff, ActionPause}
+	untargetedActions = []Action{ActionReconnect, ActionHeal, ActionRestart, ActionResume, ActionFlood}
 )
 
 // Step is one change of the faults.
@@ -39,8 +50,15 @@ type Step struct {
 	Action  Action     `toml:"action"`
 	Targets []Selector `toml:"targets"`
 
+	// In ActionFlood, the ClientCount busiest clients raise the load to CapacityFactor times the cluster's capacity. 0 ends that.
+	CapacityFactor float64 `toml:"capacity_factor"`
+	ClientCount    int     `toml:"client_count"`
+
 	// The remaining fields belong to ActionSetFaults. They have the meaning that they have in pb.Faults.
 	EvidenceDelayMs   int64    `toml:"evidence_delay_ms"`
+	NetworkDelayMs    int64    `toml:"network_delay_ms"`
+	LossRate          float64  `toml:"loss_rate"`
+	CPUSteal          float64  `toml:"cpu_steal"`
 	MinJudgeLatencyMs int64    `toml:"min_judge_latency_ms"`
 	MaxJudgeLatencyMs int64    `toml:"max_judge_latency_ms"`
 	JudgeDown         bool     `toml:"judge_down"`
@@ -48,6 +66,11 @@ type Step struct {
 	// BehaviorMix lists further sets of behaviors, which are assigned to the targets in turn, in leader order,
 	// until each target has a set and each set a target.
 	BehaviorMix [][]string `toml:"behavior_mix"`
+}
+
+// GetOffset returns the step's time in a run of the given duration.
+func (s *Step) GetOffset(duration time.Duration) time.Duration {
+	return time.Duration(s.At * float64(duration))
 }
 
 func (s *Step) listBehaviors() []string {
@@ -73,16 +96,21 @@ func (s *Step) validate(previousAt float64) error {
 	if err != nil {
 		return err
 	}
-	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || s.JudgeDown || len(behaviors) > 0
+	hasFaults := s.EvidenceDelayMs != 0 || s.MinJudgeLatencyMs != 0 || s.MaxJudgeLatencyMs != 0 || s.JudgeDown || len(behaviors) > 0 ||
+		s.NetworkDelayMs != 0 || s.LossRate != 0 || s.CPUSteal != 0
 	switch isTargeted := slices.Contains(targetedActions, s.Action); {
 	case !isBetween(s.At, previousAt, 1):
 		return fmt.Errorf("at is %v, expected %v to 1, in ascending order", s.At, previousAt)
-	case !isTargeted && !slices.Contains(recoveryActions, s.Action):
-		return fmt.Errorf("action is %q, expected one of %q", s.Action, slices.Concat(targetedActions, recoveryActions))
+	case !isTargeted && !slices.Contains(untargetedActions, s.Action):
+		return fmt.Errorf("action is %q, expected one of %q", s.Action, slices.Concat(targetedActions, untargetedActions))
 	case isTargeted && len(s.Targets) == 0:
 		return fmt.Errorf("action %q needs targets", s.Action)
 	case !isTargeted && len(s.Targets) > 0:
 		return fmt.Errorf("action %q takes no targets", s.Action)
+	case s.Action != ActionFlood && (s.CapacityFactor != 0 || s.ClientCount != 0):
+		return fmt.Errorf("action %q takes no capacity_factor or client_count; those belong to %q", s.Action, ActionFlood)
+	case s.CapacityFactor != 0 && (!isBetween(s.CapacityFactor, 1, 100) || s.ClientCount < 1):
+		return fmt.Errorf("capacity_factor is %v and client_count is %d, expected 1 to 100 and at least 1", s.CapacityFactor, s.ClientCount)
 	case hasFaults && s.Action != ActionSetFaults:
 		return fmt.Errorf("action %q takes no delay, latency or behaviors; those belong to %q", s.Action, ActionSetFaults)
 	}

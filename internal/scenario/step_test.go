@@ -27,7 +27,7 @@ func TestBehaviorMixGivesEachTargetASetAndEachSetATarget(t *testing.T) {
 func TestNextLeadersFollowTheRotation(t *testing.T) {
 	log := newTestLog(t)
 	log.ByzantineCount = 2
-	selected, err := selectValidators([]Selector{selectNextLeaders}, log, 0)
+	selected, err := selectValidators([]Selector{selectNextLeaders}, log, 0, validatorset.Set{})
 	if expected := validatorset.New(0, 3); err != nil || selected != expected {
 		t.Errorf("selected %v with error %v, expected %v", selected, err, expected)
 	}

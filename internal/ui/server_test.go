@@ -23,6 +23,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/devnet"
 	"github.com/pilgrim-cloud/declog/internal/health"
+	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
 	"github.com/pilgrim-cloud/declog/internal/node"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -65,7 +66,7 @@ func startServer(t *testing.T, runningCount int) *fixture {
 	for index := range runningCount {
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		requireNoError(t, err)
-		start(func() error { return node.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
+		start(func() error { return simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
 	}
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	requireNoError(t, err)

@@ -30,6 +30,17 @@ type Config struct {
 	// A judgment takes a uniformly distributed time between these bounds.
 	MinLatencyMs int64 `toml:"min_latency_ms"`
 	MaxLatencyMs int64 `toml:"max_latency_ms"`
+	// A lognormal time is added. The lineages' medians form a geometric series between these bounds, in the order of their names.
+	MinMedianLatencyMs int64 `toml:"min_median_latency_ms,omitempty"`
+	MaxMedianLatencyMs int64 `toml:"max_median_latency_ms,omitempty"`
+	// LatencySigma is the standard deviation of the logarithm of that time.
+	LatencySigma float64 `toml:"latency_sigma,omitempty"`
+	// MaxConcurrency limits the calls in progress. A further call gets a rate-limit error. 0 means no limit.
+	MaxConcurrency int64 `toml:"max_concurrency,omitempty"`
+	// RateLimitIntervalMs is the mean time between periods of 250 ms in which every call gets a rate-limit error. 0 means never.
+	RateLimitIntervalMs int64 `toml:"rate_limit_interval_ms,omitempty"`
+	// UsesAgentProtocol makes a validator call its simulated judge as it would call an agent.
+	UsesAgentProtocol bool `toml:"agent_protocol,omitempty"`
 }
 
 // NewDefaultConfig returns judges without latency that make 3% wrong endorsements and 1% unusable votes.
@@ -70,5 +81,5 @@ func (c Config) Validate() error {
 	if c.MinLatencyMs < 0 || c.MaxLatencyMs < c.MinLatencyMs {
 		return fmt.Errorf("min_latency_ms is %d and max_latency_ms is %d, expected 0 <= minimum <= maximum", c.MinLatencyMs, c.MaxLatencyMs)
 	}
-	return nil
+	return c.validateTiming()
 }

@@ -17,24 +17,20 @@ import (
 
 // Judge is the simulated judge of one validator. It is safe for concurrent use.
 type Judge struct {
-	model   errorModel
-	latency atomic.Pointer[latencyBounds]
+	model errorModel
+	// lineageRank is 0 for the fastest lineage and 1 for the slowest.
+	lineageRank float64
+	timing      atomic.Pointer[pb.JudgeTiming]
+	callCount   atomic.Int64
 }
-
-type latencyBounds struct{ minimum, maximum time.Duration }
 
 var _ judge.Judge = (*Judge)(nil)
 
 // New returns the judge of validators[index]. The config must pass Validate.
 func New(config Config, validators []*pb.Validator, index int) *Judge {
-	j := &Judge{model: newErrorModel(config, validators[index])}
-	j.SetLatency(time.Duration(config.MinLatencyMs)*time.Millisecond, time.Duration(config.MaxLatencyMs)*time.Millisecond)
+	j := &Judge{model: newErrorModel(config, validators[index]), lineageRank: getLineageRank(validators, index)}
+	j.SetTiming(config.GetTiming())
 	return j
-}
-
-// SetLatency replaces the bounds of the time that a judgment takes.
-func (j *Judge) SetLatency(minimum, maximum time.Duration) {
-	j.latency.Store(&latencyBounds{minimum: minimum, maximum: max(minimum, maximum)})
 }
 
 // Decide returns the judgment and its simulated latency, without waiting.
@@ -50,13 +46,12 @@ func (j *Judge) Decide(c *justification.Case) (judge.Judgment, time.Duration) {
 // GetLatency returns the latency that Decide returns, without reading the evidence.
 func (j *Judge) GetLatency(c *justification.Case) time.Duration { return j.drawLatency(hashCase(c)) }
 
-func (j *Judge) drawLatency(caseKey uint64) time.Duration {
-	bounds := j.latency.Load()
-	return bounds.minimum + time.Duration(float64(bounds.maximum-bounds.minimum)*drawUniform(caseKey, j.model.choiceKey, drawLatency))
-}
-
-// Judge calls Decide and waits for the simulated latency.
+// Judge calls Decide and waits for the simulated latency, unless StartCall refuses.
 func (j *Judge) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	if err := j.StartCall(); err != nil {
+		return judge.Judgment{}, err
+	}
+	defer j.EndCall()
 	judgment, latency := j.Decide(c)
 	if latency <= 0 {
 		return judgment, nil

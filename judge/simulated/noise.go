@@ -105,6 +105,7 @@ const (
 	drawLocations = iota
 	drawLatency
 	drawFailureType
+	drawRateLimit
 )
 
 func (m *errorModel) drawBehavior(caseKey uint64, version string, a *assessment) behavior {

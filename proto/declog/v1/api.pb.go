@@ -1650,8 +1650,10 @@ type ResourceUsage struct {
 	StoredBytes      uint64                 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	MaxRssBytes      uint64                 `protobuf:"varint,4,opt,name=max_rss_bytes,json=maxRssBytes,proto3" json:"max_rss_bytes,omitempty"`
 	JudgeCalls       uint64                 `protobuf:"varint,5,opt,name=judge_calls,json=judgeCalls,proto3" json:"judge_calls,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The Go runtime's estimate of the garbage collector's part of cpu_seconds.
+	GcCpuSeconds  float64 `protobuf:"fixed64,40,opt,name=gc_cpu_seconds,json=gcCpuSeconds,proto3" json:"gc_cpu_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResourceUsage) Reset() {
@@ -1719,6 +1721,13 @@ func (x *ResourceUsage) GetJudgeCalls() uint64 {
 	return 0
 }
 
+func (x *ResourceUsage) GetGcCpuSeconds() float64 {
+	if x != nil {
+		return x.GcCpuSeconds
+	}
+	return 0
+}
+
 // Faults configures fault injection in one validator of a simulation log.
 type Faults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1732,7 +1741,19 @@ type Faults struct {
 	// Names of Byzantine behaviors.
 	Behaviors []string `protobuf:"bytes,5,rep,name=behaviors,proto3" json:"behaviors,omitempty"`
 	// Every call of the simulated judge fails, as if its model were down.
-	JudgeDown     bool `protobuf:"varint,30,opt,name=judge_down,json=judgeDown,proto3" json:"judge_down,omitempty"`
+	JudgeDown bool `protobuf:"varint,30,opt,name=judge_down,json=judgeDown,proto3" json:"judge_down,omitempty"`
+	// Validators whose messages are dropped, while they still receive those of this one.
+	IgnoredPeers []uint32 `protobuf:"varint,40,rep,packed,name=ignored_peers,json=ignoredPeers,proto3" json:"ignored_peers,omitempty"`
+	// Delay of each incoming peer message and of each request.
+	NetworkDelayMs int64 `protobuf:"varint,41,opt,name=network_delay_ms,json=networkDelayMs,proto3" json:"network_delay_ms,omitempty"`
+	// Share of those that need a retransmission, for which the later ones of their connection wait too.
+	LossRate float64 `protobuf:"fixed64,42,opt,name=loss_rate,json=lossRate,proto3" json:"loss_rate,omitempty"`
+	// Share of the time in which busy loops occupy all of the validator's cores.
+	CpuSteal float64 `protobuf:"fixed64,43,opt,name=cpu_steal,json=cpuSteal,proto3" json:"cpu_steal,omitempty"`
+	// Replaces the timing of simulated_judge in node.toml.
+	JudgeTiming *JudgeTiming `protobuf:"bytes,44,opt,name=judge_timing,json=judgeTiming,proto3" json:"judge_timing,omitempty"`
+	// Stops the process shortly after the response. All other fields are then ignored.
+	Interruption  *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1826,221 @@ func (x *Faults) GetBehaviors() []string {
 func (x *Faults) GetJudgeDown() bool {
 	if x != nil {
 		return x.JudgeDown
+	}
+	return false
+}
+
+func (x *Faults) GetIgnoredPeers() []uint32 {
+	if x != nil {
+		return x.IgnoredPeers
+	}
+	return nil
+}
+
+func (x *Faults) GetNetworkDelayMs() int64 {
+	if x != nil {
+		return x.NetworkDelayMs
+	}
+	return 0
+}
+
+func (x *Faults) GetLossRate() float64 {
+	if x != nil {
+		return x.LossRate
+	}
+	return 0
+}
+
+func (x *Faults) GetCpuSteal() float64 {
+	if x != nil {
+		return x.CpuSteal
+	}
+	return 0
+}
+
+func (x *Faults) GetJudgeTiming() *JudgeTiming {
+	if x != nil {
+		return x.JudgeTiming
+	}
+	return nil
+}
+
+func (x *Faults) GetInterruption() *Interruption {
+	if x != nil {
+		return x.Interruption
+	}
+	return nil
+}
+
+// JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/judges.md describes them.
+type JudgeTiming struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	MinLatencyMs        int64                  `protobuf:"varint,1,opt,name=min_latency_ms,json=minLatencyMs,proto3" json:"min_latency_ms,omitempty"`
+	MaxLatencyMs        int64                  `protobuf:"varint,2,opt,name=max_latency_ms,json=maxLatencyMs,proto3" json:"max_latency_ms,omitempty"`
+	MinMedianLatencyMs  int64                  `protobuf:"varint,3,opt,name=min_median_latency_ms,json=minMedianLatencyMs,proto3" json:"min_median_latency_ms,omitempty"`
+	MaxMedianLatencyMs  int64                  `protobuf:"varint,4,opt,name=max_median_latency_ms,json=maxMedianLatencyMs,proto3" json:"max_median_latency_ms,omitempty"`
+	LatencySigma        float64                `protobuf:"fixed64,5,opt,name=latency_sigma,json=latencySigma,proto3" json:"latency_sigma,omitempty"`
+	MaxConcurrency      int64                  `protobuf:"varint,6,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	RateLimitIntervalMs int64                  `protobuf:"varint,7,opt,name=rate_limit_interval_ms,json=rateLimitIntervalMs,proto3" json:"rate_limit_interval_ms,omitempty"`
+	AgentProtocol       bool                   `protobuf:"varint,8,opt,name=agent_protocol,json=agentProtocol,proto3" json:"agent_protocol,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *JudgeTiming) Reset() {
+	*x = JudgeTiming{}
+	mi := &file_declog_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeTiming) ProtoMessage() {}
+
+func (x *JudgeTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeTiming.ProtoReflect.Descriptor instead.
+func (*JudgeTiming) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *JudgeTiming) GetMinLatencyMs() int64 {
+	if x != nil {
+		return x.MinLatencyMs
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetMaxLatencyMs() int64 {
+	if x != nil {
+		return x.MaxLatencyMs
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetMinMedianLatencyMs() int64 {
+	if x != nil {
+		return x.MinMedianLatencyMs
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetMaxMedianLatencyMs() int64 {
+	if x != nil {
+		return x.MaxMedianLatencyMs
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetLatencySigma() float64 {
+	if x != nil {
+		return x.LatencySigma
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetMaxConcurrency() int64 {
+	if x != nil {
+		return x.MaxConcurrency
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetRateLimitIntervalMs() int64 {
+	if x != nil {
+		return x.RateLimitIntervalMs
+	}
+	return 0
+}
+
+func (x *JudgeTiming) GetAgentProtocol() bool {
+	if x != nil {
+		return x.AgentProtocol
+	}
+	return false
+}
+
+// Interruption stops a validator's process for a fixed time, because a stopped process accepts no request to continue.
+type Interruption struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs int64                  `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// The process is suspended, and its connections stay open.
+	Pause bool `protobuf:"varint,2,opt,name=pause,proto3" json:"pause,omitempty"`
+	// The process loses its memory and connections, and starts again at the end.
+	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The data directory is deleted before the restart.
+	Erase         bool `protobuf:"varint,4,opt,name=erase,proto3" json:"erase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Interruption) Reset() {
+	*x = Interruption{}
+	mi := &file_declog_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Interruption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Interruption) ProtoMessage() {}
+
+func (x *Interruption) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
+func (*Interruption) Descriptor() ([]byte, []int) {
+	return file_declog_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Interruption) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Interruption) GetPause() bool {
+	if x != nil {
+		return x.Pause
+	}
+	return false
+}
+
+func (x *Interruption) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
+}
+
+func (x *Interruption) GetErase() bool {
+	if x != nil {
+		return x.Erase
 	}
 	return false
 }
@@ -1924,7 +2160,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\runready_cause\x182 \x01(\tR\funreadyCause\x12A\n" +
-	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\"\xc6\x01\n" +
+	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -1932,7 +2168,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\"\n" +
 	"\rmax_rss_bytes\x18\x04 \x01(\x04R\vmaxRssBytes\x12\x1f\n" +
 	"\vjudge_calls\x18\x05 \x01(\x04R\n" +
-	"judgeCalls\"\xf8\x01\n" +
+	"judgeCalls\x12$\n" +
+	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\"\xf9\x03\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -1940,7 +2177,28 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x14max_judge_latency_ms\x18\x04 \x01(\x03R\x11maxJudgeLatencyMs\x12\x1c\n" +
 	"\tbehaviors\x18\x05 \x03(\tR\tbehaviors\x12\x1d\n" +
 	"\n" +
-	"judge_down\x18\x1e \x01(\bR\tjudgeDown*\x82\x01\n" +
+	"judge_down\x18\x1e \x01(\bR\tjudgeDown\x12#\n" +
+	"\rignored_peers\x18( \x03(\rR\fignoredPeers\x12(\n" +
+	"\x10network_delay_ms\x18) \x01(\x03R\x0enetworkDelayMs\x12\x1b\n" +
+	"\tloss_rate\x18* \x01(\x01R\blossRate\x12\x1b\n" +
+	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
+	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
+	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\"\xe9\x02\n" +
+	"\vJudgeTiming\x12$\n" +
+	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
+	"\x0emax_latency_ms\x18\x02 \x01(\x03R\fmaxLatencyMs\x121\n" +
+	"\x15min_median_latency_ms\x18\x03 \x01(\x03R\x12minMedianLatencyMs\x121\n" +
+	"\x15max_median_latency_ms\x18\x04 \x01(\x03R\x12maxMedianLatencyMs\x12#\n" +
+	"\rlatency_sigma\x18\x05 \x01(\x01R\flatencySigma\x12'\n" +
+	"\x0fmax_concurrency\x18\x06 \x01(\x03R\x0emaxConcurrency\x123\n" +
+	"\x16rate_limit_interval_ms\x18\a \x01(\x03R\x13rateLimitIntervalMs\x12%\n" +
+	"\x0eagent_protocol\x18\b \x01(\bR\ragentProtocol\"u\n" +
+	"\fInterruption\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x03R\n" +
+	"durationMs\x12\x14\n" +
+	"\x05pause\x18\x02 \x01(\bR\x05pause\x12\x18\n" +
+	"\arestart\x18\x03 \x01(\bR\arestart\x12\x14\n" +
+	"\x05erase\x18\x04 \x01(\bR\x05erase*\x82\x01\n" +
 	"\rProposalState\x12\x1e\n" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
@@ -1976,7 +2234,7 @@ func file_declog_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_declog_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_declog_v1_api_proto_goTypes = []any{
 	(ProposalState)(0),               // 0: declog.v1.ProposalState
 	(*SubmitRequest)(nil),            // 1: declog.v1.SubmitRequest
@@ -2006,84 +2264,88 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),        // 25: declog.v1.GetStatusResponse
 	(*ResourceUsage)(nil),            // 26: declog.v1.ResourceUsage
 	(*Faults)(nil),                   // 27: declog.v1.Faults
-	(*SignedProposal)(nil),           // 28: declog.v1.SignedProposal
-	(*Evidence)(nil),                 // 29: declog.v1.Evidence
-	(*Certificate)(nil),              // 30: declog.v1.Certificate
-	(*SignedAction)(nil),             // 31: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 32: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 33: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 34: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 35: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 36: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 37: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 38: declog.v1.Manifest
-	(*Change)(nil),                   // 39: declog.v1.Change
-	(*Policy)(nil),                   // 40: declog.v1.Policy
-	(*Vote)(nil),                     // 41: declog.v1.Vote
-	(*OutageStatus)(nil),             // 42: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 43: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 44: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 45: declog.v1.FailingDomain
-	(*EpochChain)(nil),               // 46: declog.v1.EpochChain
+	(*JudgeTiming)(nil),              // 28: declog.v1.JudgeTiming
+	(*Interruption)(nil),             // 29: declog.v1.Interruption
+	(*SignedProposal)(nil),           // 30: declog.v1.SignedProposal
+	(*Evidence)(nil),                 // 31: declog.v1.Evidence
+	(*Certificate)(nil),              // 32: declog.v1.Certificate
+	(*SignedAction)(nil),             // 33: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 34: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 35: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 36: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 37: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 38: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 39: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 40: declog.v1.Manifest
+	(*Change)(nil),                   // 41: declog.v1.Change
+	(*Policy)(nil),                   // 42: declog.v1.Policy
+	(*Vote)(nil),                     // 43: declog.v1.Vote
+	(*OutageStatus)(nil),             // 44: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 45: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 46: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 47: declog.v1.FailingDomain
+	(*EpochChain)(nil),               // 48: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
-	28, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
-	29, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
-	30, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	31, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	30, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	32, // 5: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
-	30, // 6: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 7: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	34, // 8: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
+	31, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
+	32, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
+	33, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	32, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	34, // 5: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	32, // 6: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 7: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	36, // 8: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
 	0,  // 9: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	30, // 10: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	35, // 11: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	36, // 12: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	37, // 13: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	30, // 14: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	38, // 15: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	39, // 16: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	29, // 17: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	40, // 18: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	41, // 19: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	32, // 10: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	37, // 11: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	38, // 12: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	39, // 13: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	32, // 14: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	40, // 15: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	41, // 16: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	31, // 17: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	42, // 18: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	43, // 19: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
 	27, // 20: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
 	26, // 21: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	42, // 22: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	43, // 23: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	44, // 24: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	45, // 25: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	1,  // 26: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 27: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 28: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 29: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	15, // 30: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 31: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 32: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 33: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 34: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 35: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 36: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 37: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 38: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 39: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 40: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 41: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 42: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	16, // 43: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 44: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 45: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 46: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 47: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 48: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 49: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	46, // 50: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 51: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	44, // 22: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	45, // 23: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	46, // 24: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	47, // 25: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	28, // 26: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 27: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 28: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 29: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 30: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 31: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	15, // 32: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 33: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 34: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 35: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 36: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 37: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 38: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 39: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 40: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 41: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 42: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 43: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 44: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	16, // 45: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 46: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 47: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 48: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 49: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 50: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 51: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	48, // 52: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 53: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2113,7 +2375,7 @@ func file_declog_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_api_proto_rawDesc), len(file_declog_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

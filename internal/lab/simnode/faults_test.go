@@ -1,7 +1,6 @@
-package node
+package simnode
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,13 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/replica"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/runloop"
-	"github.com/pilgrim-cloud/declog/internal/transport"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing/signingtest"
 )
 
 // recorder is both sides of a faultyNetwork.
@@ -38,7 +33,8 @@ func TestFaultsBlockPeersAndDelayOnlyEvidence(t *testing.T) {
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		r := &recorder{loop: runloop.Start()}
-		network := &faultyNetwork{network: r, handler: r, scheduler: r.loop, peerCount: 3, getFaults: func() *faults { return injected }}
+		network := newFaultyNetwork(r, r.loop, 3, func() *faults { return injected })
+		network.handler = r
 		ballot := &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: &pb.SignedBallot{}}}
 		evidence := &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{}}}
 		r.loop.Post(runloop.LaneOrdering, func() {
@@ -65,25 +61,6 @@ func TestInvalidFaultsAreRefused(t *testing.T) {
 	} {
 		if _, err := parseFaults(request, 4); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
-		}
-	}
-}
-
-func TestOnlyASimulationLogGetsFaultInjection(t *testing.T) {
-	for _, isSimulation := range []bool{false, true} {
-		fixture := genesistest.New(4, signingtest.Verifier{}, func(source *pb.Genesis) { source.Simulation = isSimulation })
-		n, endpoint := &node{log: fixture.Log}, &recorder{}
-		config := replica.Config{Network: endpoint}
-		wrapHandler, err := n.injectFaults(&config)
-		interceptors, interceptorErr := n.newInterceptors()
-		require.NoError(t, errors.Join(err, interceptorErr))
-		for part, isWrapped := range map[string]bool{
-			"network": config.Network != runloop.Network(endpoint), "judge": config.Judge != nil,
-			"handler": wrapHandler(endpoint) != transport.Handler(endpoint), "API": len(interceptors) > 0,
-		} {
-			if isWrapped != isSimulation {
-				t.Errorf("with simulation = %t, %s is wrapped: %t", isSimulation, part, isWrapped)
-			}
 		}
 	}
 }

@@ -1,0 +1,80 @@
+package simnode
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/transport"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// faultyNetwork applies the injected faults between the transport and the replica, in both directions.
+type faultyNetwork struct {
+	network   runloop.Network
+	handler   transport.Handler
+	scheduler runloop.Scheduler
+	peerCount int
+	getFaults func() *faults
+	// delayed keeps the order of each connection, as TCP does.
+	delayed map[connectionID][]delayedMessage
+}
+
+type connectionID struct {
+	peer       int
+	isEvidence bool
+}
+
+type delayedMessage struct {
+	message *pb.PeerMessage
+	dueTime time.Duration
+}
+
+func newFaultyNetwork(network runloop.Network, scheduler runloop.Scheduler, peerCount int, getFaults func() *faults) *faultyNetwork {
+	return &faultyNetwork{network: network, scheduler: scheduler, peerCount: peerCount, getFaults: getFaults, delayed: map[connectionID][]delayedMessage{}}
+}
+
+func (f *faultyNetwork) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	if !f.getFaults().blockedPeers.Contains(peer) {
+		f.network.Send(peer, lane, message)
+	}
+}
+
+func (f *faultyNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
+	if f.getFaults().blockedPeers.IsEmpty() {
+		f.network.Broadcast(lane, message)
+		return
+	}
+	for peer := range f.peerCount {
+		f.Send(peer, lane, message) // The transport has no connection to the sender itself.
+	}
+}
+
+func (f *faultyNetwork) HandleMessage(peer int, message *pb.PeerMessage) {
+	current, connection := f.getFaults(), connectionID{peer, message.GetEvidence() != nil}
+	if current.blockedPeers.Contains(peer) || current.ignoredPeers.Contains(peer) {
+		return
+	}
+	delay := current.drawNetworkDelay()
+	if connection.isEvidence {
+		delay += current.evidenceDelay
+	}
+	if delay == 0 {
+		f.handler.HandleMessage(peer, message)
+		return
+	}
+	now, queue := f.scheduler.GetElapsed(), f.delayed[connection]
+	if len(queue) > 0 {
+		delay = max(delay, queue[len(queue)-1].dueTime-now)
+	}
+	f.delayed[connection] = append(queue, delayedMessage{message, now + delay})
+	f.scheduler.RunAfter(delay, func() { f.deliverFirstMessage(connection) })
+}
+
+func (f *faultyNetwork) deliverFirstMessage(connection connectionID) {
+	queue := f.delayed[connection]
+	message := queue[0].message
+	queue[0], f.delayed[connection] = delayedMessage{}, queue[1:]
+	f.handler.HandleMessage(connection.peer, message)
+}
+
+func (f *faultyNetwork) HandleDisconnect(peer int) { f.handler.HandleDisconnect(peer) }

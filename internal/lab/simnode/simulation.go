@@ -1,0 +1,164 @@
+package simnode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/replica"
+	"github.com/pilgrim-cloud/declog/internal/runloop"
+	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// simulation implements node.Simulation.
+type simulation struct {
+	host         *host
+	log          *genesis.Log
+	logger       *slog.Logger
+	judge        *simulated.Judge
+	interceptors []connect.Interceptor
+	faults       atomic.Pointer[faults]
+}
+
+func (h *host) newSimulation(log *genesis.Log, record *pb.Validator, logger *slog.Logger) (node.Simulation, error) {
+	validators := slices.Concat([]*pb.Validator{record}, log.Validators)
+	s := &simulation{host: h, log: log, logger: logger, judge: simulated.New(h.config.SimulatedJudge, validators, 0)}
+	s.judge.SetTiming(h.timing)
+	s.faults.Store(&faults{})
+	h.replaceSimulation(s)
+	lying, err := adversary.NewLyingInterceptor(log, rand.Uint64(), func() bool {
+		return slices.Contains(s.faults.Load().behaviors, adversary.LyingServer)
+	})
+	s.interceptors = []connect.Interceptor{lying, connect.UnaryInterceptorFunc(s.delayRequests)}
+	return s, err
+}
+
+func (s *simulation) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	return s.judge.Judge(ctx, c)
+}
+
+func (s *simulation) ListInterceptors() []connect.Interceptor { return s.interceptors }
+
+func (s *simulation) SetFaults(request *pb.Faults) error {
+	if request.GetInterruption() != nil {
+		return scheduleInterruption(request.GetInterruption(), s.host.config.DataDirectory, s.logger)
+	}
+	next, err := parseFaults(request, len(s.log.Validators))
+	if err != nil {
+		return err
+	}
+	timing, err := selectJudgeTiming(request, s.host.config.SimulatedJudge)
+	if err != nil {
+		return err
+	}
+	if s.host.needsRestart(timing) {
+		s.host.nextTiming.Store(timing)
+		s.host.stopNode()
+	}
+	if s.host.nextTiming.Load() != nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the validator restarts to change its agent; repeat the request"))
+	}
+	s.judge.SetTiming(timing)
+	if s.faults.Store(next); next.cpuSteal > 0 {
+		stealCPU(next.cpuSteal, func() bool { return s.faults.Load() == next })
+	}
+	s.logger.Warn("injected faults changed", "faults", request.String())
+	return nil
+}
+
+func (s *simulation) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
+	scheduler := config.Scheduler
+	if config.Judge == nil {
+		config.Judge = newJudgeFunc(scheduler, s.judge)
+		// A probe of a simulated judge fails only by an injected fault.
+		config.ProbeJudge = func(_ *justification.Case, done func(judge.Judgment, error)) { endCall(scheduler, done, nil) }
+	}
+	config.Judge, config.ProbeJudge = s.injectJudgeFailure(scheduler, config.Judge), s.injectJudgeFailure(scheduler, config.ProbeJudge)
+	network := newFaultyNetwork(config.Network, scheduler, len(s.log.Validators), s.faults.Load)
+	byzantine, err := adversary.New(adversary.Config{
+		Log: s.log, Self: config.Self, Signer: config.Signer, Scheduler: scheduler, Network: network, Judge: config.Judge, Seed: rand.Uint64(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	config.Network, config.Judge = byzantine, byzantine.Judge
+	network.handler = switchedAdversary{Adversary: byzantine, getFaults: s.faults.Load}
+	return func(handler transport.Handler) transport.Handler {
+		byzantine.Attach(handler)
+		return network
+	}, nil
+}
+
+func (s *simulation) delayRequests(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if delay := s.faults.Load().drawNetworkDelay(); delay > 0 && !clock.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+		return next(ctx, request)
+	}
+}
+
+func (s *simulation) injectJudgeFailure(scheduler runloop.Scheduler, startCall replica.JudgeFunc) replica.JudgeFunc {
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		if s.faults.Load().isJudgeDown {
+			endCall(scheduler, done, remote.ErrUnavailable)
+		} else {
+			startCall(c, done)
+		}
+	}
+}
+
+// endCall ends a call without a judgment, after the caller has returned.
+func endCall(scheduler runloop.Scheduler, done func(judge.Judgment, error), err error) {
+	scheduler.RunAfter(0, func() { done(judge.Judgment{}, err) })
+}
+
+// newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
+func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) replica.JudgeFunc {
+	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		if err := simulatedJudge.StartCall(); err != nil {
+			endCall(scheduler, done, err)
+			return
+		}
+		var judgment judge.Judgment
+		var latency time.Duration
+		finishCall := func() {
+			simulatedJudge.EndCall()
+			done(judgment, nil)
+		}
+		batcher.RunJob(func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
+			if latency == 0 {
+				finishCall()
+			} else {
+				scheduler.RunAfter(latency, finishCall)
+			}
+		})
+	}
+}
+
+// switchedAdversary takes up the injected behaviors on the loop, with the next message.
+type switchedAdversary struct {
+	*adversary.Adversary
+	getFaults func() *faults
+}
+
+func (s switchedAdversary) HandleMessage(peer int, message *pb.PeerMessage) {
+	s.SetBehaviors(s.getFaults().behaviors)
+	s.Adversary.HandleMessage(peer, message)
+}
