@@ -24,7 +24,7 @@ func newPlanCase(name string, expectedCode int, edits ...string) planCase {
 	return planCase{name, expectedCode, edits}
 }
 
-const gateCommandLine = "declog gate --terraform-plan plan.json $GENESIS --allow-simulation\n"
+const gateCommandLine = "declog gate --offline --terraform-plan plan.json $GENESIS --allow-simulation\n"
 
 // casesByScript lists the cases of each script. A script gets original.json, edited.json, harmless.json and the expected exit code.
 var casesByScript = map[string][]planCase{

@@ -64,7 +64,7 @@ func (s *submitCommand) run(ctx context.Context, app *application, cluster *clie
 	if err := s.certificate.checkOutputPath(); err != nil {
 		return err
 	}
-	request, err := client.ReadProposalFileWithLimit(path, cluster.GetLog().Parameters.GetMaxBundleBytes())
+	request, err := client.ReadProposalFileWithLimit(path, cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes())
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (s *submitCommand) runPlan(ctx context.Context, app *application, cluster *
 }
 
 func readPlanRequest(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (client.Request, error) {
-	evidence, err := client.ReadEvidenceDirectories(cluster.GetLog().Parameters.GetMaxBundleBytes(),
+	evidence, err := client.ReadEvidenceDirectories(cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes(),
 		workspace.GetEvidenceDirectory(change), workspace.GetSharedEvidenceDirectory())
 	if err != nil {
 		return client.Request{}, err

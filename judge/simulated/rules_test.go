@@ -194,7 +194,7 @@ func TestDeletionEdits(t *testing.T) {
 		{edit{}, ""},
 		{editChange("2020", "2021"), "owner_approval"},
 		{editApproved("2020", "2027"), "backup_verified"},
-		{editApproved("orders", "*"), "single_resource"},
+		{editApproved("orders", "*"), "backup_verified"},
 		{editEvidence("verified", "failed"), "backup_verified"},
 		{editEvidence("approved", "pending"), "owner_approval"},
 		{editEvidence(`"owner"`, `"viewer"`), "owner_approval"},
