@@ -40,7 +40,7 @@ type Ledger struct {
 	current        *configuration
 	configurations []*configuration
 	suspensions    []*pb.SuspensionRecord
-	// resolutions holds the key of each recent resolution and label.
+	// resolutions holds the key of each recent resolution, label and waiver.
 	resolutions digestWindow
 	// drain is the membership change that waits for the pending proposals, and successor its result.
 	drain     *pb.SnapshotDrain

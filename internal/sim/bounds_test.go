@@ -58,7 +58,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 	// The catalog of the archive grows by a few kB in each round, so one must be large enough for a leak to exceed that.
 	const smallCount, largeCount, maxGrowthBytesPerRequest = 50, 1000, 16
 	runScenario(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, cooldown: 2 * time.Minute})
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		flooder, observed := s.nodes[6], s.nodes[0]
 		var sizes []int
 		for _, requestCount := range []int{smallCount, smallCount, largeCount, smallCount} {
@@ -73,7 +73,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			s.runUntilAnswered()
 			// The duplicate window and the cooldowns must also pass on the steady clock, which skips the outage.
 			s.runLongOutage(3*time.Hour, 3)
-			s.runFor(4 * time.Minute)
+			s.runFor(45 * time.Second)
 			s.checkCommitResumes()
 			size := math.MaxInt
 			for range 20 { // The minimum leaves out the blocks and ballots that are in flight.

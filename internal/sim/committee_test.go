@@ -35,8 +35,8 @@ type committee struct {
 	retention time.Duration
 	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
 	hasLongSegments bool
-	// cooldown, if not 0, replaces the default.
-	cooldown time.Duration
+	// window, if not 0, replaces the cooldown and the maximum proposal lifetime.
+	window time.Duration
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -64,8 +64,8 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
-			if c.cooldown > 0 {
-				configuration.Parameters.CooldownMs = c.cooldown.Milliseconds()
+			if c.window > 0 {
+				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
 			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)

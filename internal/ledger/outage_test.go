@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+var lastLineage = validatorset.New(7, 15, 23, 31, 39, 47, 55, 63)
+
+// setReports makes the later ballots of reporters name unusable, and those of the others nobody.
+func (c *chain) setReports(reporters, unusable validatorset.Set) {
+	c.reports = map[int][]byte{}
+	for reporter := range reporters.All() {
+		c.reports[reporter] = unusable.Encode()
+	}
+}
+
+// reportUnusable executes a block in which all validators report unusable.
+func (h *harness) reportUnusable(unusable validatorset.Set) *Result {
+	h.t.Helper()
+	h.setReports(everyone, unusable)
+	return h.executeBlock(10)
+}
+
+// requireOutageEntries compares the block's outage entries with strings of lineage, domain count and waived.
+func (h *harness) requireOutageEntries(result *Result, expected ...string) {
+	h.t.Helper()
+	var actual []string
+	for _, entry := range result.Entries {
+		if outage := entry.Entry.GetGovernance().GetAction().GetOutage(); outage != nil {
+			actual = append(actual, fmt.Sprint(outage.GetLineage(), " ", len(outage.GetDomains()), outage.GetWaived()))
+		}
+	}
+	requireEqual(h.t, "list of outage entries", fmt.Sprintf("%q", actual), fmt.Sprintf("%q", expected))
+}
+
+func (h *harness) requireWaitingDomains(expected ...string) {
+	h.t.Helper()
+	actual := slices.Sorted(slices.Values(h.ledger.GetOutageStatus().GetWaitingDomains()))
+	requireEqual(h.t, "list of waiting domains", fmt.Sprint(actual), fmt.Sprint(expected))
+}
+
+func (h *harness) signWaiver(lineage string, durationMs int64, domains ...string) *pb.SignedAction {
+	waiver := &pb.Waiver{Lineage: lineage, Domains: domains, ExpiresAtMs: h.nowMs + durationMs}
+	return h.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Waiver{Waiver: waiver}}, "operator-0", "operator-1")
+}
+
+func TestOutageCommitsThePendingProposalAndEndsWithItsReports(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.setReports(newSpan(0, 42), firstLineage)
+	h.requireOutageEntries(h.executeBlock(10))
+	h.requirePending(id)
+
+	h.setReports(newSpan(0, 43), firstLineage)
+	h.requireOutageEntries(h.executeBlock(10), "lineage-0 3 true")
+	decision := h.entries[1].Entry.GetDecision()
+	requireEqual(t, "outcome", decision.GetOutcome(), committed)
+	requireEqual(t, "waived_lineage", decision.GetWaivedLineage(), "lineage-0")
+	h.requireWaitingDomains("deletion")
+
+	// The ballots with the endorsements withdraw the reports, so no leader can order the one without the other.
+	id = h.startVoting("later", "other")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.requireOutageEntries(h.reportUnusable(validatorset.Set{}), "lineage-0 0 false")
+	h.requirePending(id)
+	h.requireWaitingDomains()
+}
+
+func TestOutageBeginsWhenNoMoreThanTheMinimumIsUsable(t *testing.T) {
+	h := newHarness(t)
+	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32)))
+	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32, 40)), "lineage-0 3 true")
+	h.requireWaitingDomains()
+	// The waiver passes to the lineage that stops the commits.
+	h.requireOutageEntries(h.reportUnusable(lastLineage.Union(validatorset.New(0, 8, 16, 24, 32, 40))), "lineage-0 3 false", "lineage-7 3 true")
+	h.requireOutageEntries(h.reportUnusable(lastLineage.Union(firstLineage)), "lineage-7 3 false")
+	h.requireWaitingDomains("access", "deletion", "firewall")
+}
+
+func TestWithheldReportsCauseNoOutage(t *testing.T) {
+	h := newHarness(t)
+	h.setReports(everyone, firstLineage)
+	var withheld []*pb.SignedBallot
+	for validator := range newSpan(22, validatorCount).All() {
+		withheld = append(withheld, h.signBallot(validator, h.height+1, h.nowMs))
+	}
+	h.online = newSpan(0, 22)
+	h.setReports(newSpan(0, 5), firstLineage)
+	h.runFor(3_500)
+	h.extraBallots = withheld
+	h.requireOutageEntries(h.executeBlock(0))
+}
+
+func TestOmittedBallotsProlongNoOutage(t *testing.T) {
+	h := newHarness(t)
+	h.setReports(newSpan(0, 43), firstLineage)
+	h.executeBlock(10)
+	h.online = newSpan(1, validatorCount)
+	h.requireOutageEntries(h.runFor(3_001), "lineage-0 0 false")
+}
+
+func TestMalformedReportNamesNobody(t *testing.T) {
+	h := newHarness(t)
+	h.requireOutageEntries(h.reportUnusable(firstLineage.Union(validatorset.New(validatorCount))))
+}
+
+func TestAutomaticWaiversLastOneHourPerDay(t *testing.T) {
+	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 100 }))
+	h.online = newSpan(0, 43)
+	h.reportUnusable(firstLineage)
+	for range waiverLimitMs/3_000 - 1 {
+		h.requireOutageEntries(h.executeBlock(3_000))
+	}
+	h.online = everyone
+	id := h.startVoting("key", "network")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.requireOutageEntries(h.executeBlock(3_000), "lineage-0 3 false")
+	err := h.checkAdmission(h.newAttempt(newProposal("other", "other"), 60_000))
+	require.ErrorIs(t, err, ErrLineageUnavailable)
+	require.ErrorContains(t, err, "lineage-0")
+	h.runFor(2 * h.Log.Parameters.GetDecisionDeadlineMs())
+	h.executeBlock(2 * dayMs) // A jump renews nothing.
+	h.advanceSteadily(dayMs - 2*waiverLimitMs)
+	h.requirePending(id)
+	h.advanceSteadily(3 * waiverLimitMs)
+	requireEqual(t, "outcome on the next day", h.entries[len(h.entries)-1].Entry.GetDecision().GetOutcome(), committed)
+}
+
+func TestOperatorsWaiverExpires(t *testing.T) {
+	h := newHarness(t)
+	h.queueVote(everyone.Subtract(firstLineage), h.startVoting("key", "network"), newEndorsement(""))
+	h.applyAction(h.signWaiver("lineage-0", 1_000, "access"))
+	requireEqual(t, "entry count under another domain's waiver", len(h.entries), 1)
+	h.applyAction(h.signWaiver("lineage-0", 1_000))
+	requireEqual(t, "waived_lineage", h.entries[2].Entry.GetDecision().GetWaivedLineage(), "lineage-0")
+	id := h.startVoting("later", "other")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.executeBlock(1_000)
+	h.requirePending(id)
+}
+
+func TestOperatorsWaiverExcludesAnyOtherAndIsNotReplayed(t *testing.T) {
+	h := newHarness(t)
+	h.reportUnusable(firstLineage)
+	waiver := h.signWaiver("lineage-0", 60_000)
+	h.applyAction(waiver)
+	h.requireWaitingDomains()
+	h.applyAction(h.signWaiver("lineage-7", 60_000, "access"))
+	h.requireWaitingDomains("access", "deletion", "firewall")
+	h.applyAction(h.signWaiver("", 60_000))
+	h.requireWaitingDomains("deletion")
+	require.ErrorIs(t, h.rejectAction(waiver), governance.ErrSuperseded)
+}
+
+func TestInvalidWaiversAreRefused(t *testing.T) {
+	h := newHarness(t)
+	require.ErrorContains(t, h.rejectAction(h.signWaiver("other", 1_000)), "no lineage is named")
+	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 1_000, "other")), "has no policy")
+	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 0)), "within 7 days")
+	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 8*dayMs)), "within 7 days")
+	require.ErrorIs(t, h.rejectAction(h.SignAction(h.signWaiver("lineage-0", 1_000).GetAction(), "operator-0")), governance.ErrUnauthorized)
+	outage := &pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Outage{Outage: &pb.Outage{Lineage: "lineage-0"}}}
+	require.ErrorContains(t, h.rejectAction(h.SignAction(outage, "operator-0", "operator-1")), "only the ledger")
+}
+
+func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
+	h := newHarness(t)
+	for index := range 3 {
+		requireEqual(t, "count of blocking lineages", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
+		id := h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index))
+		h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+		h.queueVote(firstLineage, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+		h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM)
+	}
+	requireEqual(t, "list of blocking lineages", fmt.Sprint(h.ledger.GetOutageStatus().GetBlockingLineages()), "[lineage-0]")
+	h.commitAttempt(h.newAttempt(newProposal("valid", "other"), 60_000))
+	requireEqual(t, "count of blocking lineages after a commit", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
+}
