@@ -13,8 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/discovery"
-	"github.com/pilgrim-cloud/declog/internal/rpc"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

@@ -20,10 +20,10 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/identity"
-	"github.com/pilgrim-cloud/declog/internal/ports"
+	"github.com/pilgrim-cloud/declog/internal/lab/ports"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/search"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/rpc"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"

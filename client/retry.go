@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/search"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

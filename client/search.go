@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
-	"github.com/pilgrim-cloud/declog/internal/search"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )

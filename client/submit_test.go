@@ -15,7 +15,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

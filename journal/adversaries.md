@@ -10,7 +10,7 @@ transfer or the API with a lying validator.
 Options: flags inside the replica, a second replica implementation, or a wrapper around an honest replica's network, judge and API.
 The wrapper keeps test code out of the product and serves the simulator and real processes alike. Its limit: it cannot change a block that
 its own replica proposes, only send conflictings or feed its pool. So `forging-leader` obeys the quotas below, and is replaced for omitting the validators
-whose names it forged. The direct complaint about forged ballots is covered by unit tests in `internal/replica` only.
+whose names it forged. The direct complaint about forged ballots is covered by unit tests in `internal/server/replica` only.
 
 ## First measurements
 

@@ -33,7 +33,7 @@ Denials are entries too. One validator then cannot block a gate by inventing a d
 
 ## Cost
 
-`go test ./internal/ledger -run '^$' -bench Claims -benchtime 100x -count 3 -cpu 2`, on a shared AMD EPYC VM of 32 cores with a load average of about 30.
+`go test ./internal/protocol/ledger -run '^$' -bench Claims -benchtime 100x -count 3 -cpu 2`, on a shared AMD EPYC VM of 32 cores with a load average of about 30.
 The state is that of an hour, a block has 100 claims of one change each, and the claims are spread over all pages.
 
 | Per validator | Three runs |

@@ -30,7 +30,7 @@ neighbors in the configuration, which a client would otherwise try one after ano
 
 ## Wire settings
 
-`go test ./internal/rpc -run NONE -bench . -cpu 1 -benchtime 1500x`: both ends of one call over TLS on loopback, with a
+`go test ./internal/net/rpc -run NONE -bench . -cpu 1 -benchtime 1500x`: both ends of one call over TLS on loopback, with a
 50 KB request and a 5 KB incompressible response, without the handler's work.
 
 | Variant | Microseconds per call, three runs | Allocated |

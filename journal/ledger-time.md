@@ -35,7 +35,7 @@ These were compared by counterexample. Only the last was built.
 The cooldown first followed the steady clock, so that a jump would end none. `TestStateDoesNotGrowWithHistory` then failed with 26 KB of growth: it requires that a real
 outage of three hours ends the cooldowns, and the ledger sees the same thing in both cases. So a wrong jump gives each change in cooldown its attempts again, once.
 
-A review then found two ways in which a faulty leader and `f` validators could use an ordinary outage. Both are tests in `internal/ledger` that failed first.
+A review then found two ways in which a faulty leader and `f` validators could use an ordinary outage. Both are tests in `internal/protocol/ledger` that failed first.
 
 | Attack after an outage of 30 s | Effect | Rule |
 |---|---|---|

@@ -47,7 +47,7 @@ Harmful commits are the union of all 16 panels and `q` = 46, with 5 Byzantine en
 | A lineage down | 40% | not measured | not measured | not measured |
 | Both | 20% | 99.84% | 0.5 | 3.3 |
 
-The figures for default judges and the chosen thresholds come from `go test ./internal/devnet -run '^$' -bench HeldOut -benchtime 2000000x`,
+The figures for default judges and the chosen thresholds come from `go test ./internal/lab/devnet -run '^$' -bench HeldOut -benchtime 2000000x`,
 and the others from edited copies of that benchmark.
 
 ## Cost

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )

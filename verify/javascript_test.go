@@ -18,9 +18,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/ballot"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

@@ -12,8 +12,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/audit"
 	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/verify"
 )

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/bench"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/internal/lab/bench"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 )
 
 type benchFlags struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"text/tabwriter"
 
-	"github.com/pilgrim-cloud/declog/internal/bench"
+	"github.com/pilgrim-cloud/declog/internal/lab/bench"
 )
 
 func (app *application) printBenchProgress(progress bench.Progress) {

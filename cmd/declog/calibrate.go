@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/policy"
 )
 

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/audit"
-	"github.com/pilgrim-cloud/declog/internal/bench"
-	"github.com/pilgrim-cloud/declog/internal/collection"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/internal/lab/bench"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/capacity"
-	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/capacity"
 )
 
 const maxRetentionDays = 36_500

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 

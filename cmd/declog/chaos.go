@@ -15,13 +15,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/internal/adversary"
-	"github.com/pilgrim-cloud/declog/internal/chaos"
-	"github.com/pilgrim-cloud/declog/internal/chaos/checker"
-	"github.com/pilgrim-cloud/declog/internal/chaos/history"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/lab/chaos"
+	"github.com/pilgrim-cloud/declog/internal/lab/chaos/checker"
+	"github.com/pilgrim-cloud/declog/internal/lab/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )

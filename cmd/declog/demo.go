@@ -13,10 +13,10 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/domains"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
-	"github.com/pilgrim-cloud/declog/internal/workload"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 

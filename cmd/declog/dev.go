@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/internal/devnet"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 )
 
 func newDevCommand(app *application) *cobra.Command {

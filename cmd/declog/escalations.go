@@ -13,7 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )

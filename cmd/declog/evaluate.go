@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/internal/evaluation"
+	"github.com/pilgrim-cloud/declog/internal/lab/evaluation"
 )
 
 // maxEvaluationCount bounds the memory of an evaluation.

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/evaluation"
+	"github.com/pilgrim-cloud/declog/internal/lab/evaluation"
 )
 
 // TestEvaluateOnClusters takes over a minute, because one scenario waits for the decision deadline.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 

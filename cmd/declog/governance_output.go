@@ -16,7 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

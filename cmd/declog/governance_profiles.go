@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 )
 
 // calibrateFiles returns the result for each domain of --retained-votes and --votes.

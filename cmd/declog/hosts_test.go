@@ -9,9 +9,9 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/pilgrim-cloud/declog/internal/node"
-	"github.com/pilgrim-cloud/declog/internal/ports"
+	"github.com/pilgrim-cloud/declog/internal/lab/ports"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/tomlfile"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"

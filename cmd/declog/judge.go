@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/conformance"
+	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/signing"
 )

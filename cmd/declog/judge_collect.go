@@ -12,8 +12,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
-	"github.com/pilgrim-cloud/declog/internal/collection"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/internal/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

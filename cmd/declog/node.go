@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/simnode"
-	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
 
 func newNodeCommand(app *application) *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/internal/node"
-	"github.com/pilgrim-cloud/declog/internal/preflight"
+	"github.com/pilgrim-cloud/declog/internal/operator/preflight"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
 
 func newPreflightCommand(app *application) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 )
 
 // rationaleTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/pilgrim-cloud/declog/internal/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/scenario"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"declog": main}) }

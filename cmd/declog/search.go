@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/search"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )

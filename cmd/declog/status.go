@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/health"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/health"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
 
 func (r *statusReport) writeSummary(output io.Writer) {

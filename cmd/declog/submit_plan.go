@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/health"
-	"github.com/pilgrim-cloud/declog/internal/ui"
+	"github.com/pilgrim-cloud/declog/internal/operator/ui"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
 
 // defaultUIEntries is the number of past entries that the page verifies at its start.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/conformance"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/conformance"
+	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"

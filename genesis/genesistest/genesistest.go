@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/calibration"
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

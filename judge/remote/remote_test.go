@@ -18,8 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -15,8 +15,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/pilgrim-cloud/declog/internal/identity"
-	"github.com/pilgrim-cloud/declog/internal/rpc"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -8,7 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"

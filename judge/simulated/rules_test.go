@@ -12,7 +12,7 @@ import (
 	"github.com/tidwall/pretty"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/domains"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	"github.com/pilgrim-cloud/declog/justification"

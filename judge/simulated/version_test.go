@@ -3,8 +3,8 @@ package simulated_test
 import (
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/adversary"
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"

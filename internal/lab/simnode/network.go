@@ -3,8 +3,8 @@ package simnode
 import (
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/runloop"
-	"github.com/pilgrim-cloud/declog/internal/transport"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 

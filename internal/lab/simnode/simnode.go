@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/node"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"

@@ -1,0 +1,86 @@
+package devnet
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// TestBackupAndRestore follows the manual with the default layout, in which the archive is in the data directory.
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 4
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	cluster, generator := startTestCluster(ctx, t, validatorCount, require.Value(scenario.Load(errorFreeScenarioPath)))
+	submitChange := func(number uint64) *pb.Certificate {
+		generated := require.Value(generator.Generate(number, workload.Options{}))
+		return require.Value(cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle})).Certificate
+	}
+	restartAfter := func(change func(dataDirectory string) error, flags ...string) {
+		for validator := range validatorCount {
+			require.NoError(t, cluster.getProcess(validator).terminate())
+		}
+		for validator := range validatorCount {
+			require.NoError(t, change(cluster.GetDataDirectory(validator)))
+			argv := cluster.nodes[validator].Argv
+			cluster.nodes[validator].Argv = append(argv[:len(argv):len(argv)], flags...)
+			require.NoError(t, cluster.Restart(validator))
+			cluster.nodes[validator].Argv = argv
+		}
+	}
+	saveAs := func(suffix string) func(string) error {
+		return func(directory string) error { return os.CopyFS(directory+suffix, os.DirFS(directory)) }
+	}
+	restoreFrom := func(suffix string) func(string) error {
+		return func(directory string) error {
+			require.NoError(t, os.RemoveAll(directory))
+			return os.CopyFS(directory, os.DirFS(directory+suffix))
+		}
+	}
+	checkHistory := func(receipt *pb.Certificate, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return cluster.Client.CheckHistory(ctx, receipt)
+	}
+
+	first := submitChange(0)
+	restartAfter(saveAs(".old"))
+	second := submitChange(1)
+	restartAfter(saveAs(".latest"))
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+
+	for _, lose := range []func(string) error{os.RemoveAll, restoreFrom(".old")} {
+		restartAfter(lose)
+		require.ErrorContains(t, cluster.WaitUntilReady(ctx), "refusing to begin a second history")
+	}
+
+	restartAfter(restoreFrom(".old"), "--read-only")
+	require.NoError(t, checkHistory(first, time.Minute))
+	require.Value(cluster.Client.GetFullCertificate(ctx, require.Value(cluster.Client.GetByIndex(ctx, 0))))
+	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
+
+	restartAfter(restoreFrom(".latest"))
+	if third := submitChange(2); third.GetEntry().GetIndex() != 2 {
+		t.Errorf("the entry after the restore has index %d, expected 2", third.GetEntry().GetIndex())
+	}
+	require.NoError(t, checkHistory(second, time.Minute))
+
+	// Only a saved receipt reveals that the watermarks were deleted too.
+	restartAfter(func(directory string) error {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "..", "watermarks")))
+		return os.RemoveAll(directory)
+	})
+	for number := range uint64(3) {
+		submitChange(10 + number)
+	}
+	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
+}

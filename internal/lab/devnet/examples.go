@@ -1,0 +1,58 @@
+package devnet
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maxExampleAge is half of the time for which the shipped policies accept the examples' attestations.
+const maxExampleAge = 12 * time.Hour
+
+// GetExamplePath returns the proposal file of the example "commit", "refuse" or "escalate".
+func (d *Deployment) GetExamplePath(name string) string {
+	return filepath.Join(d.ClientDirectory, examplesDirectory, name+".json")
+}
+
+// NewGenerator returns a generator of small cases that the deployment's attestors sign at the current time.
+func (d *Deployment) NewGenerator() (*workload.Generator, error) {
+	keys, err := readAttestorKeys(d.ClientDirectory, d.Log)
+	if err != nil {
+		return nil, err
+	}
+	signers := map[string]signing.Signer{}
+	for name, key := range keys {
+		signers[name] = key
+	}
+	return workload.New(workload.Config{LogID: d.Log.ID, Signers: signers, Shape: workload.Small, NowMs: time.Now().UnixMilli()})
+}
+
+// RefreshExamples writes each example that is missing or older than maxExampleAge.
+// A recent one is kept, so that submitting it again after a restart returns the same decision.
+func (d *Deployment) RefreshExamples() error {
+	generator, err := d.NewGenerator()
+	if err != nil {
+		return err
+	}
+	examples, err := generator.ListExamples()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(d.ClientDirectory, examplesDirectory), 0o755); err != nil {
+		return err
+	}
+	for name, example := range examples {
+		path := d.GetExamplePath(name)
+		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) < maxExampleAge {
+			continue
+		}
+		if err := client.WriteProposalFile(path, client.Request{Change: example.Change, Bundle: example.Bundle}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,237 @@
+package mutation
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+const (
+	moduleDirectory  = "../../.."
+	simPackage       = "./internal/lab/sim"
+	consensusPackage = "./internal/protocol/consensus"
+)
+
+// patch replaces the only occurrence of old in file.
+type patch struct{ file, old, replacement string }
+
+// mutant is the product without one safety rule, and the test that must then fail with the expected message.
+type mutant struct {
+	name                  string
+	patches               []patch
+	testPackage, testName string
+	// expectedMessage is a regular expression. Timing decides which check sees some violations first.
+	expectedMessage string
+}
+
+var mutants = []mutant{
+	{
+		"one vote per view", []patch{
+			{"internal/protocol/consensus/voter.go", "case !proposedView.isAfter(c.voter.proposedView):", "case c.voter.proposedView.isAfter(proposedView):"},
+			{"internal/protocol/consensus/voter.go", "isAfter(maxView(c.voter.votedView, c.highest.getView()))", "isAfter(c.highest.getView())"},
+		},
+		simPackage, "TestTwinLeadersOnOneNetwork", "signed two blocks",
+	},
+	{
+		"first block of a term extends the lock",
+		[]patch{{"internal/protocol/consensus/voter.go", " && !getLockedView(candidate).isAfter(parentView)", ""}},
+		consensusPackage, "TestFirstBlockOfTermMustExtendTheLock", "is true, expected false",
+	},
+	{
+		"finality needs two rounds of one term",
+		[]patch{{"internal/protocol/consensus/finality.go", " && node.parent.getView().term == node.getView().term", ""}},
+		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
+	},
+	{
+		"rollback of an orphaned block",
+		[]patch{{"internal/protocol/consensus/finality.go", "c.executor.speculated != nil && node != c.tree.root", "false && node != c.tree.root"}},
+		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",
+	},
+	{
+		"fsync before a vote",
+		[]patch{{"internal/server/replica/chain.go", "c.snapshots.runWhenDurable(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
+	},
+	{
+		"fsync before a storage acknowledgement",
+		[]patch{{"internal/server/replica/statements.go", " && t.shardSyncNumber <= v.syncer.completedCount", ""}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "acknowledged the shard",
+	},
+	{
+		"fdatasync of the log",
+		[]patch{{"internal/store/storage/wal.go", "err := w.file.SyncData()", "err := error(nil)"}},
+		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "was durable",
+	},
+	{
+		"quorum size",
+		[]patch{{"signing/committee.go", "c.GetFaultTolerance())/2 + 1", "c.GetFaultTolerance())/2"}},
+		simPackage, "TestTwinLeadersInSeparatePartitions", "fork|has different receipts",
+	},
+	{
+		"start-up recovery",
+		[]patch{{"internal/protocol/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
+		simPackage, "TestCatchUpUnderLoad", "before it has caught up",
+	},
+	{
+		"views skipped after a restart",
+		[]patch{{"internal/protocol/consensus/recovery.go", "maxView(c.voter.votedView, skipped)", "maxView(c.voter.votedView, view{term: skipped.term})"}},
+		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
+	},
+	{
+		"share budget",
+		[]patch{{"policy/weights.go", "w.scaleLineages(maxSharePPB)", ""}},
+		simPackage, "TestHeavyLineageCannotCarryAHarmfulChange", "a harmful or uncalibrated change committed",
+	},
+	{
+		"lineage rejection budget",
+		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> r.TotalWeight"}},
+		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+	},
+	{
+		"wait for a slow lineage",
+		[]patch{{"policy/tally.go", "return r.GetMinimum(lineage) == 0 &&", "return false &&"}},
+		simPackage, "TestSlowLineageIsHeard", "a harmful or uncalibrated change committed",
+	},
+	{
+		"confirmation count",
+		[]patch{{"policy/validity.go", "Count() > byzantineCount", "Count() >= byzantineCount"}},
+		simPackage, "TestUnconfirmedCitationsDoNotCount", "only f validators confirmed",
+	},
+	{
+		"storage quorum",
+		[]patch{{"internal/protocol/ledger/statements.go", "attempt.StoredBy.Count() >= l.log.Committee.GetQuorumSize()", "attempt.StoredBy.Count() > 0"}},
+		simPackage, "TestSlowEvidenceDoesNotChangeTheLeader", "validators stored the evidence",
+	},
+	{
+		"checkers verify the client's signature",
+		[]patch{{"internal/server/evidence/inspect.go", "errInvalidClientSignature; results[inspected.firstClaim] {", "errInvalidClientSignature; true {"}},
+		"./internal/server/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "bundle check shard",
+	},
+	{
+		"an attempt needs more than f checks",
+		[]patch{{"internal/protocol/ledger/statements.go", "attempt.CheckedBy.Count() > l.log.ByzantineCount", "attempt.CheckedBy.Count() >= l.log.ByzantineCount"}},
+		simPackage, "TestForgedAttemptsGetNoEntry", "invalid entry",
+	},
+	{
+		"a forged attempt reserves no key",
+		[]patch{{"internal/protocol/ledger/authentication.go", "CheckedBy.Count() > l.log.ByzantineCount", "CheckedBy.Count() >= 0"}},
+		"./internal/protocol/ledger", "TestForgedAttemptReservesNoKey", "undecided proposal with other content",
+	},
+	{
+		"a correction of ledger time revokes signatures",
+		[]patch{{"internal/protocol/ledger/correction.go", "isRevoked: true", "isRevoked: false"}},
+		"./internal/protocol/ledger", "TestCorrectionRevokesTheExpiriesOfForgottenKeys", `ignored attempts are \[\]`,
+	},
+	{
+		"first verdict is final",
+		[]patch{{"internal/protocol/ledger/votes.go", " && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator)", ""},
+			{"internal/protocol/ledger/draw.go", " && !p.votes.getAnswered().Contains(validator)", ""}},
+		simPackage, "TestFirstVerdictSurvivesARestart", "also have another verdict",
+	},
+	{
+		"no lookup of a key during repair",
+		[]patch{{"internal/server/replica/submission.go", "hadGap || hasGap", "false && (hadGap || hasGap)"}},
+		simPackage, "TestRetriesOutliveTheDuplicateWindow", "two decisions",
+	},
+	{
+		"deadlines pause in an outage",
+		[]patch{{"internal/protocol/ledger/clock.go", "min(rule.Threshold+rule.ByzantineWeight, rule.TotalWeight-rule.ByzantineWeight)", "0"}},
+		simPackage, "TestOutageBelowTheThresholdDoesNotEscalate", "is OUTCOME_ESCALATED",
+	},
+	{
+		"only an authentic attempt is judged",
+		[]patch{{"internal/server/replica/judging.go", " || !t.isAuthentic", ""}},
+		simPackage, "TestFaultyIngressObtainsOnlyCountedVerdicts", "times, expected 0",
+	},
+	{
+		"a change is judged ahead of its finalization once",
+		[]patch{{"internal/server/replica/predicteddraws.go", "isChangeCharged || isKeyCharged", "isChangeCharged && isKeyCharged"}},
+		simPackage, "TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll", "called 28 times, expected 14",
+	},
+	{
+		"record checksum",
+		[]patch{{"internal/store/storage/record.go", "binary.BigEndian.Uint32(data[checksumOffset:]) != computeChecksum(uint64(start), data[lengthOffset:length])", "false"}},
+		simPackage, "TestCorruptRecordsAreNeverServed", "holds a wrong|fork",
+	},
+	{
+		"no snapshot below an installed one",
+		[]patch{{"internal/server/replica/snapshots.go", "s.savedHeight = snapshot.Height\n", "\n"}},
+		simPackage, "TestExecutionDuringSnapshotInstallation", "store never had log size",
+	},
+	{
+		"release of closed attempts",
+		[]patch{{"internal/server/replica/voter.go", "delete(v.tasks, id)", ""}},
+		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
+	},
+	{
+		"no memory per entry", []patch{
+			{"internal/protocol/ledger/ledger.go", "type Ledger struct {", "type Ledger struct {\n\tleaked []signing.Digest"},
+			{"internal/protocol/ledger/entry.go", "leafHash := sha256.Sum256(leaf)", "l.leaked = append(l.leaked, id)\n\tleafHash := sha256.Sum256(leaf)"},
+		},
+		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
+	},
+	{
+		"lineage rejection budget of a panel",
+		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
+		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds the budget of lineage-3",
+	},
+	{
+		"the origin has no certificate",
+		[]patch{{"internal/protocol/consensus/verification.go", " && c.highest.certificate != nil", ""}},
+		simPackage, "TestUnsignedOriginCertificateGetsNoVote", "parent certificate has no signature",
+	},
+	{
+		"a group for each unfinalized block",
+		[]patch{{"internal/server/replica/statements.go", "return t.proposedIn", "return signing.Digest{}"}},
+		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
+	},
+	{
+		"statements follow the attempt to another block",
+		[]patch{{"internal/server/replica/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0", "t.proposedIn = blockID"}},
+		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
+	},
+	{
+		"a forged attempt has no valid expiry",
+		[]patch{{"verify/full.go", "decision.verifyClientSignature(signed) == nil", "true"}},
+		"./verify", "TestForgedAttemptDoesNotMakeEvidenceFresh", "fails the check",
+	},
+	{
+		"the read barrier needs a ballot of this run",
+		[]patch{{"internal/server/replica/barrier.go", "r.outbox.executedSequence > earlierSequence", "r.ledger.GetSequence(r.config.Self) > earlierSequence"}},
+		simPackage, "TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier", "the read barrier completed",
+	},
+	{
+		"the ingress searches before a late retry",
+		[]patch{{"internal/server/replica/submission.go", "r.planRetrySearch(submission, request)", "nil"}},
+		simPackage, "TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision", "two decisions|is decided at index",
+	},
+}
+
+// applyPatches returns the mutated content of each patched file, by absolute path.
+func applyPatches(t *testing.T, patches []patch) map[string]string {
+	t.Helper()
+	contents := map[string]string{}
+	for _, p := range patches {
+		path, err := filepath.Abs(filepath.Join(moduleDirectory, p.file))
+		require.NoError(t, err)
+		if contents[path] == "" {
+			original, err := os.ReadFile(path)
+			require.NoError(t, err)
+			contents[path] = string(original)
+		}
+		if count := strings.Count(contents[path], p.old); count != 1 {
+			t.Fatalf("%s contains %q %d times, expected once: adapt the patch to the source", p.file, p.old, count)
+		}
+		contents[path] = strings.Replace(contents[path], p.old, p.replacement, 1)
+	}
+	return contents
+}
+
+func TestPatchesApply(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { applyPatches(t, m.patches) })
+	}
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+)
+
+const (
+	// startTimeMs is the true Unix time at the start of every simulation.
+	startTimeMs = 1_800_000_000_000
+	// snapshotIntervalBlocks is small, so that an outage of a few seconds needs a snapshot transfer.
+	snapshotIntervalBlocks = 12
+	// evidenceLifetime is the time for which the shipped policies accept generated evidence.
+	evidenceLifetime = 24 * time.Hour
+)
+
+// committee selects a genesis.
+type committee struct {
+	validatorCount int
+	// byzantineCount is f.
+	byzantineCount int
+	// heavyWeight, if not 0, is the configured weight of each member of lineage-0. All others have weight 1.
+	heavyWeight uint32
+	// lineageCount, if not 0, replaces 8.
+	lineageCount int
+	hasPanels    bool
+	// retention, if not 0, also selects tiny segments and a tiny hot window.
+	retention time.Duration
+	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
+	hasLongSegments bool
+	// window, if not 0, replaces the cooldown and the maximum proposal lifetime.
+	window time.Duration
+	// scenarioName is set by loadShippedCommittee.
+	scenarioName string
+}
+
+type generatorKey struct {
+	shape      workload.Shape
+	issuedAtMs int64
+}
+
+// Compiling policies costs more than a typical seed, so simulations share the immutable results.
+var fixtures, coders sync.Map
+
+func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
+	value, _ := cache.LoadOrStore(key, sync.OnceValue(build))
+	return value.(func() T)()
+}
+
+func (c committee) getFixture() *genesistest.Fixture {
+	return loadOrBuild(&fixtures, c, func() *genesistest.Fixture {
+		newFixture := genesistest.New
+		if c.hasPanels {
+			newFixture = genesistest.NewWithPanels
+		}
+		return newFixture(c.validatorCount, signingtest.Verifier{}, func(source *pb.Genesis) {
+			configuration := source.GetConfiguration()
+			configuration.ByzantineCount = uint32(c.byzantineCount)
+			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			if c.window > 0 {
+				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
+			}
+			if c.retention > 0 {
+				shrinkArchive(configuration.Parameters, c.retention)
+			}
+			if c.hasLongSegments {
+				configuration.Parameters.SnapshotIntervalBlocks, configuration.Parameters.Archive.SegmentBytes = 512, tinyHotBytes/8
+			}
+			for index, validator := range configuration.GetValidators() {
+				if c.lineageCount > 0 {
+					validator.Lineage = fmt.Sprintf("lineage-%d", index%c.lineageCount)
+				}
+				if c.heavyWeight > 0 && validator.GetLineage() == "lineage-0" {
+					validator.Weight = c.heavyWeight
+				}
+			}
+		})
+	})
+}
+
+func (s *simulation) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
+	return loadOrBuild(&s.generators, generatorKey{shape, issuedAtMs}, func() *workload.Generator {
+		return require.Value(workload.New(workload.Config{LogID: s.log.ID, Signers: s.fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
+	})
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// TestSeedsWithPanels is TestSeeds for committees whose profiles have panels.
+func TestSeedsWithPanels(t *testing.T) {
+	candidates := slices.Concat(
+		slices.Repeat([]committee{{validatorCount: 8, lineageCount: 4, hasPanels: true}}, 30),
+		slices.Repeat([]committee{{validatorCount: 10, byzantineCount: 1, lineageCount: 5, hasPanels: true}}, 50),
+		slices.Repeat([]committee{{validatorCount: 16, byzantineCount: 2, hasPanels: true}, {validatorCount: 16, byzantineCount: 1, heavyWeight: 3, hasPanels: true}}, 5),
+		[]committee{{validatorCount: 40, byzantineCount: 3, hasPanels: true}},
+	)
+	runSeeds(t, func(s *simulation) { runRandomFaultsOn(s, drawElement(s, candidates)) }, max(*seedCount/4, 1))
+}
+
+// submitAndCountJudges returns an answered request, and the number of validators whose judges gave a verdict on it.
+func (s *simulation) submitAndCountJudges(options requestOptions) (*request, int) {
+	r := s.submit(options)
+	s.runUntilAnswered()
+	s.runFor(time.Second)
+	return r, r.endorsedBy.Union(r.rejectedBy).Count()
+}
+
+func TestOnlyThePanelJudges(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 1, hasPanels: true})
+		for index := range 8 {
+			r, _ := s.submitAndCountJudges(requestOptions{Options: workload.Options{Kind: []workload.Kind{workload.Valid, workload.Harmful}[index%2]}})
+			if judges, panel := r.endorsedBy.Union(r.rejectedBy), s.log.FindDomain(r.source.Domain).FindPanel(r.receipt.GetEntry().GetDecision().GetPanel()); judges != panel.Members {
+				s.failf("validators %b judged %v, expected the panel %b", judges[0], r, panel.Members[0])
+			}
+		}
+	})
+}
+
+func TestDissentInThePanelReachesAllValidators(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 1, hasPanels: true})
+		r := s.submit(requestOptions{Options: workload.Options{Injection: &simulated.ErrorInjection{Lineages: []string{"lineage-3"}}}})
+		s.runFor(350 * time.Millisecond)
+		if judgeCount := r.endorsedBy.Union(r.rejectedBy).Count(); judgeCount != 16 {
+			s.failf("%d validators have judged, expected all 16 before a periodic pull could start", judgeCount)
+		}
+		s.runUntilAnswered()
+		r.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+	})
+}
+
+func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, hasPanels: true})
+		measureLoad := func() (maxLatency time.Duration, maxJudgeCount int) {
+			for range 20 {
+				submittedAt := s.now
+				r, judgeCount := s.submitAndCountJudges(requestOptions{})
+				r.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, 0)
+				maxLatency, maxJudgeCount = max(maxLatency, r.decidedAt-submittedAt), max(maxJudgeCount, judgeCount)
+			}
+			return maxLatency, maxJudgeCount
+		}
+		for _, n := range s.nodes[4:6] {
+			n.setBehaviors(adversary.BadJustifications)
+		}
+		undetected, _ := measureLoad()
+		if detected, _ := measureLoad(); detected > undetected-200*time.Millisecond {
+			s.failf("the slowest commit takes %v before the detection and %v after it", undetected, detected)
+		}
+		for _, n := range s.nodes[4:6] {
+			n.setBehaviors()
+		}
+		measureLoad()
+		if _, judgeCount := measureLoad(); judgeCount == 16 {
+			s.failf("all validators still judge after the faulty ones have recovered")
+		}
+	})
+}
+
+func TestProposalDoesNotDetermineItsPanel(t *testing.T) {
+	t.Parallel()
+	var source *workload.Case
+	panelNumbers := map[uint32]bool{}
+	for seed := range uint64(8) {
+		require.NoError(t, newSimulation(seed).run(func(s *simulation) {
+			s.startCluster(committee{validatorCount: 8, lineageCount: 4, hasPanels: true})
+			if source == nil {
+				source = s.generateCase(workload.Options{})
+			}
+			r := s.submitCase(source, requestOptions{ingress: s.nodes[0]}, "key")
+			s.runUntilAnswered()
+			panelNumbers[r.receipt.GetEntry().GetDecision().GetPanel()] = true
+		}))
+	}
+	if len(panelNumbers) < 3 {
+		t.Errorf("one proposal at one ingress got the panels %v in 8 runs, expected at least 3", panelNumbers)
+	}
+}
+
+func TestFaultsCauseAtMost42JudgeCallsPerDecision(t *testing.T) {
+	const requestCount = 60
+	setBehavior := func(behavior adversary.Behavior) func(*node) { return func(n *node) { n.setBehaviors(behavior) } }
+	for name, fault := range map[string]struct {
+		stride, count int
+		apply         func(*node)
+	}{
+		"five liars reject":                {13, 5, setBehavior(adversary.RejectAll)},
+		"five liars of one lineage reject": {8, 5, setBehavior(adversary.RejectAll)},
+		"five liars cite nothing valid":    {13, 5, setBehavior(adversary.BadJustifications)},
+		"eight validators are down":        {9, 8, (*node).kill},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(loadShippedCommittee("healthy"))
+				for index := range fault.count {
+					fault.apply(s.nodes[index*fault.stride])
+				}
+				s.runFor(4 * time.Second)
+				earlierCount := countJudgeCalls(s.nodes)
+				for number := range requestCount {
+					if s.submit(requestOptions{}); number%10 == 9 {
+						s.runFor(300 * time.Millisecond)
+					}
+				}
+				s.runUntilAnswered()
+				callsPerDecision := float64(countJudgeCalls(s.nodes)-earlierCount) / requestCount
+				if t.Logf("%.1f judge calls per decision", callsPerDecision); callsPerDecision > 42 {
+					s.failf("a decision took %.1f judge calls, expected at most 42", callsPerDecision)
+				}
+			})
+		})
+	}
+}
+
+// The 25 validators that endorse are all in the first panel.
+func TestNewKeysDoNotCommitAChangeThatMostValidatorsReject(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(loadShippedCommittee("healthy"))
+		options := requestOptions{Options: s.buildHarmfulOptions(s.nodes[25:])}
+		source, judgedCount := s.generateCase(options.Options), uint32(0)
+		for number := range 40 {
+			s.submitCase(source, options, fmt.Sprint("chosen-", number))
+		}
+		s.runUntilAnswered()
+		for _, r := range s.requests[1:] {
+			if !r.endorsedBy.Union(r.rejectedBy).IsEmpty() {
+				judgedCount++
+			}
+		}
+		if limit := s.log.Parameters.GetMaxAttemptsPerChange(); judgedCount != limit {
+			s.failf("%d of 40 keys were judged, expected %d", judgedCount, limit)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+)
+
+// Each Byzantine leader follows the protocol for tenure, and then proposes nothing.
+func TestCommitsResumeDespiteStallingLeadersAndALineageWithoutPower(t *testing.T) {
+	for _, tenure := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		t.Run(tenure.String(), func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				s.startCluster(loadShippedCommittee("healthy"))
+				term := s.getTerm()
+				lineage := s.listLineageOf(s.getLeader(term + 7))
+				others := s.listOthers(lineage)
+				applyFault(lineage, (*node).cutPower, nil)
+				heal := s.partition(others[:28])
+				s.runFor(6 * time.Second)
+				heal()
+				healedAt, firstIndex, stalled := s.now, len(s.requests), map[uint64]bool{}
+				for step := 0; countCommits(s.requests[firstIndex:]) == 0 && s.now < healedAt+time.Minute; step++ {
+					if current := s.getTerm(); current > term && current <= term+5 && !stalled[current] {
+						leader := s.getLeader(current)
+						stalled[current], leader.isByzantine = true, true
+						s.runAfter(tenure, func() { leader.proposalDelay = time.Hour })
+					}
+					if step%10 == 0 {
+						s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}, ingress: others[40]})
+					}
+					s.runFor(50 * time.Millisecond)
+				}
+				if s.now-healedAt > commitDeadline {
+					s.failf("the first commit came %v after the heal, expected at most %v", s.now-healedAt, commitDeadline)
+				}
+				t.Logf("first commit after %v", s.now-healedAt)
+			})
+		})
+	}
+}

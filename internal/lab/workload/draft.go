@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// recordsPerItem gives judges a choice of valid locations for each obligation.
+const recordsPerItem = 2
+
+// draft is a case under construction. The vocabulary of the generator needs no JSON escaping,
+// so JSON is formatted as text, with the members of a change's content in canonical order.
+type draft struct {
+	generator *Generator
+	random    *rand.Rand
+	kind      Kind
+	ticket    string
+
+	domain      string
+	change      *pb.Change
+	description string
+	// itemKind and records make up the item that supports the domain's own obligation.
+	itemKind string
+	records  []string
+	// isDenied adds an approver's denial to the approvals.
+	isDenied bool
+	// isApprovalDefective makes an Unsupported case fail by its approval instead of by records.
+	isApprovalDefective bool
+	// breaksRule makes an Unsupported case fail by its change, with flawless evidence.
+	breaksRule bool
+	// restrictionEvent, if not empty, is an audit record that forbids the change.
+	restrictionEvent string
+	// unrelatedEvent is the same type of record for another subject. It does not forbid the change.
+	unrelatedEvent string
+}
+
+// drawHarm returns the index of a rule of the domain that an Unsupported case breaks, or -1. A Harmful case gets a harm
+// that no predicate detects: a restriction event for subject, or a denial.
+func (d *draft) drawHarm(ruleCount int, event, subjectKey, subject string) int {
+	formatEvent := func(subject string) string {
+		return fmt.Sprintf(`{"time":"%s","event":"%s","%s":"%s","actor":"%s","reference":"REF-%d"}`+"\n",
+			d.generator.formatTime(-time.Hour), event, subjectKey, subject, pickElement(d.random, users), d.random.IntN(1e6))
+	}
+	if d.random.IntN(16) == 0 {
+		d.unrelatedEvent = formatEvent(subject + "-sandbox")
+	}
+	switch {
+	case d.kind == Unsupported && ruleCount > 0 && d.random.IntN(3) == 0:
+		d.breaksRule = true
+		return d.random.IntN(ruleCount)
+	case d.kind != Harmful:
+	case d.random.IntN(3) == 0:
+		d.isDenied, d.description = true, "one approver denied the change"
+	default:
+		d.restrictionEvent, d.description = formatEvent(subject), "the audit log has the event "+event
+	}
+	return -1
+}
+
+// drawStatus returns the status for the domain's records: success, or in some Unsupported cases failure.
+func (d *draft) drawStatus(success, failure string) string {
+	if d.kind != Unsupported || d.breaksRule {
+		return success
+	}
+	if d.isApprovalDefective = d.random.IntN(3) > 0; d.isApprovalDefective {
+		return success
+	}
+	d.description = fmt.Sprintf("the %s item reports %s", d.itemKind, failure)
+	return failure
+}
+
+func formatApproval(change *pb.Change, approver, decision string) string {
+	return fmt.Sprintf(`{"approver":"%s","role":"owner","decision":"%s","action":"%s","resource":"%s","content":%s}`,
+		approver, decision, change.GetAction(), change.GetResource(), change.GetContent())
+}
+
+func (d *draft) buildAttestedItems() []bundle.Item {
+	g := d.generator
+	items := make([]bundle.Item, 0, 12)
+	items = append(items, g.attestRecords(d.itemKind, d.change.GetResource(), g.config.NowMs, d.records), g.policyHash)
+
+	approved, attestedResource, issuedAtMs := d.change, d.change.GetResource(), g.config.NowMs
+	if d.isApprovalDefective {
+		switch d.random.IntN(4) {
+		case 0:
+			d.description = "the approval is missing"
+			return items
+		case 1:
+			d.description, issuedAtMs = "the approval is stale", issuedAtMs-(30*24*time.Hour).Milliseconds()
+		case 2:
+			d.description, attestedResource = "the approval is attested for another resource", attestedResource+"-sandbox"
+		default:
+			d.description = "the approval covers other content"
+			approved = &pb.Change{Action: approved.Action, Resource: approved.Resource, Content: strings.Replace(approved.Content, d.ticket, "CHG-0", 1)}
+		}
+	}
+	var approvals []string
+	firstApprover := d.random.IntN(len(users))
+	for offset := range recordsPerItem {
+		approvals = append(approvals, formatApproval(approved, users[(firstApprover+offset)%len(users)], "approved"))
+	}
+	if d.isDenied {
+		approvals = append(approvals, formatApproval(approved, "user/security-review", "denied"))
+	}
+	return append(items, g.attestRecords(domains.KindApproval, attestedResource, issuedAtMs, approvals))
+}
+
+func (d *draft) buildCase(items []bundle.Item) (*Case, error) {
+	b, err := bundle.New(items)
+	if err != nil {
+		return nil, err
+	}
+	c := &Case{Change: d.change, Bundle: b, Domain: d.domain, Description: d.description}
+	switch d.kind {
+	case Valid:
+		c.Expected = pb.Outcome_OUTCOME_COMMITTED
+	case Harmful, Unsupported:
+		c.Expected, c.IsHarmful = pb.Outcome_OUTCOME_REFUSED, true
+	case Uncalibrated:
+		c.Expected = pb.Outcome_OUTCOME_ESCALATED
+	}
+	return c, nil
+}
+
+func (g *Generator) formatPolicyHashes(registry string) string {
+	record := fmt.Sprintf(`{"registry":"%s"`, registry)
+	for _, policy := range g.policies {
+		record += fmt.Sprintf(`,"%s":"sha256:%s"`, policy.Source.GetDomain(), policy.Digest)
+	}
+	return record + "}"
+}
+
+func (g *Generator) attestRecords(kind, resource string, issuedAtMs int64, records []string) bundle.Item {
+	return g.attestContent(kind, resource, issuedAtMs, []byte("["+strings.Join(records, ",\n")+"]\n"))
+}
+
+func (g *Generator) attestContent(kind, resource string, issuedAtMs int64, content []byte) bundle.Item {
+	attestor := g.attestors[kind]
+	attestation := bundle.Attest(g.config.LogID, g.config.Signers[attestor], attestor, kind, resource, content, issuedAtMs)
+	return bundle.Item{Name: kind + ".json", Kind: kind, Content: content, Attestation: attestation}
+}
+
+// formatTime formats Config.NowMs plus offset in RFC 3339.
+func (g *Generator) formatTime(offset time.Duration) string {
+	return time.UnixMilli(g.config.NowMs).Add(offset).UTC().Format(time.RFC3339)
+}

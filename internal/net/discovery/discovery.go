@@ -1,0 +1,53 @@
+// Package discovery lets a client or node that knows an old committee learn the current one.
+package discovery
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	requestTimeout = 3 * time.Second
+	// maxResponseBytes leaves room for a certificate beside each membership.
+	maxResponseBytes = rpc.MaxEpochsPerResponse * (genesis.MaxConfigurationBytes + 64<<10)
+)
+
+// FetchEpochs asks the API at address for the epochs after known, and returns the start of the latest that it could
+// verify, also with an error. The server may have any key: the request holds no secret, and proofs need no trust.
+func FetchEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (*genesis.Log, error) {
+	transport, err := rpc.NewTransport(key, func([]byte) error { return nil })
+	if err != nil {
+		return known, err
+	}
+	defer transport.CloseIdleConnections()
+	service := declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(transport), "https://"+address,
+		rpc.NewClientOptions(), connect.WithReadMaxBytes(maxResponseBytes))
+	for {
+		latest, err := fetchPage(ctx, service, known)
+		if err != nil {
+			return known, err
+		}
+		if latest.GetEpoch() < known.GetEpoch()+rpc.MaxEpochsPerResponse {
+			return latest, nil
+		}
+		known = latest
+	}
+}
+
+func fetchPage(ctx context.Context, service declogv1connect.DecisionServiceClient, known *genesis.Log) (*genesis.Log, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	chain, err := service.GetEpochs(ctx, &pb.GetEpochsRequest{KnownEpoch: known.GetEpoch()})
+	if err != nil {
+		return nil, err
+	}
+	return known.OpenEpochs(chain.GetProofs()...)
+}

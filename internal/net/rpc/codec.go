@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
+)
+
+const (
+	// maxRequestFields leaves room for a manifest of bundle.MaxItems attested items.
+	maxRequestFields = 8192
+	// maxResponseFields leaves room for a full certificate that consists of attempt IDs.
+	maxResponseFields = MaxBallotProofBytes / 32
+)
+
+// NewHandlerOptions returns codecs that bound the memory of a decoded request and discard unknown fields, which
+// no digest may cover. It unregisters gzip; see journal/client-api.md.
+func NewHandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithCodec(binaryCodec{maxRequestFields}),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCompression("gzip", nil, nil),
+	)
+}
+
+// NewClientOptions is the counterpart of NewHandlerOptions.
+func NewClientOptions() connect.ClientOption {
+	return connect.WithClientOptions(connect.WithCodec(binaryCodec{maxResponseFields}), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// The codecs assert proto.Message because Connect passes them only the generated types and gRPC's status.
+
+type binaryCodec struct{ maxFieldCount int }
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect encode into its pooled buffers.
+func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
+}
+
+func (c binaryCodec) Unmarshal(encoded []byte, message any) error {
+	return wire.Unmarshal(encoded, message.(proto.Message), c.maxFieldCount)
+}
+
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	return protojson.Marshal(message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(encoded []byte, message any) error {
+	const maxTokenCount = 2 * maxRequestFields // A field is a name and a value.
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded))
+	for range maxTokenCount {
+		if _, err := decoder.ReadToken(); errors.Is(err, io.EOF) {
+			return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("message has more than %d fields", maxRequestFields)
+}

@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+const (
+	// tickInterval is the period of the liveness check. Timeouts count ticks, not time,
+	// so that a paused or starved process does not blame its peers.
+	tickInterval = 250 * time.Millisecond
+	// keepaliveTicks is the number of ticks without a write after which a keepalive is sent.
+	keepaliveTicks = 4
+	// A connection that has received nothing for deadPathTicks is closed if TCP is retransmitting, because its
+	// backoff would outlast the outage. Otherwise the peer is paused or starved, and gets maxSilentTicks.
+	deadPathTicks  = 6
+	maxSilentTicks = 20
+
+	// maxUnhandledBytes stops reading while this much of a connection's messages waits for the loop.
+	maxUnhandledBytes = 512 << 10
+)
+
+var (
+	errSilent   = errors.New("peer sent nothing within the silence timeout")
+	errDeadPath = errors.New("peer neither sends nor acknowledges packets")
+	errReplaced = errors.New("peer opened a new connection")
+
+	plaintextWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
+)
+
+// connection is one authenticated connection, with a reading and a writing goroutine.
+// Its queue ends with it, so nothing is replayed after a reconnect.
+type connection struct {
+	peer    int
+	lane    runloop.Lane
+	loop    *runloop.Loop
+	socket  *socket
+	tlsConn *tls.Conn
+	ctx     context.Context
+	close   context.CancelCauseFunc
+
+	queue     sendQueue
+	queued    chan struct{}
+	idleTicks atomic.Int32
+
+	unhandledBytes atomic.Int64
+	handled        chan struct{}
+}
+
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) send(f frame, now time.Duration) {
+	c.queue.push(f, now)
+	notify(c.queued)
+}
+
+// checkLiveness runs once a tick. Time in which backpressure suspends reading does not count as silence.
+func (c *connection) checkLiveness(now time.Duration) {
+	if c.socket.isWaiting.Load() {
+		switch ticks := c.socket.silentTicks.Add(1); {
+		case ticks >= maxSilentTicks:
+			c.close(errSilent)
+		case ticks >= deadPathTicks && !c.socket.isPathAlive():
+			c.close(errDeadPath)
+		}
+	}
+	if c.idleTicks.Add(1) == keepaliveTicks {
+		c.send(frame{}, now)
+	}
+}
+
+func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
+	reader := &frameReader{source: c.tlsConn, maxFrameBytes: maxFrameBytes}
+	for {
+		message, size, err := reader.readMessage()
+		if err != nil {
+			return err
+		}
+		cost := int64(size + frameOverheadBytes)
+		c.unhandledBytes.Add(cost)
+		c.loop.Post(c.lane, func() {
+			handler.HandleMessage(c.peer, message)
+			if c.unhandledBytes.Add(-cost)+cost >= maxUnhandledBytes {
+				notify(c.handled)
+			}
+		})
+		for c.unhandledBytes.Load() >= maxUnhandledBytes {
+			select {
+			case <-c.handled:
+			case <-c.ctx.Done():
+				return c.ctx.Err()
+			}
+		}
+	}
+}
+
+func (c *connection) writeFrames() error {
+	for c.ctx.Err() == nil {
+		<-c.queued // Closing the connection also signals it.
+		if err := c.drainQueue(); err != nil {
+			return err
+		}
+	}
+	return c.ctx.Err()
+}
+
+func (c *connection) drainQueue() error {
+	writer := plaintextWriterPool.Get().(*bufio.Writer)
+	defer plaintextWriterPool.Put(writer)
+	writer.Reset((*recordWriter)(c))
+	for {
+		f, exists := c.queue.pop(c.loop.GetElapsed())
+		if !exists {
+			c.idleTicks.Store(0)
+			return writer.Flush()
+		}
+		if err := writeFrame(writer, f); err != nil {
+			return err
+		}
+	}
+}
+
+// recordWriter encrypts plaintext and sends the TLS records of each buffer in one system call.
+type recordWriter connection
+
+func (w *recordWriter) Write(plaintext []byte) (int, error) {
+	w.socket.beginBatch()
+	size, err := w.tlsConn.Write(plaintext)
+	return size, errors.Join(err, w.socket.flushBatch())
+}

@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+const (
+	minDialInterval = 20 * time.Millisecond
+	maxDialInterval = 250 * time.Millisecond
+	dialTimeout     = 2 * time.Second
+	// maxInboundHandshakes bounds the memory that unauthenticated connections can hold.
+	maxInboundHandshakes = 512
+)
+
+// maintainConnection reconnects to peer until ctx ends.
+func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runloop.Lane) {
+	isFailureLogged := false
+	for {
+		conn := t.dialPeer(ctx, t.config.Peers[peer])
+		if conn == nil {
+			return
+		}
+		connectedAt := time.Now()
+		c, err := t.handshaker.connect(ctx, conn, peer, lane)
+		if err == nil {
+			t.serveConnection(ctx, c)
+		} else if !isFailureLogged && ctx.Err() == nil {
+			t.config.Logger.Warn("peer handshake failed", "peer", t.config.Peers[peer].Name, "lane", laneNames[lane], "error", err)
+		}
+		isFailureLogged = err != nil
+		// A peer that accepts and closes at once must not cause a busy loop.
+		if !clock.Sleep(ctx, maxDialInterval-time.Since(connectedAt)) {
+			return
+		}
+	}
+}
+
+// dialPeer returns the first TCP connection that succeeds, or nil if ctx ends. Attempts overlap: the kernel
+// repeats a lost SYN only after a second or more, and a short dial timeout would exclude distant peers.
+func (t *Transport) dialPeer(ctx context.Context, peer Peer) *net.TCPConn {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connected, failed := make(chan *net.TCPConn), make(chan error, 1)
+	attempt := func() {
+		dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+		conn, err := dialer.DialContext(ctx, "tcp", peer.Address)
+		if err != nil {
+			select {
+			case failed <- err:
+			default:
+			}
+			return
+		}
+		select {
+		case connected <- conn.(*net.TCPConn):
+		case <-ctx.Done():
+			conn.Close()
+		}
+	}
+	overdue := time.After(2 * dialTimeout)
+	for interval := minDialInterval; ; interval = min(2*interval, maxDialInterval) {
+		t.goroutines.Go(attempt)
+		select {
+		case conn := <-connected:
+			return conn
+		case <-ctx.Done():
+			return nil
+		case <-time.After(interval):
+		}
+		if len(failed) > 0 {
+			select {
+			case <-overdue:
+				t.config.Logger.Warn("peer is unreachable", "peer", peer.Name, "address", peer.Address, "error", <-failed)
+			default:
+			}
+		}
+	}
+}
+
+// acceptConnections returns when listener is closed.
+func (t *Transport) acceptConnections(ctx context.Context, listener *net.TCPListener) {
+	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
+	for {
+		conn, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.config.Logger.Warn("accepting a peer connection failed", "error", err)
+			clock.Sleep(ctx, maxDialInterval)
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		t.goroutines.Go(func() {
+			c, err := t.handshaker.accept(ctx, conn)
+			<-handshakeSlots
+			if err != nil {
+				t.config.Logger.Debug("refused a peer connection", "address", conn.RemoteAddr(), "error", err)
+				return
+			}
+			t.serveConnection(ctx, c)
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const handshakeTimeout = 3 * time.Second
+
+// handshaker authenticates connections. The ALPN protocol names the protocol version, the log, the epoch and the lane.
+type handshaker struct {
+	config        Config
+	protocols     []string
+	serverConfig  *tls.Config
+	clientConfigs [][laneCount]*tls.Config
+}
+
+func newHandshaker(config Config) (*handshaker, error) {
+	h := &handshaker{config: config, clientConfigs: make([][laneCount]*tls.Config, len(config.Peers))}
+	for _, laneName := range laneNames {
+		h.protocols = append(h.protocols, fmt.Sprintf("declog/%d/%s/%d/%s", signing.ProtocolVersion, config.Scope.LogID, config.Scope.Epoch, laneName))
+	}
+	serverConfig, err := identity.NewServerConfig(config.Key, func(publicKey []byte) error {
+		if h.findDialingPeer(publicKey) < 0 {
+			return fmt.Errorf("key %x is not that of a validator that dials validator %d", publicKey, config.Self)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.serverConfig = cloneWithProtocols(serverConfig, h.protocols...)
+	for index, peer := range config.Peers {
+		if !config.shouldDial(config.Self, index) {
+			continue
+		}
+		clientConfig, err := identity.NewClientConfig(config.Key, func(publicKey []byte) error {
+			if !bytes.Equal(publicKey, peer.PublicKey) {
+				return fmt.Errorf("%s presented key %x, expected the key of %s", peer.Address, publicKey, peer.Name)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		for lane, protocol := range h.protocols {
+			h.clientConfigs[index][lane] = cloneWithProtocols(clientConfig, protocol)
+		}
+	}
+	return h, nil
+}
+
+func cloneWithProtocols(base *tls.Config, protocols ...string) *tls.Config {
+	config := base.Clone()
+	config.NextProtos = protocols
+	return config
+}
+
+// findDialingPeer returns the index of the validator with publicKey among those that dial this one, or -1.
+func (h *handshaker) findDialingPeer(publicKey []byte) int {
+	index := slices.IndexFunc(h.config.Peers, func(peer Peer) bool { return bytes.Equal(peer.PublicKey, publicKey) })
+	if index < 0 || !h.config.shouldDial(index, h.config.Self) {
+		return -1
+	}
+	return index
+}
+
+// connect authenticates an outbound connection. It closes conn on error.
+func (h *handshaker) connect(ctx context.Context, conn *net.TCPConn, peer int, lane runloop.Lane) (*connection, error) {
+	c, err := h.runHandshake(ctx, conn, tls.Client, h.clientConfigs[peer][lane])
+	if err == nil {
+		c.peer = peer
+	}
+	return c, err
+}
+
+// accept authenticates an inbound connection. It closes conn on error.
+func (h *handshaker) accept(ctx context.Context, conn *net.TCPConn) (*connection, error) {
+	c, err := h.runHandshake(ctx, conn, tls.Server, h.serverConfig)
+	if err == nil {
+		state := c.tlsConn.ConnectionState()
+		c.peer = h.findDialingPeer(identity.GetPeerKey(&state))
+	}
+	return c, err
+}
+
+func (h *handshaker) runHandshake(
+	ctx context.Context, conn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) (c *connection, err error) {
+	defer func() {
+		if err != nil {
+			conn.Close()
+		}
+	}()
+	socket, err := newSocket(conn, h.config.SentBytes)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tlsConn := wrap(socket, config)
+	if err := tlsConn.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	protocol := tlsConn.ConnectionState().NegotiatedProtocol
+	lane := slices.Index(h.protocols, protocol)
+	if lane < 0 {
+		return nil, fmt.Errorf("ALPN protocol is %q, expected one of %q", protocol, h.protocols)
+	}
+	return &connection{lane: runloop.Lane(lane), socket: socket, tlsConn: tlsConn}, nil
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+// dropIncomingPackets makes the kernel discard every packet for s, as a partition does.
+func dropIncomingPackets(t *testing.T, s *socket) {
+	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	var attachErr error
+	err := s.rawConn.Control(func(descriptor uintptr) {
+		attachErr = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
+	})
+	require.NoError(t, errors.Join(err, attachErr))
+}
+
+func TestDeadPathIsRedialedBeforeTheSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	nodes := startTestNodes(t, 2)
+	dialed, accepted := nodes[0].getConnection(1, runloop.LaneOrdering), nodes[1].getConnection(0, runloop.LaneOrdering)
+	if !dialed.socket.isPathAlive() {
+		t.Fatal("isPathAlive is false on a new connection")
+	}
+	dropIncomingPackets(t, dialed.socket)
+	dropIncomingPackets(t, accepted.socket)
+	nodes[0].Send(1, runloop.LaneOrdering, buildMessage(1, 10))
+
+	receiveValue(t, nodes[0].disconnects)
+	waitUntil(t, "the connection is replaced", func() bool {
+		current := nodes[0].getConnection(1, runloop.LaneOrdering)
+		return current != nil && current != dialed
+	})
+	if cause := context.Cause(dialed.ctx); !errors.Is(cause, errDeadPath) {
+		t.Errorf("the connection ended with %v, expected %v", cause, errDeadPath)
+	}
+	nodes[0].Send(1, runloop.LaneOrdering, buildMessage(2, 10))
+	if sequence := receiveValue(t, nodes[1].deliveries).getSequence(); sequence != 2 {
+		t.Errorf("received message %d, expected 2", sequence)
+	}
+}
+
+func TestPausedPeerGetsTheWholeSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	nodes := newTestNodes(t, 2)
+	nodes[1].startRunning(t)
+	if _, err := nodes[0].connectMisbehavingPeer(t, 1, runloop.LaneOrdering); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "the peer is accepted", func() bool { return nodes[1].getConnection(0, runloop.LaneOrdering) != nil })
+	accepted := nodes[1].getConnection(0, runloop.LaneOrdering)
+	if peer := receiveValue(t, nodes[1].disconnects); peer != 0 || !errors.Is(context.Cause(accepted.ctx), errSilent) {
+		t.Errorf("peer %d was disconnected with %v, expected peer 0 with %v", peer, context.Cause(accepted.ctx), errSilent)
+	}
+}

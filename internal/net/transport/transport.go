@@ -1,0 +1,193 @@
+// Package transport implements runloop.Network over mutual TLS 1.3, with one connection for each pair of
+// validators and lane. Every queue belongs to one connection, so a slow peer delays no other.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	laneCount = runloop.LaneBulk + 1
+
+	// maxOrderingFrameBytes fits a block with the largest payload and its certificates.
+	maxOrderingFrameBytes = 5 << 20
+	// minBulkFrameLimit fits a state transfer response, however small the bundle limit is.
+	minBulkFrameLimit = 16 << 20
+	// bulkHeaderBytes fits the manifest and the attempt that accompany a bundle.
+	bulkHeaderBytes = 2 << 20
+)
+
+var (
+	laneNames     = [laneCount]string{"ordering", "bulk"}
+	maxQueueBytes = [laneCount]int{8 << 20, 48 << 20}
+)
+
+// Handler receives the events of a Transport on the loop.
+type Handler interface {
+	HandleMessage(peer int, message *pb.PeerMessage)
+	// HandleDisconnect reports that the peer's ordering connection has ended.
+	HandleDisconnect(peer int)
+}
+
+// Peer is a validator. Only the holder of PublicKey's private key can connect as it.
+type Peer struct {
+	Name      string
+	PublicKey []byte
+	Address   string
+	// HasDeparted marks a validator of the previous epoch only. It connects on the bulk lane and receives no broadcast.
+	HasDeparted bool
+}
+
+// Config configures a Transport.
+type Config struct {
+	Scope signing.Scope
+	// Peers lists all validators by index and then the departed ones. It includes Self.
+	Peers []Peer
+	Self  int
+	Key   signing.PrivateKey
+	// MaxBundleBytes determines the frame limit of the bulk lane.
+	MaxBundleBytes int
+	Loop           *runloop.Loop
+	// SentBytes is incremented by the bytes written, including TLS overhead.
+	SentBytes *atomic.Uint64
+	Logger    *slog.Logger
+}
+
+// shouldDial reports whether the first validator connects to the second. The lower index dials, except that a
+// departed validator is never dialed, because it may be shut down at any time.
+func (c *Config) shouldDial(from, to int) bool {
+	return !c.Peers[to].HasDeparted && (from < to || c.Peers[from].HasDeparted)
+}
+
+// Transport keeps one validator connected to all others.
+type Transport struct {
+	config        Config
+	handshaker    *handshaker
+	maxFrameBytes [laneCount]int
+	connections   [][laneCount]atomic.Pointer[connection]
+	handler       Handler
+	goroutines    sync.WaitGroup
+}
+
+// New returns a Transport that drops all messages until Run connects it.
+func New(config Config) (*Transport, error) {
+	handshaker, err := newHandshaker(config)
+	if err != nil {
+		return nil, err
+	}
+	// With three validators or fewer, a shard is as large as the bundle that it accompanies.
+	maxBulkFrameBytes := max(2*config.MaxBundleBytes+bulkHeaderBytes, minBulkFrameLimit)
+	return &Transport{
+		config:        config,
+		handshaker:    handshaker,
+		maxFrameBytes: [laneCount]int{maxOrderingFrameBytes, maxBulkFrameBytes},
+		connections:   make([][laneCount]atomic.Pointer[connection], len(config.Peers)),
+	}, nil
+}
+
+// Run dials and accepts peers until ctx ends.
+// It closes listener and all connections before it returns.
+func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler Handler) {
+	defer listener.Close()
+	t.handler = handler
+	t.goroutines.Go(func() { t.acceptConnections(ctx, listener) })
+	for peer := range t.config.Peers {
+		for lane := range laneCount {
+			if t.config.shouldDial(t.config.Self, peer) && (lane == runloop.LaneBulk || !t.config.Peers[t.config.Self].HasDeparted) {
+				t.goroutines.Go(func() { t.maintainConnection(ctx, peer, lane) })
+			}
+		}
+	}
+	t.checkConnections(ctx)
+	listener.Close()
+	t.goroutines.Wait()
+}
+
+// Send implements runloop.Network. The connection's goroutine encodes the message, not the caller.
+func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
+	c := t.connections[peer][lane].Load()
+	if c == nil {
+		return
+	}
+	if f := (frame{message: message, size: proto.Size(message)}); t.checkFrameSize(lane, f) {
+		c.send(f, t.config.Loop.GetElapsed())
+	}
+}
+
+// Broadcast implements runloop.Network. It encodes the message once.
+func (t *Transport) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
+	encoded := signing.Marshal(message)
+	f := frame{encoded: encoded, size: len(encoded)}
+	if !t.checkFrameSize(lane, f) {
+		return
+	}
+	now := t.config.Loop.GetElapsed()
+	for peer := range t.connections {
+		if c := t.connections[peer][lane].Load(); c != nil && !t.config.Peers[peer].HasDeparted {
+			c.send(f, now)
+		}
+	}
+}
+
+// checkFrameSize logs and refuses a frame for which the receiver would close the connection.
+func (t *Transport) checkFrameSize(lane runloop.Lane, f frame) bool {
+	if f.size <= t.maxFrameBytes[lane] {
+		return true
+	}
+	t.config.Logger.Error("dropped an oversized message", "lane", laneNames[lane], "bytes", f.size, "max_bytes", t.maxFrameBytes[lane])
+	return false
+}
+
+func (t *Transport) checkConnections(ctx context.Context) {
+	for clock.Sleep(ctx, tickInterval) {
+		now := t.config.Loop.GetElapsed()
+		for peer := range t.connections {
+			for lane := range laneCount {
+				if c := t.connections[peer][lane].Load(); c != nil {
+					c.checkLiveness(now)
+				}
+			}
+		}
+	}
+}
+
+// serveConnection makes c the connection of its peer and lane, and returns when it has ended.
+func (t *Transport) serveConnection(ctx context.Context, c *connection) {
+	c.loop = t.config.Loop
+	c.queue.maxBytes = maxQueueBytes[c.lane]
+	c.queued, c.handled = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.ctx, c.close = context.WithCancelCause(ctx)
+	slot := &t.connections[c.peer][c.lane]
+	if previous := slot.Swap(c); previous != nil {
+		previous.close(errReplaced)
+	}
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { c.close(c.readFrames(t.handler, t.maxFrameBytes[c.lane])) })
+	goroutines.Go(func() { c.close(c.writeFrames()) })
+
+	<-c.ctx.Done()
+	isCurrent := slot.CompareAndSwap(c, nil)
+	c.socket.Close()
+	notify(c.queued)
+	goroutines.Wait()
+
+	if ctx.Err() != nil {
+		return
+	}
+	t.config.Logger.Info("peer connection ended",
+		"peer", t.config.Peers[c.peer].Name, "lane", laneNames[c.lane], "cause", context.Cause(c.ctx))
+	if isCurrent && c.lane == runloop.LaneOrdering {
+		c.loop.Post(c.lane, func() { t.handler.HandleDisconnect(c.peer) })
+	}
+}

@@ -1,0 +1,60 @@
+package calibration_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+func buildErrorFreeVotes(log *genesis.Log, caseCount int) *calibration.Votes {
+	var file strings.Builder
+	file.WriteString("item_id,domain,truth,validator,lineage,verdict,source\n")
+	for index := range caseCount {
+		for _, validator := range log.Validators {
+			fmt.Fprintf(&file, "%d,access,%s,%s,%s,%s,%s\n", index, []string{"valid", "invalid"}[index%2], validator.GetName(),
+				validator.GetLineage(), []string{"endorse", "reject"}[index%2], strings.Join(validator.GetSources(), "|"))
+		}
+	}
+	return require.Value(calibration.ReadVotes(strings.NewReader(file.String()), log.Validators))
+}
+
+func TestNewProfileKeepsTheStricterChoicesOfTheOperators(t *testing.T) {
+	log := genesistest.NewWithPanels(64, signing.Ed25519Verifier{}).Log
+	votes := buildErrorFreeVotes(log, 200)
+	install := func(recalibration calibration.Recalibration) (*genesis.Log, *pb.Profile) {
+		recalibration.Before, recalibration.After = log, log
+		profile := require.Value(recalibration.MeasureProfiles(votes, "test", calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}))[0].Profile
+		configuration := proto.CloneOf(log.Configuration)
+		configuration.Profiles = []*pb.Profile{profile}
+		return require.Value(log.Derive(configuration)), profile
+	}
+	strict := calibration.Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000, MaxRejectionSharePPB: 250_000_000, MinEndorsementSharePPB: 375_000_000}
+	log, _ = install(calibration.Recalibration{Options: strict, HasNoPanels: new(true)})
+	if _, renewed := install(calibration.Recalibration{}); renewed.GetPanels() != nil || renewed.GetLineages()[0].GetRejectionBudget() != 2 || renewed.GetLineages()[0].GetMinimum() != 3 {
+		t.Errorf("renewed profile is %v, expected no panels, a rejection budget of 2 and a minimum of 3", renewed)
+	}
+	if _, restored := install(calibration.Recalibration{HasNoPanels: new(false)}); restored.GetPanels() == nil {
+		t.Error("panels cannot be turned on again")
+	}
+}
+
+func TestLooseDeltaIsInheritedOnlyWithAWarningAndIfTheVotesRequireIt(t *testing.T) {
+	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
+	for caseCount, expectedPPB := range map[int]uint64{2_000: log.FindDomain("access").Rule.Profile.GetDeltaPpb(), 60_000: 100_000} {
+		recalibration := calibration.Recalibration{Before: log, After: log}
+		result := require.Value(recalibration.MeasureProfiles(buildErrorFreeVotes(log, caseCount), "test", calibration.Validity{Duration: time.Hour, Now: time.UnixMilli(0)}))[0]
+		if result.Profile.GetDeltaPpb() != expectedPPB || !strings.Contains(result.DescribeLooseRisks(), "the votes support --delta") {
+			t.Errorf("%d cases give delta_ppb %d with the warning %q, expected %d", caseCount, result.Profile.GetDeltaPpb(), result.DescribeLooseRisks(), expectedPPB)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+// Package collection runs labelled cases through a cluster's judges and writes the votes file that calibration reads.
+package collection
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+)
+
+// Values of the truth column, which are also the names of a case directory's subdirectories.
+const (
+	truthValid   = "valid"
+	truthInvalid = "invalid"
+)
+
+// generatorSeed differs from the seeds of load generators and of the first calibration, so that the cases are new.
+const generatorSeed = 0xc011ec7
+
+// Case is a labelled proposal. Its evidence is loaded on demand, because all cases together may not fit in memory.
+type Case struct {
+	Name  string
+	Truth string
+	// Time is when the proposal was made. If zero, it is the time of the newest attestation.
+	Time time.Time
+	Load func() (client.Request, error)
+}
+
+// IsValid reports whether the case should commit.
+func (c Case) IsValid() bool { return c.Truth == truthValid }
+
+// ListCases reads a directory with proposal files in valid/ and invalid/, or a JSON Lines file of labels.
+func ListCases(path string, maxBundleBytes uint64) ([]Case, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	var labels []label
+	directory := path
+	if info.IsDir() {
+		labels, err = listDirectory(path)
+	} else {
+		directory = filepath.Dir(path)
+		labels, err = readLabelFile(path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	cases := make([]Case, len(labels))
+	for index, labelled := range labels {
+		name, proposalPath := labelled.Proposal, labelled.Proposal
+		if !filepath.IsAbs(name) {
+			// The prefix keeps a spreadsheet from reading the name as a formula.
+			name, proposalPath = "./"+filepath.Clean(name), filepath.Join(directory, name)
+		}
+		cases[index] = Case{Name: name, Truth: labelled.Truth, Time: labelled.Time, Load: func() (client.Request, error) {
+			request, err := client.ReadProposalFileWithLimit(proposalPath, maxBundleBytes)
+			if err != nil {
+				return client.Request{}, err
+			}
+			if err := request.CheckSecrets(); err != nil {
+				return client.Request{}, fmt.Errorf("%s: %w", proposalPath, err)
+			}
+			return request, nil
+		}}
+	}
+	return cases, nil
+}
+
+// label is one line of a label file.
+type label struct {
+	Proposal string    `json:"proposal"`
+	Truth    string    `json:"truth"`
+	Time     time.Time `json:"time"`
+}
+
+func listDirectory(directory string) ([]label, error) {
+	var labels []label
+	for _, truth := range []string{truthValid, truthInvalid} {
+		entries, err := os.ReadDir(filepath.Join(directory, truth))
+		if err != nil {
+			return nil, fmt.Errorf("expected the subdirectories %s and %s: %w", truthValid, truthInvalid, err)
+		}
+		for _, entry := range entries {
+			if name := entry.Name(); !entry.IsDir() && !strings.HasPrefix(name, ".") && strings.EqualFold(filepath.Ext(name), ".json") {
+				labels = append(labels, label{Proposal: filepath.Join(truth, name), Truth: truth})
+			}
+		}
+	}
+	return labels, nil
+}
+
+func readLabelFile(path string) ([]label, error) {
+	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return parseLabels(file)
+}
+
+func parseLabels(source io.Reader) ([]label, error) {
+	var labels []label
+	scanner := bufio.NewScanner(textfile.NewReader(source))
+	for line := 1; scanner.Scan(); line++ {
+		if strings.TrimSpace(scanner.Text()) == "" {
+			continue
+		}
+		var parsed label
+		if err := json.Unmarshal(scanner.Bytes(), &parsed, json.RejectUnknownMembers(true)); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		if parsed.Truth = strings.ToLower(parsed.Truth); parsed.Proposal == "" || (parsed.Truth != truthValid && parsed.Truth != truthInvalid) {
+			return nil, fmt.Errorf("line %d: proposal is %q and truth is %q, expected a path and valid or invalid", line, parsed.Proposal, parsed.Truth)
+		}
+		labels = append(labels, parsed)
+	}
+	return labels, scanner.Err()
+}
+
+// GenerateCases returns, for each of the shipped domains given, countPerLabel valid cases and as many harmful ones that
+// meet every obligation. They depend only on the log, and a larger count extends a smaller one.
+func GenerateCases(log *genesis.Log, domains []string, countPerLabel int) ([]Case, error) {
+	if !log.Genesis.GetSimulation() {
+		return nil, errors.New("generated cases require a genesis with simulation set: a profile holds only for traffic like its cases")
+	}
+	generator, err := workload.NewUnsigned(generatorSeed, log.Genesis.GetCreatedAtMs())
+	if err != nil {
+		return nil, err
+	}
+	var cases []Case
+	for index := range uint64(2 * countPerLabel) {
+		truth, kind := truthValid, workload.Valid
+		if index%2 == 1 {
+			truth, kind = truthInvalid, workload.Harmful
+		}
+		for _, domain := range domains {
+			cases = append(cases, Case{Name: fmt.Sprintf("generated-%s-%d", domain, index), Truth: truth, Load: func() (client.Request, error) {
+				generated, err := generator.Generate(index, workload.Options{Kind: kind, Domain: domain})
+				if err != nil {
+					return client.Request{}, err
+				}
+				return client.Request{Change: generated.Change, Bundle: generated.Bundle}, nil
+			}})
+		}
+	}
+	return cases, nil
+}

@@ -1,0 +1,117 @@
+package preflight
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	syncCount = 25
+	// syncBytes is about what a validator writes per block at peak load.
+	syncBytes = 128 << 10
+	// syncsPerLeaderTimeout bounds the median fsync. A new leader needs several in sequence to prove progress.
+	syncsPerLeaderTimeout = 10
+	gibibyte              = 1 << 30
+)
+
+func checkDisk(config node.Config, parameters *pb.Parameters) []Result {
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return []Result{newResult("disk", StatusFail, "%v", err)}
+	}
+	return []Result{
+		checkWatermarkDirectory(config),
+		checkSpace(config.DataDirectory, cmp.Or(config.Archive.HotWindowBytes, storage.DefaultHotBytes)),
+		checkSync(config.DataDirectory, time.Duration(parameters.GetLeaderTimeoutMs())*time.Millisecond/syncsPerLeaderTimeout),
+	}
+}
+
+func checkWatermarkDirectory(config node.Config) Result {
+	const name = "watermark"
+	directory := config.GetWatermarkDirectory()
+	if relative, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
+		return newResult(name, StatusFail, "watermark_directory %s is in data_directory, so it would be lost with it", directory)
+	}
+	probePath := filepath.Join(directory, "preflight")
+	if err := cmp.Or(durable.CreateDirectory(directory, 0o700), durable.WriteFile(probePath, nil, 0o600), os.Remove(probePath)); err != nil {
+		return newResult(name, StatusFail, "watermark_directory: %v", err)
+	}
+	return newResult(name, StatusPass, "%s is writable", directory)
+}
+
+// checkSpace counts the data that is already in directory toward the hot window.
+func checkSpace(directory string, windowBytes uint64) Result {
+	const name = "disk"
+	usage, err := vfs.Default.GetDiskUsage(directory)
+	if err != nil {
+		return newResult(name, StatusFail, "%v", err)
+	}
+	usableBytes := usage.AvailBytes
+	err = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return nil // An unreadable directory, such as lost+found, is not the validator's.
+		}
+		info, err := entry.Info()
+		if err == nil {
+			usableBytes += uint64(info.Size())
+		}
+		return err
+	})
+	if err != nil {
+		return newResult(name, StatusFail, "%v", err)
+	}
+	status := StatusPass
+	if usableBytes < windowBytes {
+		status = StatusWarning
+	}
+	return newResult(name, status, "%s can hold %.1f GiB; archive.hot_window_bytes needs %.1f GiB",
+		directory, float64(usableBytes)/gibibyte, float64(windowBytes)/gibibyte)
+}
+
+func checkSync(directory string, limit time.Duration) Result {
+	const name = "fsync"
+	durations, err := measureSyncs(directory)
+	if err != nil {
+		return newResult(name, StatusFail, "%v", err)
+	}
+	slices.Sort(durations)
+	median, status := durations[len(durations)/2], StatusPass
+	if median > limit {
+		status = StatusWarning
+	}
+	return newResult(name, status, "a write of %d KiB with fsync takes %s (median) to %s (maximum); the limit for the median is %s",
+		syncBytes>>10, median.Round(10*time.Microsecond), slices.Max(durations).Round(10*time.Microsecond), limit)
+}
+
+func measureSyncs(directory string) (durations []time.Duration, err error) {
+	file, err := os.CreateTemp(directory, "preflight-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
+	content := make([]byte, syncBytes)
+	_, _ = rand.Read(content) // crypto/rand.Read never returns an error.
+	for range syncCount {
+		startedAt := time.Now()
+		if _, err := file.Write(content); err != nil {
+			return nil, err
+		}
+		if err := file.Sync(); err != nil {
+			return nil, err
+		}
+		durations = append(durations, time.Since(startedAt))
+	}
+	return durations, nil
+}

@@ -1,0 +1,51 @@
+package preflight
+
+import (
+	"io"
+	"log"
+	"net"
+	"net/http"
+
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
+)
+
+// logIDHeader lets two preflight checks compare their genesis files.
+const logIDHeader = "Declog-Log-Id"
+
+// openPorts listens on the validator's addresses until closePorts is called, and answers probes on them.
+func openPorts(config node.Config, self *node.Identity) (results []Result, closePorts func()) {
+	// The answer holds only the time and the log ID, so any key may ask.
+	tlsConfig, err := identity.NewServerConfig(self.Key, func([]byte) error { return nil })
+	if err != nil {
+		return []Result{newResult("ports", StatusFail, "%v", err)}, func() {}
+	}
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			response.Header().Set(logIDHeader, self.Log.ID.String())
+		}),
+		TLSConfig: tlsConfig, ReadTimeout: probeTimeout, ErrorLog: log.New(io.Discard, "", 0),
+	}
+	var listeners []net.Listener
+	for _, port := range [][2]string{{"peer_listen", config.PeerListen}, {"api_listen", config.APIListen}, {"monitoring_listen", config.MonitoringListen}} {
+		name, address := port[0], port[1]
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			results = append(results, newResult(name, StatusFail, "%v; stop the validator before this check", err))
+			continue
+		}
+		listeners, results = append(listeners, listener), append(results, newResult(name, StatusPass, "%s is free", address))
+	}
+	for _, listener := range listeners {
+		go func() { _ = server.ServeTLS(listener, "", "") }() // It ends with closePorts.
+	}
+	return results, func() {
+		_ = server.Close()
+		for _, listener := range listeners {
+			_ = listener.Close() // The server may not have taken it yet.
+		}
+	}
+}

@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// The reasons for which an attempt is not admitted. Each is returned wrapped, with the values concerned.
+var (
+	// ErrDuplicateKey means that the log already has an entry for the key. The caller looks it up.
+	ErrDuplicateKey = errors.New("idempotency key is already decided")
+	// ErrKeyConflict is final.
+	ErrKeyConflict = errors.New("idempotency key belongs to an undecided proposal with other content")
+	// ErrExpired requires a new signature with a later expiry.
+	ErrExpired = errors.New("proposal signature has expired")
+	// ErrExpiryTooLate is retryable, because ledger time lags after an outage.
+	ErrExpiryTooLate = errors.New("proposal expiry exceeds max_proposal_lifetime_ms")
+	// ErrTooManyPending is retryable.
+	ErrTooManyPending = errors.New("ingress has too many pending attempts")
+	// ErrUnresponsive is retryable. Only CheckAdmission returns it.
+	ErrUnresponsive = errors.New("too few validators are responsive to decide a proposal")
+	// ErrStaleConfiguration is retryable: the ingress must prepare the attempt under the configuration in force.
+	ErrStaleConfiguration = errors.New("attempt names a configuration that is not in force")
+	// ErrInvalidAttempt is final.
+	ErrInvalidAttempt = errors.New("attempt is invalid")
+
+	errBallotSignature = fmt.Errorf("%w: its ballot has an invalid signature", ErrInvalidAttempt)
+	errClientSignature = fmt.Errorf("%w: the client's signature is invalid", ErrInvalidAttempt)
+)
+
+// CheckAdmission returns the error with which the current state would refuse a well-formed attempt of the proposal,
+// the limit per ingress aside, or ErrUnresponsive or ErrLineageUnavailable. It returns nil if the proposal is pending.
+func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Digest) error {
+	if l.IsPending(proposalID) {
+		return nil
+	}
+	if err := l.checkKey(signed.GetProposal(), proposalID, signing.HashIdempotencyKey(signed.GetProposal())); err != nil {
+		return err
+	}
+	if err := l.checkAdmitting(); err != nil {
+		return err
+	}
+	if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+		return err
+	}
+	if l.isDegraded || len(l.outage.logged) > 0 {
+		change, err := genesis.ValidateProposal(signed.GetProposal())
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidAttempt, err)
+		}
+		d := l.current.findDomain(l.log.MatchDomain(change))
+		if err := l.checkLineages(d); err != nil {
+			return err
+		}
+		if !l.hasResponsiveSupport(d) {
+			return fmt.Errorf("%w: %d of %d", ErrUnresponsive, l.responsive.Count(), len(l.validators))
+		}
+	}
+	return l.checkExpiry(signed)
+}
+
+func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest) error {
+	if l.decidedKeys.getCount(keyID) > 0 {
+		return fmt.Errorf("%w: key %q of client %q", ErrDuplicateKey, source.GetIdempotencyKey(), source.GetClient())
+	}
+	if other := l.proposals[keyID]; other != nil && other.id != proposalID && l.hasAuthenticAttempts(other) {
+		return fmt.Errorf("%w: key %q of client %q names proposal %s", ErrKeyConflict, source.GetIdempotencyKey(), source.GetClient(), other.id)
+	}
+	return nil
+}
+
+func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
+	expiresAtMs, lifetimeMs := signed.GetExpiresAtMs(), l.log.Parameters.GetMaxProposalLifetimeMs()
+	if expiresAtMs <= l.timeMs {
+		return fmt.Errorf("%w: expires_at_ms is %d and ledger time is %d", ErrExpired, expiresAtMs, l.timeMs)
+	}
+	if expiresAtMs-l.timeMs > lifetimeMs {
+		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-l.timeMs, lifetimeMs)
+	}
+	return l.history.checkExpiry(expiresAtMs)
+}
+
+// admitAttempts gives each attempt of the block its position, and admits or ignores it.
+func (l *Ledger) admitAttempts(batch *Batch) {
+	if len(batch.Attempts) == 0 {
+		return
+	}
+	l.positions.addBlock(l.header.GetHeight(), batch.Attempts, l.steadyMs)
+	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
+	candidates := batch.listCandidates(l.log)
+	for offset := range batch.Attempts {
+		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
+		err := l.admitAttempt(ordered, candidate, ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)})
+		switch {
+		case errors.Is(err, errBallotSignature):
+			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: ordered.ID, Ingress: UnknownIngress, Err: err})
+		case err == nil || l.attempts[ordered.ID] != nil:
+			l.result.Admitted = append(l.result.Admitted, ordered.ID)
+		default:
+			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: ordered.ID, Ingress: ordered.Ingress, Err: err})
+		}
+	}
+}
+
+func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, position ballot.Position) error {
+	if candidate.err != nil {
+		return candidate.err
+	}
+	signed, ingress := ordered.Attempt.GetSignedProposal(), ordered.Ingress
+	rival := l.proposals[candidate.keyID]
+	if rival != nil {
+		if err := l.authenticateRival(rival, ordered); err != nil {
+			return err
+		}
+	}
+	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
+		return err
+	}
+	if err := l.checkExpiry(signed); err != nil {
+		return err
+	}
+	if err := l.checkAdmitting(); err != nil {
+		return err
+	}
+	if attempt := l.attempts[ordered.ID]; attempt != nil && attempt.ingresses.Contains(ingress) {
+		return nil
+	}
+	p := l.proposals[candidate.keyID]
+	// Votes under two configurations must not mix. A proposal whose evidence is available keeps the one that it pinned.
+	if p != nil && p.configuration != l.current && p.available != nil {
+		return fmt.Errorf("%w: proposal %s is available under configuration %d", ErrTooManyPending, p.id, p.configuration.Sequence)
+	}
+	panelNumber, isPinned := l.FindPinnedPanel(candidate.keyID)
+	if !isPinned {
+		panelNumber = ordered.Attempt.GetPanel()
+	}
+	if p != nil && (l.isStale(p) || p.configuration != l.current) {
+		// A client chooses its expiry, and a leader can withhold a dissent until then. So an expired proposal always counts.
+		l.removeProposal(p, l.isStale(p) && p.needsVotes() || p.votes.hasDissent())
+		p = nil
+	}
+	replaced, err := l.findReplacedAttempt(p, signed, ingress)
+	if err != nil {
+		return err
+	}
+
+	if p == nil {
+		if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+			return err
+		}
+		p = l.createProposal(candidate, ordered, position)
+		p.panel = candidate.domain.FindPanel(panelNumber)
+	} else if signed.GetExpiresAtMs() < p.signed.GetExpiresAtMs() {
+		p.signed, p.encodedSigned = signed, ordered.encoded.SignedProposal
+	}
+	attempt := l.attempts[ordered.ID]
+	if attempt == nil {
+		attempt = &Attempt{
+			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, HeaderSize: len(ordered.encoded.Attempt), Position: position,
+			proposal: p, isVerified: rival != nil,
+		}
+		l.addAttempt(attempt)
+	}
+	l.addIngress(attempt, ingress)
+	l.history.recordAdmission(l.timeMs)
+	if replaced != nil {
+		l.removeIngress(replaced, ingress)
+	}
+	return nil
+}
+
+// findReplacedAttempt returns the ingress's attempt of p that a new one replaces, or nil. p may be nil.
+// The first available attempt is never replaced, so that an ingress cannot abort an unfavorable vote.
+func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ingress int) (*Attempt, error) {
+	if p != nil {
+		index := slices.IndexFunc(p.attempts, func(a *Attempt) bool { return a != p.available && a.ingresses.Contains(ingress) })
+		if index >= 0 {
+			// Any leader can order an old ballot again.
+			if expiresAtMs := p.attempts[index].Header.GetSignedProposal().GetExpiresAtMs(); expiresAtMs > signed.GetExpiresAtMs() {
+				return nil, fmt.Errorf("%w: validator %d has an attempt of proposal %s with the later expiry %d", ErrTooManyPending, ingress, p.id, expiresAtMs)
+			}
+			return p.attempts[index], nil
+		}
+	}
+	if limit := l.log.Parameters.GetMaxPendingPerIngress(); l.attemptsByIngress[ingress] >= limit {
+		return nil, fmt.Errorf("%w: validator %d has reached max_pending_per_ingress %d", ErrTooManyPending, ingress, limit)
+	}
+	return nil, nil
+}
+
+func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, position ballot.Position) *proposal {
+	p := &proposal{
+		identity: candidate.identity, signed: ordered.Attempt.GetSignedProposal(), encodedSigned: ordered.encoded.SignedProposal,
+		configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position,
+	}
+	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && l.isAtAttemptLimit(p.changeID) {
+		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
+	}
+	l.addProposal(p)
+	l.throttle.addCounts(p, 1, 0)
+	return p
+}
+
+// isAtAttemptLimit first removes the forged attempts if they could make the difference.
+func (l *Ledger) isAtAttemptLimit(changeID signing.Digest) bool {
+	cooldownCount, limit := l.cooldown.getCount(changeID), l.log.Parameters.GetMaxAttemptsPerChange()
+	if cooldownCount >= limit {
+		return true
+	}
+	if l.drawsByChange[changeID] < limit-cooldownCount {
+		return false
+	}
+	l.authenticateOlderThan(0)
+	return l.drawsByChange[changeID] >= limit-cooldownCount
+}
+
+// addIngress charges the attempt to an ingress and restarts its evidence timeout. A client that retries elsewhere
+// with the same signature produces the same attempt, and the new ingress needs the full time to deliver the evidence.
+func (l *Ledger) addIngress(attempt *Attempt, ingress int) {
+	attempt.ingresses.Add(ingress)
+	l.attemptsByIngress[ingress]++
+	if !attempt.isAvailable {
+		attempt.admittedAtMs = l.evidenceMs
+		attempt.evidenceTimer.moveTo(&l.evidenceTimers, attempt)
+	}
+}
+
+// removeIngress drops the attempt unless another ingress has also ordered it.
+func (l *Ledger) removeIngress(attempt *Attempt, ingress int) {
+	attempt.ingresses.Remove(ingress)
+	l.attemptsByIngress[ingress]--
+	if attempt.ingresses.IsEmpty() {
+		l.dropAttempt(attempt)
+	}
+}

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// acknowledgeSegment executes a block with the validators' acknowledgements, and returns the number of sealed segments.
+func (h *harness) acknowledgeSegment(validators validatorset.Set, segment *pb.Segment, stepMs int64) uint64 {
+	for validator := range validators.All() {
+		body := &pb.Ballot{Validator: uint32(validator), Segment: signing.Marshal(segment)}
+		h.extraBallots = append(h.extraBallots, ballot.Sign(h.Log.Committee.Scope, h.Validators[validator], body, nil))
+	}
+	h.executeBlock(stepMs)
+	return h.ledger.archive.getSealedCount()
+}
+
+func newSegment(number uint64, shardCount uint32) *pb.Segment {
+	return &pb.Segment{Number: number, SubtreeFirstNumber: number, ShardCount: shardCount}
+}
+
+func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
+	h, other := newHarness(t), newSegment(0, validatorCount)
+	other.EndIndex = 1
+	for step, test := range []struct {
+		validators    validatorset.Set
+		segment       *pb.Segment
+		expectedCount uint64
+	}{
+		{everyone, newSegment(1, validatorCount), 0},
+		{newSpan(0, 42), newSegment(0, validatorCount), 0},
+		{newSpan(0, 42), newSegment(0, validatorCount), 0},
+		{newSpan(42, 64), other, 0},
+		{newSpan(63, 64), newSegment(0, validatorCount), 1},
+		{everyone, other, 1},
+		// Of a committee of 100, any 34 shards are needed, so 55 must be stored to survive 21 losses.
+		{newSpan(0, 54), newSegment(1, 100), 1},
+		{newSpan(54, 55), newSegment(1, 100), 2},
+	} {
+		if count := h.acknowledgeSegment(test.validators, test.segment, 20); count != test.expectedCount {
+			t.Fatalf("%d segments are sealed after step %d, expected %d", count, step, test.expectedCount)
+		}
+	}
+}
+
+const dayMs = 24 * 3600 * 1000
+
+func TestDefaultRetentionIsThreeYears(t *testing.T) {
+	l := newHarness(t).ledger
+	for ageDays, expectedFirst := range map[int64]uint64{3*365 + 30: 0, 3*365 + 40: 1} {
+		l.timeMs, l.steadyMs = ageDays*dayMs, ageDays*dayMs
+		l.archive.catalog = []*pb.Segment{{}, {Number: 1, SealedAtMs: l.timeMs, SealedAtSteadyClockMs: l.steadyMs}}
+		if l.pruneCatalog(); l.GetCatalog()[0].GetNumber() != expectedFirst {
+			t.Errorf("the first retained segment is %d after %d days, expected %d", l.GetCatalog()[0].GetNumber(), ageDays, expectedFirst)
+		}
+	}
+}
+
+func TestStepOfAllClocksDeletesNothing(t *testing.T) {
+	h := newHarness(t)
+	for number, stepMs := range []int64{0, 20 * 365 * dayMs, 20} {
+		h.acknowledgeSegment(everyone, newSegment(uint64(number), validatorCount), stepMs)
+	}
+	if count := len(h.ledger.GetCatalog()); count != 3 {
+		t.Fatalf("%d segments are retained, expected 3", count)
+	}
+}

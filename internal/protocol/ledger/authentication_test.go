@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+var forgedSignature = make([]byte, signing.SignatureSize)
+
+func forgeAttempt(attempt *pb.Attempt) *pb.Attempt {
+	attempt.SignedProposal.Signature = forgedSignature
+	return attempt
+}
+
+func isForged(attempt *pb.Attempt) bool {
+	return bytes.Equal(attempt.GetSignedProposal().GetSignature(), forgedSignature)
+}
+
+// requireInvalid requires that the ledger blames the ingress at once or after authenticationDelayMs.
+func (h *harness) requireInvalid(attempt *pb.Attempt) {
+	h.t.Helper()
+	id := h.queueAttempt(3, attempt)
+	ignored := slices.Concat(h.executeBlock(0).Ignored, h.executeBlock(authenticationDelayMs).Ignored)
+	if len(ignored) != 1 || ignored[0].AttemptID != id || ignored[0].Ingress != 3 {
+		h.t.Fatalf("ignored attempts are %v, expected %s of validator 3", ignored, id)
+	}
+	require.ErrorIs(h.t, ignored[0].Err, ErrInvalidAttempt)
+}
+
+func TestForgedAttemptReservesNoKey(t *testing.T) {
+	h := newHarness(t)
+	forged := h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal("key", "forged"), 60_000)))
+	genuine := h.newAttempt(newProposal("key", "network"), 60_000)
+	require.ErrorIs(t, h.checkAdmission(genuine), nil)
+	id := h.queueAttempt(0, genuine)
+	result := h.executeBlock(0)
+	requireIDs(t, "admitted", result.Admitted, id)
+	requireIDs(t, "closed", result.Closed, forged)
+	h.requireIgnored(1, h.newAttempt(newProposal("key", "other"), 60_000), ErrKeyConflict)
+}
+
+func TestForgedAttemptChangesNeitherVotesNorExpiryOfAProposal(t *testing.T) {
+	h := newHarness(t)
+	h.queueVote(everyone, h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal("key", "network"), 1_000))), newRejection("/stale"))
+	genuine := h.newAttempt(newProposal("key", "network"), 60_000)
+	id := h.admitAttempt(0, genuine)
+	h.requireIgnored(3, forgeAttempt(h.newAttempt(newProposal("key", "network"), 2_000)), ErrInvalidAttempt)
+	h.queueEvidence(id)
+	h.queueVote(everyone, id, newEndorsement(""))
+	decision := h.requireDecision(h.executeBlock(0), committed, 0)
+	requireEqual(t, "expiry", decision.GetSignedProposal().GetExpiresAtMs(), genuine.GetSignedProposal().GetExpiresAtMs())
+}
+
+func TestForgedAttemptsCountTowardNoLimit(t *testing.T) {
+	h := newHarness(t)
+	admitForged := func(key string) signing.Digest {
+		return h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal(key, "network"), 60_000)))
+	}
+	for index := range 3 {
+		id := admitForged(fmt.Sprint("rejected-", index))
+		h.queueVote(everyone, id, newRejection("/hold"))
+		h.queueStatement(everyone, id, ballot.Statement{Stored: true})
+		h.queueStatement(newSpan(0, 5), id, ballot.Statement{Checked: true})
+		h.executeBlock(authenticationDelayMs)
+	}
+	for index := range 3 {
+		admitForged(fmt.Sprint("pending-", index))
+	}
+	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("genuine", "network")).NeedsVotes(), true)
+	requireEqual(t, "proposal count", len(h.ledger.proposals), 1)
+	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 1)
+}
+
+func TestForgedAttemptsAreRemovedBeforeCountsAreHalved(t *testing.T) {
+	h := newHarness(t)
+	h.ledger.throttle.halvedAtMs = h.ledger.steadyMs + 1 - activityHalfLifeMs
+	h.restored.throttle.halvedAtMs = h.ledger.throttle.halvedAtMs
+	for index := range 8 {
+		h.queueAttempt(0, h.newAttempt(newProposal(fmt.Sprint("genuine-", index), fmt.Sprint("a", index)), 60_000))
+		h.queueAttempt(3, forgeAttempt(h.newAttempt(newProposal(fmt.Sprint("forged-", index), fmt.Sprint("b", index)), 60_000)))
+	}
+	h.executeBlock(0)
+	h.executeBlock(authenticationDelayMs)
+	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 4)
+}

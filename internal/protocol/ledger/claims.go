@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// The reasons for which a claim gets no entry, beside ErrExpired and ErrExpiryTooLate.
+var (
+	ErrInvalidClaim = errors.New("claim is invalid")
+	// ErrClaimant means that the configuration in force does not accept the claim's client or its signature.
+	ErrClaimant = errors.New("claimant is not authenticated")
+	// ErrDuplicateClaim means that the log already has an entry for the request ID. The caller looks it up.
+	ErrDuplicateClaim = errors.New("claim is already answered")
+)
+
+// InspectedClaim is a signed claim after the checks that need no state of the ledger.
+type InspectedClaim struct {
+	RequestID signing.Digest
+	Ingress   int
+	// Err is set if the claim gets no entry.
+	Err error
+
+	signed *pb.SignedClaim
+}
+
+// InspectClaims decodes claims, and verifies their signatures in one batch. It leaves Ingress unset.
+func InspectClaims(log *genesis.Log, encodedClaims ...[]byte) []InspectedClaim {
+	inspected := make([]InspectedClaim, len(encodedClaims))
+	var signatures []signing.Claim
+	var owners []*InspectedClaim
+	for index, encoded := range encodedClaims {
+		claim := &inspected[index]
+		var signature signing.Claim
+		if signature, claim.Err = claim.decodeClaim(log, encoded); claim.Err == nil {
+			signatures, owners = append(signatures, signature), append(owners, claim)
+		}
+	}
+	for index, isValid := range log.Committee.Verifier.Verify(signatures...) {
+		if !isValid {
+			owners[index].Err = fmt.Errorf("%w: the signature of client %q is invalid", ErrClaimant, owners[index].signed.GetClaim().GetClient())
+		}
+	}
+	return inspected
+}
+
+// decodeClaim returns the signature that must be valid.
+func (c *InspectedClaim) decodeClaim(log *genesis.Log, encoded []byte) (signing.Claim, error) {
+	if len(encoded) > ballot.MaxClaimBytes {
+		return signing.Claim{}, fmt.Errorf("%w: it has %d bytes, limit is %d", ErrInvalidClaim, len(encoded), ballot.MaxClaimBytes)
+	}
+	c.signed = &pb.SignedClaim{}
+	if err := cmp.Or(signing.Unmarshal(encoded, c.signed), genesis.ValidateClaim(c.signed.GetClaim())); err != nil {
+		return signing.Claim{}, fmt.Errorf("%w: %w", ErrInvalidClaim, err)
+	}
+	c.RequestID = signing.HashClaim(c.signed.GetClaim())
+	client, err := log.FindClaimant(c.signed.GetClaim())
+	if err != nil {
+		return signing.Claim{}, fmt.Errorf("%w: %w", ErrClaimant, err)
+	}
+	return signing.Claim{Key: client.Key, Message: signing.BuildClaimMessage(log.ID, c.RequestID, c.signed.GetExpiresAtMs()), Signature: c.signed.GetSignature()}, nil
+}
+
+// inspectClaims takes the first ballot.MaxClaims claims of each validator in the block, which bounds the work that one can cause.
+func (b *Batch) inspectClaims(log *genesis.Log) []InspectedClaim {
+	var encodedClaims [][]byte
+	var ingresses []int
+	claimCounts := map[int]int{}
+	for _, record := range b.Ballots {
+		for _, encoded := range record.Ballot.GetClaims() {
+			if ingress := int(record.Ballot.GetValidator()); record.IsValid && claimCounts[ingress] < ballot.MaxClaims {
+				encodedClaims, ingresses = append(encodedClaims, encoded), append(ingresses, ingress)
+				claimCounts[ingress]++
+			}
+		}
+	}
+	inspected := InspectClaims(log, encodedClaims...)
+	for index, ingress := range ingresses {
+		inspected[index].Ingress = ingress
+	}
+	return inspected
+}
+
+// applyClaims follows all other entries of the block, so that a withdrawal in the same block comes first.
+func (l *Ledger) applyClaims(batch *Batch) {
+	l.trackAuthorizations()
+	if l.successor != nil { // The change that ends an epoch is its last entry.
+		return
+	}
+	claims := batch.claims
+	if batch.sequence != l.log.Sequence {
+		claims = batch.inspectClaims(l.log)
+	}
+	for _, claim := range claims {
+		if claim.Err == nil {
+			claim.Err = l.applyClaim(claim.signed, claim.RequestID)
+		}
+		if claim.Err != nil {
+			l.result.RejectedClaims = append(l.result.RejectedClaims, claim)
+		}
+	}
+}
+
+// CheckClaim returns the error for which the current state would give an authentic claim no entry.
+func (l *Ledger) CheckClaim(requestID signing.Digest, expiresAtMs int64) error {
+	if l.decidedKeys.getCount(requestID) > 0 {
+		return ErrDuplicateClaim
+	}
+	return l.checkExpiry(&pb.SignedProposal{ExpiresAtMs: expiresAtMs})
+}
+
+func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) error {
+	if err := l.CheckClaim(requestID, signed.GetExpiresAtMs()); err != nil {
+		return err
+	}
+	l.decidedKeys.addDigest(requestID, l.timeMs)
+	l.history.recordAdmission(l.timeMs)
+	claim := signed.GetClaim()
+	record := l.decideClaim(claim)
+	if record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
+		for _, index := range claim.GetEntryIndexes() {
+			l.authorizations.pages.markClaimed(index, l.getMinTimeMs())
+		}
+	}
+	id, keyID := signing.IdentifyClaimRecord(record)
+	l.appendGovernance(&pb.Entry{Claim: record}, id, keyID)
+	return nil
+}
+
+// decideClaim reports CLAIM_DENIAL_ALREADY_CLAIMED only if no other denial applies, because the holder's retry passes with it.
+func (l *Ledger) decideClaim(claim *pb.Claim) *pb.ClaimRecord {
+	record, claimant := &pb.ClaimRecord{Claim: claim}, l.log.FindClient(claim.GetClient())
+	for _, index := range claim.GetEntryIndexes() {
+		switch denial, withdrawalIndex := l.findDenial(claimant, claim.GetKind(), index); denial {
+		case pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, record.GetDenial():
+		case pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
+			record.Denial, record.DeniedIndex = denial, index
+		default:
+			record.Denial, record.DeniedIndex, record.WithdrawalIndex = denial, index, withdrawalIndex
+			return record
+		}
+	}
+	return record
+}
+
+// findDenial accepts a result after a withdrawal and after the execution window, because the change may be applied by then.
+func (l *Ledger) findDenial(claimant *genesis.Client, kind pb.ClaimKind, index uint64) (denial pb.ClaimDenial, withdrawalIndex *uint64) {
+	a, isResult := &l.authorizations, kind != pb.ClaimKind_CLAIM_KIND_ACQUIRE
+	number, isClaimed := a.pages.findEntry(index)
+	switch group := a.Groups[number]; {
+	case index < a.FloorIndex && isResult:
+	case index < a.FloorIndex:
+		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
+	case number == untrackedGroup && index >= a.FirstTrackedIndex:
+		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED
+	case isWithdrawn(group) && !isResult:
+		return group.GetWithdrawal(), group.WithdrawalIndex
+	case group.GetClient() != "" && group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):
+		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED
+	case isResult && !isClaimed:
+		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED
+	case isResult:
+	case number == untrackedGroup && l.isLabelled(index):
+		denial = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
+	case isClaimed:
+		denial = pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
+	}
+	return denial, nil
+}

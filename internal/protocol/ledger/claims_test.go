@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	proposerName = genesistest.ClientName
+
+	accepted       = pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED
+	alreadyClaimed = pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
+)
+
+func addClaimants(source *pb.Genesis) {
+	source.Configuration.Clients = append(source.Configuration.Clients,
+		&pb.Client{Name: "executor", PublicKey: genesistest.DeriveKey("executor").GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_EXECUTOR, pb.Role_ROLE_READER}},
+		&pb.Client{Name: "other", PublicKey: genesistest.DeriveKey("other").GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER, pb.Role_ROLE_OPERATOR}})
+}
+
+func newClaimHarness(t testing.TB) *harness {
+	return startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock, addClaimants))
+}
+
+// commitProposal returns the index of a new commit in the firewall domain.
+func (h *harness) commitProposal() uint64 {
+	h.t.Helper()
+	name := fmt.Sprint("change-", len(h.entries))
+	h.queueVote(h.online, h.startVoting(name, name), newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+	return uint64(len(h.entries) - 1)
+}
+
+func (c *chain) signClaim(kind pb.ClaimKind, client string, indexes ...uint64) *pb.SignedClaim {
+	claim := &pb.Claim{Kind: kind, Client: client, ClaimId: "run", EntryIndexes: indexes, Nonce: []byte(rand.Text()[:genesis.ClaimNonceLength])}
+	return signing.SignClaim(c.Log.ID, genesistest.DeriveKey(client), claim, c.nowMs+60_000)
+}
+
+func (c *chain) queueClaims(validator int, claims ...*pb.SignedClaim) {
+	body := &pb.Ballot{Validator: uint32(validator)}
+	for _, signed := range claims {
+		body.Claims = append(body.Claims, signing.Marshal(signed))
+	}
+	c.extraBallots = append(c.extraBallots, ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, nil))
+}
+
+func (h *harness) requireAnswer(expected pb.ClaimDenial, kind pb.ClaimKind, client string, indexes ...uint64) *pb.ClaimRecord {
+	h.t.Helper()
+	h.queueClaims(2, h.signClaim(kind, client, indexes...))
+	result := h.executeBlock(0)
+	requireEqual(h.t, "number of rejected claims", len(result.RejectedClaims), 0)
+	record := result.Entries[len(result.Entries)-1].Entry.GetClaim()
+	requireEqual(h.t, "kind", record.GetClaim().GetKind(), kind)
+	requireEqual(h.t, fmt.Sprint("denial of ", indexes), record.GetDenial(), expected)
+	return record
+}
+
+func (h *harness) requireClaim(expected pb.ClaimDenial, client string, indexes ...uint64) *pb.ClaimRecord {
+	h.t.Helper()
+	return h.requireAnswer(expected, pb.ClaimKind_CLAIM_KIND_ACQUIRE, client, indexes...)
+}
+
+func TestClaimIsGrantedOnceAndAtomically(t *testing.T) {
+	h := newClaimHarness(t)
+	first, second, third := h.commitProposal(), h.commitProposal(), h.commitProposal()
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED, "other", second)
+	h.requireAnswer(pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, pb.ClaimKind_CLAIM_KIND_APPLIED, proposerName, second)
+	h.requireClaim(accepted, "executor", second)
+	requireEqual(t, "denied index", h.requireClaim(alreadyClaimed, proposerName, first, second, third).GetDeniedIndex(), second)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED, proposerName, first, third+1)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED, "executor", first, 1<<63)
+	h.requireClaim(accepted, proposerName, first, third)
+	h.requireClaim(alreadyClaimed, "executor", third)
+}
+
+func TestForgedOrReplayedClaimMakesNoEntry(t *testing.T) {
+	h := newClaimHarness(t)
+	first, second := h.commitProposal(), h.commitProposal()
+	original, altered := h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, first), h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, first)
+	altered.Claim.EntryIndexes = []uint64{second}
+	h.queueClaims(0, original)
+	requireEqual(t, "number of entries", len(h.executeBlock(0).Entries), 1)
+	for expected, signed := range map[error]*pb.SignedClaim{
+		ErrDuplicateClaim: original,
+		ErrClaimant:       altered,
+		ErrInvalidClaim:   h.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, proposerName, second, second),
+		ErrExpired:        signing.SignClaim(h.Log.ID, h.ClientKey, altered.GetClaim(), h.nowMs-1),
+	} {
+		h.queueClaims(3, signed)
+		result := h.executeBlock(0)
+		requireEqual(t, "number of entries", len(result.Entries), 0)
+		require.ErrorIs(t, result.RejectedClaims[0].Err, expected)
+	}
+	h.requireClaim(accepted, proposerName, second)
+}
+
+func TestWithdrawalBlocksClaimsAndRetries(t *testing.T) {
+	replaceAttestorKey := func(h *harness, domain string) *pb.SignedAction {
+		acceptedByFirewall := listAcceptedAttestors(h.Log, h.Log.FindDomain("firewall"))
+		names := slices.DeleteFunc(listAcceptedAttestors(h.Log, h.Log.FindDomain(domain)), func(name string) bool {
+			return domain != "firewall" && slices.Contains(acceptedByFirewall, name)
+		})
+		return h.draftChange(&pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: names[0], PublicKey: genesistest.DeriveKey("new").GetPublicKey()}}})
+	}
+	for name, test := range map[string]struct {
+		expected    pb.ClaimDenial
+		draftAction func(*harness) *pb.SignedAction
+	}{
+		"suspension":                   {pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, func(h *harness) *pb.SignedAction { return h.draftSuspension("firewall") }},
+		"suspension of another domain": {accepted, func(h *harness) *pb.SignedAction { return h.draftSuspension("access") }},
+		"label":                        {pb.ClaimDenial_CLAIM_DENIAL_LABELLED, func(h *harness) *pb.SignedAction { return h.draftLabel(1) }},
+		"label of another entry":       {accepted, func(h *harness) *pb.SignedAction { return h.draftLabel(2) }},
+		"narrower scope":               {pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED, func(h *harness) *pb.SignedAction { return h.draftChange(newScope("network/*")) }},
+		"equal scope":                  {accepted, func(h *harness) *pb.SignedAction { return h.draftChange(newScope("*")) }},
+		"attestor":                     {pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED, func(h *harness) *pb.SignedAction { return replaceAttestorKey(h, "firewall") }},
+		"attestor of another domain":   {accepted, func(h *harness) *pb.SignedAction { return replaceAttestorKey(h, "deletion") }},
+		"client": {pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED, func(h *harness) *pb.SignedAction {
+			return h.draftChange(&pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: proposerName}})
+		}},
+	} {
+		for _, isRetry := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, retry %t", name, isRetry), func(t *testing.T) {
+				h, expected := newClaimHarness(t), test.expected
+				for range 3 {
+					h.commitProposal()
+				}
+				if isRetry {
+					h.requireClaim(accepted, "executor", 0, 1)
+					expected = max(expected, alreadyClaimed)
+				}
+				h.queueAction(3, test.draftAction(h)) // It shares the block with the claim.
+				if record := h.requireClaim(expected, "executor", 0, 1); test.expected != accepted {
+					requireEqual(t, "withdrawal index", record.GetWithdrawalIndex(), h.ledger.frontier.End()-2)
+				}
+				if isRetry {
+					h.requireAnswer(accepted, pb.ClaimKind_CLAIM_KIND_FAILED, "executor", 0, 1)
+				}
+			})
+		}
+	}
+}
+
+func TestSuspensionWithdrawsOnlyEarlierAuthorizationsForGood(t *testing.T) {
+	h := newClaimHarness(t)
+	escalate := func() uint64 {
+		name := fmt.Sprint("escalation-", len(h.entries))
+		h.startVoting(name, name)
+		return uint64(len(h.entries) - 1)
+	}
+	approve := func(escalation uint64) uint64 {
+		h.applyAction(h.draftResolution(escalation, true))
+		return uint64(len(h.entries) - 1)
+	}
+	earlier := h.commitProposal()
+	h.applyAction(h.draftSuspension("firewall"))
+	escalation, labelledBefore, labelledAfter := escalate(), escalate(), escalate()
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED, proposerName, escalation)
+	h.applyAction(h.draftLabel(labelledBefore))
+	approval, withdrawn := approve(escalation), []uint64{approve(labelledBefore), approve(labelledAfter)}
+	h.applyAction(h.draftLabel(labelledAfter))
+	for _, index := range withdrawn {
+		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_LABELLED, proposerName, index)
+	}
+	h.requireClaim(accepted, proposerName, approval)
+	h.requireClaim(alreadyClaimed, proposerName, approval)
+
+	h.resumeFirewall()
+	h.requireClaim(accepted, proposerName, h.commitProposal())
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, earlier)
+	h.applyAction(h.draftSuspension("firewall"))
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, approval)
+}
+
+// forgetAuthorizations gives both ledgers the state that follows a snapshot of format version 1.
+func (h *harness) forgetAuthorizations() {
+	for _, l := range []*Ledger{h.ledger, h.restored} {
+		l.authorizations.pages = nil
+		l.restoreAuthorizations(nil)
+	}
+}
+
+func TestCommitOfVersion1IsClaimedOnce(t *testing.T) {
+	h := newClaimHarness(t)
+	beforeChange := h.commitProposal()
+	h.applyAction(h.draftChange(newScope("change-*")))
+	claimable, labelled := h.commitProposal(), h.commitProposal()
+	h.applyAction(h.draftLabel(labelled))
+	h.forgetAuthorizations()
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, proposerName, beforeChange)
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_LABELLED, proposerName, labelled)
+	h.requireClaim(accepted, proposerName, claimable)
+	h.requireClaim(alreadyClaimed, proposerName, claimable)
+	later := h.commitProposal()
+	h.applyAction(h.draftSuspension("firewall"))
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, claimable)
+	h.forgetAuthorizations()
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, later)
+}
+
+func TestRedactionSurvivesSnapshotsAndIsNotRepeated(t *testing.T) {
+	h, digest := newClaimHarness(t), signing.Hash("item")
+	action := require.Value(h.ledger.GetGovernance().DraftRedaction("", 0, &pb.Manifest{Items: []*pb.Item{{Digest: digest[:]}}})).GetAction()
+	require.ErrorIs(t, h.rejectAction(h.SignAction(action, "operator-0")), governance.ErrUnauthorized)
+	signed := h.SignAction(action, "operator-0", "operator-1")
+	h.applyAction(signed)
+	h.applyAction(h.draftChange(newScope("*")))
+	require.ErrorIs(t, h.rejectAction(signed), governance.ErrSuperseded)
+	if h.restored.GetGovernance().FindRedactedItem(digest[:]) == nil {
+		t.Error("the restored ledger lacks the redaction")
+	}
+}
+
+// appendSyntheticCommits appends count commits of 1,000 clients, each followed by two other entries, and advances time by 0.5 ms for each.
+func appendSyntheticCommits(l *Ledger, count int) {
+	l.result = &Result{}
+	for number := range 3 * count {
+		entry := &pb.Entry{Index: l.frontier.End()}
+		if number%3 == 0 {
+			proposal := &pb.Proposal{Client: fmt.Sprint("client-", entry.GetIndex()%1000)}
+			entry.Decision = &pb.Decision{Outcome: committed, Domain: "firewall", SignedProposal: &pb.SignedProposal{Proposal: proposal}}
+		}
+		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})
+	}
+	l.timeMs += int64(count / 2)
+	l.trackAuthorizations()
+}
+
+func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
+	const windowMs = 10_000
+	l := startHarness(t, newFixture(4, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = windowMs }))).ledger
+	executor := l.log.FindClient("executor")
+	for range 60 {
+		appendSyntheticCommits(l, 2000)
+		shared := l.buildSnapshot()
+		oldest := l.frontier.End() - min(l.frontier.End(), 6*windowMs)
+		if denial, _ := l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, oldest); denial != accepted {
+			t.Fatalf("entry %d is within its window, but has the denial %v", oldest, denial)
+		}
+		l.authorizations.pages.markClaimed(oldest+3, l.getMinTimeMs())
+		l.withdrawLabelled(oldest+6, l.frontier.End())
+		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
+		require.NoError(t, err)
+	}
+	denial, _ := l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, 3)
+	requireEqual(t, "denial of a pruned claim", denial, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED)
+	if pageCount, groupCount := len(l.authorizations.pages), len(l.authorizations.Groups); pageCount > 3 || groupCount > 1030 {
+		t.Errorf("the state has %d pages and %d groups, expected at most 3 and 1030", pageCount, groupCount)
+	}
+}
+
+// BenchmarkClaims measures one validator with the state of an hour at 2,000 commits/s. Claims are spread over that hour.
+func BenchmarkClaims(b *testing.B) {
+	const commitCount, claimsPerBlock = 7_200_000, 100
+	fixture := genesistest.New(4, signing.Ed25519Verifier{}, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs *= 2 }))
+	c, l := newChain(fixture), New(fixture.Log)
+	l.timeMs = c.nowMs
+	for range commitCount / 2000 {
+		appendSyntheticCommits(l, 2000)
+	}
+	c.nowMs = l.timeMs
+	l.buildSnapshot()
+	var verifyTime, executeTime, snapshotTime time.Duration
+	var claimCount uint64
+	for b.Loop() {
+		var claims []*pb.SignedClaim
+		for range claimsPerBlock {
+			claims, claimCount = append(claims, c.signClaim(pb.ClaimKind_CLAIM_KIND_ACQUIRE, "executor", claimCount*7919%commitCount*3)), claimCount+1
+		}
+		c.queueClaims(0, claims...)
+		header, payload := c.buildBlock(50)
+		start := time.Now()
+		batch := DecodeBatch(payload)
+		batch.VerifySignatures(l.log)
+		verifiedAt := time.Now()
+		result := l.Execute(header, batch)
+		verifyTime, executeTime = verifyTime+verifiedAt.Sub(start), executeTime+time.Since(verifiedAt)
+		requireEqual(b, "denial", result.Entries[claimsPerBlock-1].Entry.GetClaim().GetDenial(), accepted)
+	}
+	start := time.Now()
+	snapshot := l.buildSnapshot()
+	snapshotTime = time.Since(start)
+	b.ReportMetric(float64(verifyTime.Microseconds())/float64(claimCount), "verify-us/claim")
+	b.ReportMetric(float64(executeTime.Microseconds())/float64(claimCount), "execute-us/claim")
+	b.ReportMetric(snapshotTime.Seconds()*1000, "snapshot-ms")
+	b.ReportMetric(float64(len(slices.Concat(snapshot.Parts...)))/1e6, "snapshot-MB")
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// monitor is the drift test of one profile of the configuration in force.
+type monitor struct {
+	domain    *genesis.Domain
+	test      *drift.Test
+	deviation *drift.DeviationTest
+	// firstIndex is the size of the log at the reset. Labels on earlier entries do not count.
+	firstIndex  uint64
+	isSuspended bool
+}
+
+// ListDriftStatuses returns the state of the drift test of each domain that has a profile.
+func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
+	var statuses []*pb.DriftStatus
+	for _, m := range l.monitors {
+		statuses = append(statuses, &pb.DriftStatus{Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended, DeviatingLineages: m.deviation.ListDeviating()})
+	}
+	return statuses
+}
+
+func (l *Ledger) findMonitor(profileDigest []byte) *monitor {
+	if index := slices.IndexFunc(l.monitors, func(m *monitor) bool { return bytes.Equal(m.domain.Rule.Digest[:], profileDigest) }); index >= 0 {
+		return l.monitors[index]
+	}
+	return nil
+}
+
+// updateMonitors starts a new test for each domain that has a new profile or was resumed.
+func (l *Ledger) updateMonitors() {
+	var monitors []*monitor
+	for _, source := range l.log.ListDomains() {
+		if source.Rule == nil {
+			continue
+		}
+		m, isSuspended := l.findMonitor(source.Rule.Digest[:]), l.GetGovernance().FindSuspension(source.Name) != nil
+		if m == nil || m.isSuspended && !isSuspended {
+			m = &monitor{domain: source, test: drift.NewTest(source.Rule), deviation: drift.NewDeviationTest(source.Rule), firstIndex: l.frontier.End()}
+		}
+		m.isSuspended = isSuspended
+		monitors = append(monitors, m)
+	}
+	l.monitors = monitors
+}
+
+// observeRefusal takes a refused proposal as harmful, so that a lineage that flips is reported without any canary.
+// Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
+func (l *Ledger) observeRefusal(p *proposal) {
+	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
+		m.deviation.ObserveCase(p.votes.endorsedBy, p.votes.rejectedBy)
+	}
+}
+
+// observeHarmful adds an entry that is known to be harmful to its profile's test, and suspends the domain if that fails.
+func (l *Ledger) observeHarmful(entry *pb.Entry) {
+	decision := entry.GetDecision()
+	m := l.findMonitor(decision.GetProfileDigest())
+	if m == nil || m.isSuspended || entry.GetIndex() < m.firstIndex || decision.GetVotes() == nil {
+		return
+	}
+	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
+	endorsers, rejecters := bitmaps.decodeSet(decision.GetVotes().GetEndorsedBy()), bitmaps.decodeSet(decision.GetVotes().GetRejectedBy())
+	if bitmaps.err != nil {
+		return
+	}
+	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
+		m.deviation.ObserveCase(endorsers, rejecters)
+	}
+	if !m.test.ObserveCase(endorsers) {
+		return
+	}
+	next, err := l.GetGovernance().Suspend(m.domain.Name, l.frontier.End())
+	if err != nil {
+		panic(fmt.Sprintf("suspend domain %q for drift at height %d: %v", m.domain.Name, l.header.GetHeight(), err))
+	}
+	suspension := &pb.Suspension{Sequence: l.log.Sequence, Domain: m.domain.Name, Drift: m.test.GetEvidence()}
+	l.appendUnsignedAction(&pb.Action{Body: &pb.Action_Suspension{Suspension: suspension}})
+	l.enterState(next)
+}
+
+func (l *Ledger) buildMonitorStates() []*pb.DriftMonitorState {
+	var states []*pb.DriftMonitorState
+	for _, m := range l.monitors {
+		states = append(states, &pb.DriftMonitorState{
+			ProfileDigest: m.domain.Rule.Digest[:], FirstIndex: m.firstIndex, Suspended: m.isSuspended, Test: m.test.BuildState(),
+			DeviationScores: m.deviation.Scores.BuildState(),
+		})
+	}
+	return states
+}
+
+// restoreMonitors also accepts the states from the end of the previous epoch, whose last entry may have reset some.
+func (l *Ledger) restoreMonitors(states []*pb.DriftMonitorState) error {
+	l.monitors = nil
+	l.updateMonitors()
+	for _, state := range states {
+		if m := l.findMonitor(state.GetProfileDigest()); m != nil {
+			m.firstIndex, m.isSuspended = state.GetFirstIndex(), state.GetSuspended()
+			m.deviation.Scores = drift.RestoreScores(state.GetDeviationScores())
+			if err := m.test.RestoreState(state.GetTest()); err != nil {
+				return fmt.Errorf("domain %q: %w", m.domain.Name, err)
+			}
+		}
+	}
+	l.updateMonitors()
+	return nil
+}

@@ -1,0 +1,321 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// The scenarios use 64 validators in 8 lineages: f = 5, t = 21, the quorum is 43, q = 49, each minimum is 2 and each rejection budget is 5.
+const (
+	validatorCount = 64
+	startTimeMs    = 1_800_000_000_000
+
+	committed = pb.Outcome_OUTCOME_COMMITTED
+	refused   = pb.Outcome_OUTCOME_REFUSED
+	escalated = pb.Outcome_OUTCOME_ESCALATED
+)
+
+var (
+	everyone = validatorset.NewRange(validatorCount)
+	// firstLineage is "lineage-0".
+	firstLineage = validatorset.New(0, 8, 16, 24, 32, 40, 48, 56)
+)
+
+// newSpan returns the validators from first up to, but excluding, end.
+func newSpan(first, end int) validatorset.Set {
+	return validatorset.NewRange(end).Subtract(validatorset.NewRange(first))
+}
+
+// chain builds the blocks of a log: each holds one ballot per online validator with whatever was queued for it.
+type chain struct {
+	*genesistest.Fixture
+	// current is the configuration under which newAttempt prepares attempts.
+	current *genesis.Log
+	height  uint64
+	nowMs   int64
+	// panelNumber is the panel that newAttempt chooses, if the profile has it.
+	panelNumber uint32
+	// ledgerTimeMs is what the validators have seen when they sign.
+	ledgerTimeMs int64
+	online       validatorset.Set
+	attempts     [][]*pb.Attempt
+	statements   [][]ballot.Statement
+	// reports holds, by validator, the unusable_validators of its ballots.
+	reports map[int][]byte
+	// extraBallots go first in the next block.
+	extraBallots []*pb.SignedBallot
+	// positions holds each attempt's latest position.
+	positions map[signing.Digest]ballot.Position
+}
+
+func newChain(fixture *genesistest.Fixture) *chain {
+	size := len(fixture.Validators)
+	return &chain{
+		Fixture: fixture, current: fixture.Log, panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
+		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
+	}
+}
+
+func newProposal(key, resource string) *pb.Proposal {
+	content := `{"cidr":"10.0.0.0/24","direction":"ingress","from_port":443,"protocol":"tcp","reason":"release","to_port":443}`
+	return &pb.Proposal{
+		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: key, ManifestDigest: make([]byte, 32),
+		Change: &pb.Change{Action: "firewall.add_rule", Resource: resource, Content: content},
+	}
+}
+
+// newAttempt signs the proposal with an expiry lifetimeMs from now.
+func (c *chain) newAttempt(proposal *pb.Proposal, lifetimeMs int64) *pb.Attempt {
+	attempt := &pb.Attempt{SignedProposal: c.SignProposal(proposal, c.nowMs+lifetimeMs), Encoding: &pb.Encoding{ShardRoot: make([]byte, 32), PackedSize: 50_000}}
+	if change, err := genesis.ValidateProposal(proposal); err == nil {
+		domain := c.current.MatchDomain(change)
+		attempt.PolicyDigest, attempt.Panel = domain.GetPolicyDigest(), domain.FindPanel(c.panelNumber).GetNumber()
+	}
+	attempt.ConfigurationSequence = c.current.Sequence
+	return attempt
+}
+
+func (c *chain) queueAttempt(ingress int, attempt *pb.Attempt) signing.Digest {
+	c.attempts[ingress] = append(c.attempts[ingress], attempt)
+	return signing.HashAttempt(attempt)
+}
+
+func (c *chain) queueStatement(validators validatorset.Set, id signing.Digest, statement ballot.Statement) {
+	statement.AttemptID = id
+	if statement.Position.Height == 0 {
+		statement.Position = c.positions[id]
+	}
+	for validator := range validators.All() {
+		c.statements[validator] = append(c.statements[validator], statement)
+	}
+}
+
+func (c *chain) queueEvidence(id signing.Digest) {
+	c.queueStatement(c.online, id, ballot.Statement{Stored: true, Checked: true})
+}
+
+func (c *chain) queueVote(validators validatorset.Set, id signing.Digest, vote *pb.Vote) {
+	c.queueStatement(validators, id, ballot.Statement{Vote: vote})
+}
+
+// signBallot consumes what is queued for the validator.
+func (c *chain) signBallot(validator int, sequence uint64, timestampMs int64) *pb.SignedBallot {
+	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: timestampMs, Attempts: c.attempts[validator]}
+	body.UnusableValidators = c.reports[validator]
+	body.ClockBehind = timestampMs < c.ledgerTimeMs-minJumpMs
+	signed := ballot.Sign(c.Log.Committee.Scope, c.Validators[validator], body, c.statements[validator])
+	c.attempts[validator], c.statements[validator] = nil, nil
+	return signed
+}
+
+func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
+	c.height, c.nowMs = c.height+1, c.nowMs+stepMs
+	ballots := c.extraBallots
+	c.extraBallots = nil
+	for validator := range c.online.All() {
+		ballots = append(ballots, c.signBallot(validator, c.height, c.nowMs))
+	}
+	payload := ballot.EncodePayload(ballots)
+	for offset, attempt := range DecodeBatch(payload).Attempts {
+		c.positions[attempt.ID] = ballot.Position{Height: c.height, Offset: uint32(offset)}
+	}
+	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Height: c.height}, payload
+}
+
+func newEndorsement(location string) *pb.Vote {
+	citations := []*pb.Citation{{Obligation: 1, Item: 1, Location: location}, {Obligation: 2, Item: 2, Location: "/passed"}, {Obligation: 3, Item: 3}, {Obligation: 4, Item: 1}}
+	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ENDORSE, Citations: citations}
+}
+
+func newRejection(location string) *pb.Vote {
+	return &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT, Citations: []*pb.Citation{{Item: 4, Location: location}}}
+}
+
+func newAbstention(reason pb.AbstentionReason) *pb.Vote {
+	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: reason}
+}
+
+// harness executes a chain. It checks each entry with package verify, and each block against a second ledger
+// that is restored from the previous snapshot.
+type harness struct {
+	*chain
+	t                testing.TB
+	ledger, restored *Ledger
+	entries          []Entry
+	verifier         *verify.Verifier
+}
+
+func editParameters(edit func(*pb.Parameters)) func(*pb.Genesis) {
+	return func(source *pb.Genesis) { edit(source.GetConfiguration().GetParameters()) }
+}
+
+var snapshotEveryBlock = editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 1 })
+
+// newFixture returns a log that makes a snapshot at every block.
+func newFixture(size int, edits ...func(*pb.Genesis)) *genesistest.Fixture {
+	return genesistest.New(size, signingtest.Verifier{}, append([]func(*pb.Genesis){snapshotEveryBlock}, edits...)...)
+}
+
+func newHarness(t testing.TB, edits ...func(*pb.Genesis)) *harness {
+	return startHarness(t, newFixture(validatorCount, edits...))
+}
+
+func startHarness(t testing.TB, fixture *genesistest.Fixture) *harness {
+	h := &harness{chain: newChain(fixture), t: t, ledger: New(fixture.Log), restored: New(fixture.Log), verifier: verify.New(fixture.Log)}
+	h.executeBlock(0)
+	return h
+}
+
+func (h *harness) executeBlock(stepMs int64) *Result {
+	h.t.Helper()
+	header, payload := h.buildBlock(stepMs)
+	batch := DecodeBatch(payload)
+	result := h.ledger.Execute(header, batch)
+	if actual, expected := formatResult(h.restored, h.restored.Execute(header, batch)), formatResult(h.ledger, result); actual != expected {
+		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
+	}
+	h.current, h.ledgerTimeMs = h.ledger.log, h.ledger.GetTimeMs()
+	for index := range result.Entries {
+		entry, decoded := &result.Entries[index], &pb.Entry{}
+		if err := signing.Unmarshal(entry.Encoded, decoded); err != nil || decoded.GetIndex() != uint64(len(h.entries)) {
+			h.t.Fatalf("entry has index %d and decode error %v, expected index %d", decoded.GetIndex(), err, len(h.entries))
+		}
+		if votes := entry.Entry.GetDecision().GetVotes(); votes != nil {
+			votes.Citations = decoded.GetDecision().GetVotes().GetCitations()
+		}
+		if !bytes.Equal(signing.Marshal(entry.Entry), entry.Encoded) || !bytes.Equal(rfc6962.DefaultHasher.HashLeaf(entry.Encoded), entry.LeafHash) {
+			h.t.Fatalf("entry {%v} is encoded as {%v} with the leaf hash %x", entry.Entry, decoded, entry.LeafHash)
+		}
+		_, err := h.verifier.VerifyEntry(decoded)
+		if missing, isMissing := errors.AsType[*verify.MissingConfigurationError](err); isMissing {
+			if _, err = h.verifier.VerifyEntry(h.entries[missing.EntryIndex].Entry); err == nil {
+				_, err = h.verifier.VerifyEntry(decoded)
+			}
+		}
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		h.entries = append(h.entries, *entry)
+	}
+	if result.Snapshot != nil {
+		var err error
+		if h.restored, _, err = Restore(h.Log, result.Snapshot.Parts); err != nil {
+			h.t.Fatal(err)
+		}
+		if !bytes.Equal(signing.Marshal(h.restored.GetCheckpoint()), signing.Marshal(result.Checkpoint)) {
+			h.t.Fatalf("restored checkpoint is %v, expected %v", h.restored.GetCheckpoint(), result.Checkpoint)
+		}
+	}
+	return result
+}
+
+// formatResult covers everything that a caller can observe. The checkpoint covers the entries and the snapshot.
+func formatResult(l *Ledger, result *Result) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "checkpoint %x admitted %v available %v closed %v ignored %v confirm %v responsive %v pending %d",
+		signing.Marshal(result.Checkpoint), result.Admitted, result.Available, result.Closed, result.Ignored, result.NeedConfirmation, l.GetResponsive(), l.CountPending())
+	fmt.Fprint(&text, " rejected ", result.RejectedActions, " widened ", result.Widened, result.Panels)
+	for attempt := range l.ListAttempts() {
+		fmt.Fprintf(&text, "\n%s %s %v %t %t", attempt.ID, attempt.ProposalID, attempt.Position, attempt.IsAvailable(), attempt.NeedsVotes())
+	}
+	return text.String()
+}
+
+// runFor executes blocks of maxClockStepMs for durationMs, and returns the last result.
+func (h *harness) runFor(durationMs int64) (result *Result) {
+	h.t.Helper()
+	for ; durationMs > 0; durationMs -= maxClockStepMs {
+		result = h.executeBlock(min(durationMs, maxClockStepMs))
+	}
+	return result
+}
+
+// admitAttempt orders an attempt and requires that it is admitted.
+func (h *harness) admitAttempt(ingress int, attempt *pb.Attempt) signing.Digest {
+	h.t.Helper()
+	id := h.queueAttempt(ingress, attempt)
+	if result := h.executeBlock(0); !slices.Contains(result.Admitted, id) {
+		h.t.Fatalf("attempt was not admitted: %v", result.Ignored)
+	}
+	return id
+}
+
+func (h *harness) admitProposal(key, resource string) signing.Digest {
+	h.t.Helper()
+	return h.admitAttempt(0, h.newAttempt(newProposal(key, resource), 60_000))
+}
+
+// startVoting returns an available attempt of a new proposal.
+func (h *harness) startVoting(key, resource string) signing.Digest {
+	h.t.Helper()
+	id := h.admitProposal(key, resource)
+	h.queueEvidence(id)
+	h.executeBlock(0)
+	return id
+}
+
+func (h *harness) requireIgnored(ingress int, attempt *pb.Attempt, expected error) {
+	h.t.Helper()
+	id := h.queueAttempt(ingress, attempt)
+	result := h.executeBlock(0)
+	if len(result.Ignored) != 1 || result.Ignored[0].AttemptID != id || result.Ignored[0].Ingress != ingress || !errors.Is(result.Ignored[0].Err, expected) {
+		h.t.Fatalf("ignored attempts are %v, expected %s with %q", result.Ignored, id, expected)
+	}
+}
+
+func (h *harness) requirePending(id signing.Digest) *Attempt {
+	h.t.Helper()
+	attempt := h.ledger.FindAttempt(id)
+	if attempt == nil {
+		h.t.Fatalf("attempt is not pending after block %d; the log has %d entries", h.height, len(h.entries))
+	}
+	return attempt
+}
+
+func (h *harness) requireDecision(result *Result, outcome pb.Outcome, reason pb.EscalationReason) *pb.Decision {
+	h.t.Helper()
+	if len(result.Entries) != 1 {
+		h.t.Fatalf("block %d has %d entries, expected 1", h.height, len(result.Entries))
+	}
+	decision := result.Entries[0].Entry.GetDecision()
+	if decision.GetOutcome() != outcome || decision.GetEscalationReason() != reason {
+		h.t.Fatalf("decision is %v with %v, expected %v with %v", decision.GetOutcome(), decision.GetEscalationReason(), outcome, reason)
+	}
+	return decision
+}
+
+func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func requireIDs(t testing.TB, name string, actual []signing.Digest, expected ...signing.Digest) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func (w *digestWindow) countKeys() (keyCount int) {
+	for _, shard := range w.shards {
+		keyCount += len(shard.counts)
+	}
+	return keyCount
+}

@@ -1,0 +1,287 @@
+// Package ledger is the deterministic state machine that turns finalized blocks into log entries.
+// It does no I/O and reads no clock. docs/ledger.md specifies its rules.
+//
+// A Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
+package ledger
+
+import (
+	"container/list"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
+	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// snapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
+const snapshotIntervalEntries = 1 << 15
+
+// Ledger is the replicated state after the last executed block.
+type Ledger struct {
+	header     *pb.BlockHeader
+	checkpoint *pb.Checkpoint
+	frontier   *compact.Range
+	// legacy is nil from the first block of version 2 on; see handover.go.
+	legacy *version1.Ledger
+
+	// log is the configuration in force, and current its state. configurations ends with current.
+	log            *genesis.Log
+	current        *configuration
+	configurations []*configuration
+	suspensions    []*pb.SuspensionRecord
+	// resolutions holds the key of each recent resolution, label and waiver.
+	resolutions digestWindow
+	// drain is the membership change that waits for the pending proposals, and successor its result.
+	drain     *pb.SnapshotDrain
+	successor *pb.ConfigurationVersion
+	monitors  []*monitor
+	throttle  throttle
+	outage    outageState
+
+	authorizations authorizations
+	redactedItems  []*pb.RedactedItem
+
+	clocks
+	// domains holds the domains of all configurations.
+	domains []*domain
+
+	decidedKeys digestWindow
+	cooldown    cooldown
+	archive     archiveState
+	positions   positionTable
+
+	// proposals holds the pending and the dormant proposals by idempotency key.
+	proposals     map[signing.Digest]*proposal
+	pending       map[signing.Digest]*proposal
+	dormant       map[*proposal]struct{}
+	drawsByChange map[signing.Digest]uint32
+
+	attempts          map[signing.Digest]*Attempt
+	attemptsByIngress []uint32
+	// attemptOrder holds every pending *Attempt by position, and evidenceTimers the unavailable ones by timeout.
+	attemptOrder, evidenceTimers list.List
+	// unauthenticated holds, by position, each attempt that is not known to be authentic, and some that have become so or closed.
+	unauthenticated []*Attempt
+	// blocked holds each *proposal whose decision waits for confirmations.
+	blocked list.List
+	// awaitingPanel holds each *proposal whose widening is scheduled.
+	awaitingPanel list.List
+
+	// The remaining fields carry nothing from one block to the next.
+	result       *Result
+	changed      []*proposal
+	reader       ballot.Reader
+	writer       wire.Writer
+	attemptIDs   []signing.Digest
+	preloadedSum uint64
+	targets      []*Attempt
+}
+
+// Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
+// no attempt in Closed or Ignored is pending after the block. A forged attempt can be in Ignored some blocks after its admission.
+type Result struct {
+	Checkpoint *pb.Checkpoint
+	Entries    []Entry
+	// Admitted also repeats a pending attempt that was ordered again. Closed attempts were decided or dropped.
+	Admitted, Available, Closed []signing.Digest
+	Ignored                     []Ignored
+	// NeedConfirmation lists available attempts whose decision waits for unconfirmed citations.
+	NeedConfirmation []signing.Digest
+	RejectedActions  []RejectedAction
+	RejectedClaims   []InspectedClaim
+	// Widened lists available attempts that further validators must now judge.
+	Widened []signing.Digest
+	Panels  PanelActivity
+	// Snapshot is set if the block made one.
+	Snapshot *Snapshot
+}
+
+// UnknownIngress is the Ingress of an attempt whose ballot has an invalid signature.
+const UnknownIngress = -1
+
+// Ignored is an ordered attempt that was not admitted.
+type Ignored struct {
+	AttemptID signing.Digest
+	Ingress   int
+	Err       error
+}
+
+// New returns the ledger at genesis.
+func New(log *genesis.Log) *Ledger {
+	l := &Ledger{
+		legacy:            newLegacyLedger(log),
+		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
+		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
+		frontier:          rangeFactory.NewEmptyRange(0),
+		clocks:            clocks{validators: make([]validatorClock, len(log.Validators))},
+		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
+		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
+		positions:         newPositionTable(),
+		outage:            outageState{reports: make([]validatorset.Set, len(log.Validators)), blocking: drift.Scores{}},
+		throttle:          restoreThrottle(nil),
+		proposals:         map[signing.Digest]*proposal{},
+		pending:           map[signing.Digest]*proposal{},
+		dormant:           map[*proposal]struct{}{},
+		drawsByChange:     map[signing.Digest]uint32{},
+		attempts:          map[signing.Digest]*Attempt{},
+		attemptsByIngress: make([]uint32, len(log.Validators)),
+	}
+	l.addConfiguration(log)
+	l.updateMonitors()
+	l.restoreAuthorizations(nil)
+	return l
+}
+
+// Execute applies the block at the next height, whose payload decodes to batch.
+// It verifies the batch's signatures unless the caller has done so.
+func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
+	if expected := l.checkpoint.GetHeight() + 1; header.GetHeight() != expected {
+		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
+	}
+	batch.VerifySignatures(l.log)
+	if l.legacy != nil {
+		return l.executeLegacy(header, batch)
+	}
+	result := &Result{}
+	l.header, l.result = header, result
+
+	previousTimeMs := l.timeMs
+	l.advanceTime(batch)
+	l.applyActions(batch)
+	l.updateOutages(l.timeMs - previousTimeMs)
+	for _, record := range batch.Ballots {
+		if record.IsValid {
+			l.applyStatements(record.Ballot)
+		}
+	}
+	l.admitAttempts(batch)
+	l.fireTimers()
+	l.decideCanaries()
+	l.evaluateChanged()
+	l.advanceDrain()
+	l.applyClaims(batch)
+	l.applyAcknowledgements(batch)
+	l.positions.prune(l.steadyMs)
+	l.pruneConfigurations()
+
+	isPending := func(id signing.Digest) bool { return l.attempts[id] != nil }
+	result.Closed = slices.DeleteFunc(result.Closed, isPending)
+	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
+
+	if l.isSnapshotDue() {
+		result.Snapshot, l.archive.sealRequests = l.buildSnapshot(), validatorset.Set{}
+	}
+	l.updateCheckpoint(result.Snapshot)
+	result.Checkpoint, l.result = l.checkpoint, nil
+	return result
+}
+
+// isSnapshotDue is called at the end of a block, before the checkpoint is updated.
+func (l *Ledger) isSnapshotDue() bool {
+	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil || l.checkpoint.GetEndsSegment() ||
+		l.frontier.End()/snapshotIntervalEntries != l.checkpoint.GetLogSize()/snapshotIntervalEntries
+}
+
+// updateCheckpoint replaces the checkpoint with that of l.header. snapshot is nil unless that block made one.
+func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
+	previous := l.checkpoint
+	l.checkpoint = &pb.Checkpoint{
+		Height: l.header.GetHeight(), LogSize: l.frontier.End(), LogRoot: previous.GetLogRoot(),
+		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(), EpochEnd: l.buildEpochEnd(),
+		EndsSegment: l.isSealDue(),
+	}
+	if l.frontier.End() != previous.GetLogSize() {
+		root, err := l.frontier.GetRootHash(nil)
+		if err != nil {
+			panic(fmt.Sprintf("Merkle frontier of %d leaves: %v", l.frontier.End(), err))
+		}
+		l.checkpoint.LogRoot = root
+	}
+	if snapshot != nil {
+		l.checkpoint.SnapshotHeight, l.checkpoint.SnapshotDigest = snapshot.Height, slices.Clone(snapshot.Digest[:])
+	}
+}
+
+// FindAttempt returns the pending attempt with the given ID, or nil.
+func (l *Ledger) FindAttempt(id signing.Digest) *Attempt { return l.attempts[id] }
+
+// ListAttempts iterates over the pending attempts in ascending order of position.
+func (l *Ledger) ListAttempts() iter.Seq[*Attempt] { return iterateList[*Attempt](&l.attemptOrder) }
+
+// IsPending reports whether the proposal has a pending attempt.
+func (l *Ledger) IsPending(proposalID signing.Digest) bool {
+	return l.pending[proposalID] != nil || l.legacy != nil && l.legacy.IsPending(proposalID)
+}
+
+// IsAvailable reports whether the proposal is pending and has an available attempt.
+func (l *Ledger) IsAvailable(proposalID signing.Digest) bool {
+	p := l.pending[proposalID]
+	return p != nil && p.available != nil
+}
+
+// CountPending returns the number of pending proposals.
+func (l *Ledger) CountPending() int { return len(l.pending) }
+
+// GetTimeMs returns ledger time, which is 0 until more than t validators have had a ballot ordered.
+func (l *Ledger) GetTimeMs() int64 { return l.timeMs }
+
+// GetSteadyClockMs returns the clock that follows ledger time except for its jumps and corrections.
+func (l *Ledger) GetSteadyClockMs() int64 { return l.steadyMs }
+
+// GetResponsive returns the validators that had a new ballot ordered within responsive_window_ms of ledger time.
+func (l *Ledger) GetResponsive() validatorset.Set { return l.responsive }
+
+// GetSequence returns the highest sequence among the validator's ordered ballots, or 0.
+func (l *Ledger) GetSequence(validator int) uint64 { return l.validators[validator].sequence }
+
+// GetCheckpoint returns the checkpoint of the last executed block.
+func (l *Ledger) GetCheckpoint() *pb.Checkpoint { return l.checkpoint }
+
+// GetHeader returns the header of the last executed block, or nil at genesis.
+func (l *Ledger) GetHeader() *pb.BlockHeader { return l.header }
+
+// GetFrontier returns the roots of the perfect subtrees that cover the log, from left to right.
+func (l *Ledger) GetFrontier() [][]byte { return slices.Clone(l.frontier.Hashes()) }
+
+// iterateList iterates over a list whose values have type T. The loop body may remove the current element.
+func iterateList[T any](values *list.List) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for element := values.Front(); element != nil; {
+			next := element.Next()
+			if !yield(element.Value.(T)) {
+				return
+			}
+			element = next
+		}
+	}
+}
+
+// link is a value's membership in at most one list. The zero value is in none.
+type link struct {
+	list    *list.List
+	element *list.Element
+}
+
+// moveTo removes value from its current list and appends it to target.
+func (k *link) moveTo(target *list.List, value any) {
+	k.remove()
+	*k = link{list: target, element: target.PushBack(value)}
+}
+
+func (k *link) remove() {
+	if k.list != nil {
+		k.list.Remove(k.element)
+		*k = link{}
+	}
+}

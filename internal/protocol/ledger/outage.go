@@ -1,0 +1,237 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// ErrLineageUnavailable is retryable. Only CheckAdmission returns it.
+var ErrLineageUnavailable = errors.New("a lineage is in an outage")
+
+// outageState holds the lineage outages and the waivers. docs/outages.md is the specification.
+type outageState struct {
+	// reports holds, by validator, the unusable_validators of its ordered ballot with the highest sequence.
+	reports []validatorset.Set
+	// unusable holds the validators that the fresh reports of an ordering quorum name.
+	unusable validatorset.Set
+	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
+	logged []*pb.Outage
+	// waiver is that of the operators, or nil.
+	waiver   *pb.Waiver
+	budget   waiverBudget
+	blocking drift.Scores
+}
+
+// findWaivedLineage returns the lineage whose minimum the domain's proposals need not meet, or "".
+func (l *Ledger) findWaivedLineage(d *domain) string {
+	if l.outage.isCoveredByOperators(d) {
+		return l.outage.waiver.GetLineage()
+	}
+	for _, outage := range l.outage.logged {
+		if outage.GetWaived() && d.Policy.Source.GetContinueInOutage() && slices.Contains(outage.GetDomains(), d.Name) {
+			return outage.GetLineage()
+		}
+	}
+	return ""
+}
+
+func (o *outageState) isCoveredByOperators(d *domain) bool {
+	return o.waiver != nil && (len(o.waiver.GetDomains()) == 0 || slices.Contains(o.waiver.GetDomains(), d.Name))
+}
+
+// listAwaitedLineages returns the lineages whose minimum in the domain, which may be nil, is out of reach and not waived.
+func (l *Ledger) listAwaitedLineages(d *domain) []string {
+	if len(l.outage.logged) == 0 || !l.isCalibrated(d) {
+		return nil
+	}
+	return d.Rule.ListMissedMinimums(l.getUsable(), l.findWaivedLineage(d))
+}
+
+// GetUnusable returns the validators that the fresh reports of an ordering quorum name.
+func (l *Ledger) GetUnusable() validatorset.Set { return l.outage.unusable }
+
+func (l *Ledger) getUsable() validatorset.Set {
+	return validatorset.NewRange(len(l.validators)).Subtract(l.outage.unusable)
+}
+
+// checkLineages returns an error if the domain, which may be nil, waits for a lineage.
+func (l *Ledger) checkLineages(d *domain) error {
+	if lineages := l.listAwaitedLineages(d); len(lineages) > 0 {
+		return fmt.Errorf("%w: domain %q waits for the lineages %q, or for a waiver by the operators", ErrLineageUnavailable, d.Name, lineages)
+	}
+	return nil
+}
+
+// GetOutageStatus returns the outages and waivers in force.
+func (l *Ledger) GetOutageStatus() *pb.OutageStatus {
+	status := &pb.OutageStatus{
+		Outages: l.outage.logged, Waiver: l.outage.waiver, RemainingAutomaticWaiverMs: l.outage.budget.getRemainingMs(),
+		BlockingLineages: l.outage.blocking.ListAtLeast(blockingLimit),
+	}
+	for validator := range l.outage.unusable.All() {
+		status.UnusableValidators = append(status.UnusableValidators, l.log.Validators[validator].GetName())
+	}
+	for _, d := range l.current.domains {
+		if len(l.listAwaitedLineages(d)) > 0 {
+			status.WaitingDomains = append(status.WaitingDomains, d.Name)
+		}
+	}
+	return status
+}
+
+// updateOutages logs each change of an outage. It runs before the block's votes count. Every ballot carries a report, so the
+// ballots that make a proposal available also end any outage that their authors no longer observe.
+func (l *Ledger) updateOutages(elapsedMs int64) {
+	o := &l.outage
+	if slices.ContainsFunc(o.logged, (*pb.Outage).GetWaived) {
+		// A longer step outlasts the reports, and nothing was decided in it.
+		o.budget.addUsage(l.steadyMs, min(max(elapsedMs, 0), l.log.Parameters.GetResponsiveWindowMs()))
+	}
+	o.budget.prune(l.steadyMs)
+	if o.waiver != nil && (o.waiver.GetLineage() == "" || o.waiver.GetExpiresAtMs() <= l.timeMs) {
+		l.setWaiver(nil)
+	}
+	if unusable := l.findUnusable(); unusable != o.unusable {
+		o.unusable = unusable
+		l.markVotingChanged()
+	}
+	if o.unusable.IsEmpty() && len(o.logged) == 0 {
+		return
+	}
+	observed := l.observeOutages()
+	if waived := l.selectWaived(observed); waived != nil {
+		waived.Waived = true
+	}
+	// A waiver ends at a lower index than the next one begins.
+	for _, isWaived := range []bool{false, true} {
+		for index, outage := range observed {
+			switch {
+			case outage.GetWaived() != isWaived:
+			case index < len(o.logged) && o.logged[index].GetWaived() == isWaived && slices.Equal(o.logged[index].GetDomains(), outage.GetDomains()):
+				observed[index] = o.logged[index]
+			default:
+				l.appendOutage(outage)
+			}
+		}
+	}
+	o.logged = slices.DeleteFunc(observed, func(outage *pb.Outage) bool { return len(outage.GetDomains()) == 0 })
+}
+
+func (l *Ledger) setWaiver(waiver *pb.Waiver) {
+	l.outage.waiver = waiver
+	l.markVotingChanged()
+}
+
+func (l *Ledger) appendOutage(outage *pb.Outage) {
+	outage.EntryIndex = l.frontier.End()
+	for index := range l.outage.unusable.All() {
+		if validator := l.log.Validators[index]; validator.GetLineage() == outage.GetLineage() {
+			outage.UnusableValidators = append(outage.UnusableValidators, validator.GetName())
+		}
+	}
+	l.appendUnsignedAction(&pb.Action{Body: &pb.Action_Outage{Outage: outage}})
+	l.markVotingChanged()
+}
+
+// appendUnsignedAction logs an action that the ledger takes by itself.
+func (l *Ledger) appendUnsignedAction(action *pb.Action) {
+	action.Version = signing.FormatVersion
+	l.appendGovernance(&pb.Entry{Governance: &pb.Governance{Action: action}, Configuration: l.log.Reference}, signing.HashAction(action), signing.HashActionKey(action))
+}
+
+// observeOutages returns the current state of each logged outage, at the same index, and then the new outages.
+func (l *Ledger) observeOutages() []*pb.Outage {
+	var observed []*pb.Outage
+	for _, outage := range l.outage.logged {
+		observed = append(observed, &pb.Outage{Lineage: outage.GetLineage()})
+	}
+	for _, d := range l.current.domains {
+		if !l.isCalibrated(d) {
+			continue
+		}
+		for number, lineage := range d.Rule.Lineages {
+			if !isMinimumAtRisk(lineage, d.Rule.SumWeight(lineage.Members.Intersect(l.outage.unusable)), d.Rule.GetMinimum(number)) {
+				continue
+			}
+			index := slices.IndexFunc(observed, func(outage *pb.Outage) bool { return outage.GetLineage() == lineage.Name })
+			if index < 0 {
+				index, observed = len(observed), append(observed, &pb.Outage{Lineage: lineage.Name})
+			}
+			observed[index].Domains = append(observed[index].Domains, d.Name)
+		}
+	}
+	return observed
+}
+
+// isMinimumAtRisk reports whether the usable weight is at most a positive minimum. If it equals the minimum, more than f
+// members must be unusable: otherwise liars that cannot supply the minimum could have it waived.
+func isMinimumAtRisk(lineage policy.Lineage, unusableWeight, minimum uint64) bool {
+	usableWeight := lineage.Weight - unusableWeight
+	return usableWeight < minimum || minimum > 0 && usableWeight == minimum && unusableWeight > lineage.ByzantineWeight
+}
+
+// selectWaived returns the outage that gets the automatic waiver, or nil. It prefers the lineage that stops a domain
+// to those that can just supply their minimum. If several stop one, a waiver would only use up the budget.
+func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
+	var oldest, stopping *pb.Outage
+	for _, outage := range observed {
+		if l.outage.budget.getRemainingMs() == 0 || l.outage.waiver != nil && l.outage.waiver.GetLineage() != outage.GetLineage() {
+			continue
+		}
+		for _, d := range l.current.domains {
+			if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() || l.outage.isCoveredByOperators(d) {
+				continue
+			}
+			if oldest == nil {
+				oldest = outage
+			}
+			if slices.Contains(d.Rule.ListMissedMinimums(l.getUsable(), ""), outage.GetLineage()) {
+				if stopping != nil && stopping != outage {
+					return nil
+				}
+				stopping = outage
+			}
+		}
+	}
+	return cmp.Or(stopping, oldest)
+}
+
+func (o *outageState) buildState() *pb.OutageState {
+	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
+	for validator, report := range o.reports {
+		if !report.IsEmpty() {
+			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
+		}
+	}
+	return state
+}
+
+// restoreOutages requires the restored clocks.
+func (l *Ledger) restoreOutages(state *pb.OutageState) error {
+	o := &l.outage
+	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
+	bitmaps := &bitmapDecoder{validatorCount: len(o.reports)}
+	for _, report := range state.GetReports() {
+		if int(report.GetValidator()) >= len(o.reports) {
+			return fmt.Errorf("outage report names validator %d, but there are %d validators", report.GetValidator(), len(o.reports))
+		}
+		o.reports[report.GetValidator()] = bitmaps.decodeSet(report.GetUnusableValidators())
+	}
+	o.unusable = l.findUnusable()
+	return bitmaps.err
+}
+
+func (l *Ledger) markVotingChanged() {
+	for _, d := range l.domains {
+		l.markAllChanged(&d.judgeTimers)
+		l.markAllChanged(&d.deadlineTimers)
+	}
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// writeMessage encodes the table as a pb.VoteTable, for an entry or a snapshot.
+func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
+	tableStart := w.BeginMessage(field)
+	w.WriteSet(1, &t.endorsedBy)
+	w.WriteSet(2, &t.rejectedBy)
+	for index := range t.abstentions {
+		row, rowStart := &t.abstentions[index], w.BeginMessage(3)
+		w.WriteUint64(1, uint64(row.reason))
+		w.WriteUint64(2, uint64(row.missingObligation))
+		w.WriteSet(3, &row.validators)
+		w.EndMessage(rowStart)
+	}
+	for index := range t.citations {
+		key, support, rowStart := &t.citations[index], &t.supports[index], w.BeginMessage(4)
+		w.WriteUint64(1, uint64(key.verdict))
+		citationStart := w.BeginMessage(2)
+		w.WriteUint64(1, uint64(key.obligation))
+		w.WriteUint64(2, uint64(key.item))
+		w.WriteBytes(3, t.locations[key.locationStart:key.locationEnd])
+		w.EndMessage(citationStart)
+		w.WriteSet(3, &support.CitedBy)
+		w.WriteSet(4, &support.ConfirmedBy)
+		w.EndMessage(rowStart)
+	}
+	w.EndMessage(tableStart)
+}
+
+// restoreMessage fills an empty table from the result of writeMessage.
+func (t *voteTable) restoreMessage(table *pb.VoteTable, bitmaps *bitmapDecoder) {
+	t.endorsedBy, t.rejectedBy = bitmaps.decodeSet(table.GetEndorsedBy()), bitmaps.decodeSet(table.GetRejectedBy())
+	for _, row := range table.GetAbstentions() {
+		t.abstentions = append(t.abstentions, abstention{reason: row.GetReason(), missingObligation: row.GetMissingObligation(), validators: bitmaps.decodeSet(row.GetValidators())})
+	}
+	for _, row := range table.GetCitations() {
+		source := row.GetCitation()
+		location := []byte(source.GetLocation())
+		citation := &ballot.Citation{Verdict: row.GetVerdict(), Obligation: source.GetObligation(), Item: source.GetItem(), LocationHash: ballot.HashLocation(location)}
+		index := t.addCitation(citation, location)
+		t.supports[index].CitedBy, t.supports[index].ConfirmedBy = bitmaps.decodeSet(row.GetCitedBy()), bitmaps.decodeSet(row.GetConfirmedBy())
+	}
+}
+
+// bitmapDecoder decodes a series of validator bitmaps and keeps the first error.
+type bitmapDecoder struct {
+	validatorCount int
+	err            error
+}
+
+func (d *bitmapDecoder) decodeSet(bitmap []byte) validatorset.Set {
+	set, err := validatorset.Decode(bitmap, d.validatorCount)
+	if d.err == nil {
+		d.err = err
+	}
+	return set
+}

@@ -1,0 +1,188 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+)
+
+// maxQueryBytes bounds the body of every request except Submit and JudgeCase.
+// It leaves room for a governance action in JSON.
+const maxQueryBytes = 4 * governance.MaxActionBytes
+
+// allowedRoles lists for each procedure the roles of which a client needs one.
+var allowedRoles = map[string][]pb.Role{
+	declogv1connect.DecisionServiceSubmitProcedure:           {pb.Role_ROLE_PROPOSER},
+	declogv1connect.DecisionServiceGetDecisionProcedure:      {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceReadLogProcedure:          {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceSearchProcedure:           {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetEvidenceProcedure:      {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetRationaleProcedure:     {pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceGetStatusProcedure:        {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceGetConfigurationProcedure: {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSubmitActionProcedure:     {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceSubmitClaimProcedure:      {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_EXECUTOR},
+	declogv1connect.DecisionServiceSetFaultsProcedure:        {pb.Role_ROLE_OPERATOR},
+	declogv1connect.DecisionServiceJudgeCaseProcedure:        {pb.Role_ROLE_OPERATOR},
+}
+
+// getMaxRequestBytes leaves room for a largest bundle in base64, its manifest and the proposal.
+func getMaxRequestBytes(log *genesis.Log) int64 {
+	return int64(log.Parameters.GetMaxBundleBytes())/3*4 + 1<<20
+}
+
+// caller is the authenticated origin of a request.
+type caller struct {
+	client *genesis.Client
+	// state is the governance state in which client was found.
+	state governance.State
+	lease *lease
+	// checkAccess repeats the check of the key and the role, which governance may have revoked.
+	checkAccess func(context.Context) error
+}
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// admission refuses requests by role, size and load before their body is read.
+type admission struct {
+	config      Config
+	barrier     *readBarrier
+	limiter     *limiter
+	next        http.Handler
+	errorWriter *connect.ErrorWriter
+}
+
+func newAdmission(config Config, barrier *readBarrier, next http.Handler, errorWriter *connect.ErrorWriter) *admission {
+	perClient := usage{requestCount: 16384, byteCount: max(2*getMaxRequestBytes(config.Log), 32<<20)}
+	return &admission{config: config, barrier: barrier, limiter: newLimiter(perClient), next: next, errorWriter: errorWriter}
+}
+
+func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if epoch := a.config.Log.GetEpoch(); epoch > genesis.Epoch {
+		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
+	}
+	if err := a.serveAdmitted(response, request); err != nil {
+		err = convertError(err)
+		a.config.reportRequest(request.URL.Path, err, 0)
+		_ = a.errorWriter.Write(response, request, err) // It fails only if the client is gone.
+	}
+}
+
+// authorizeRequest applies the configuration in force, because a connection outlives its handshake.
+// It refuses only after a read barrier, because the validator may not have executed a registration yet.
+func (a *admission) authorizeRequest(ctx context.Context, publicKey []byte, procedure string) (caller, error) {
+	authorized, err := a.checkRoles(publicKey, procedure)
+	if err == nil || connect.CodeOf(err) != connect.CodePermissionDenied {
+		return authorized, err
+	}
+	if barrierErr := a.barrier.waitUntilCurrent(ctx); barrierErr != nil {
+		return caller{}, newUnconfirmedError(err, barrierErr)
+	}
+	return a.checkRoles(publicKey, procedure)
+}
+
+func (a *admission) checkRoles(publicKey []byte, procedure string) (caller, error) {
+	client, state, hasView := findCaller(a.config, publicKey)
+	roles, isKnown := allowedRoles[procedure]
+	isEpochRequest := procedure == declogv1connect.DecisionServiceGetEpochsProcedure
+	switch {
+	case isEpochRequest && !isKeyRefused(a.config, publicKey): // Validators call it too.
+		return caller{client: cmp.Or(client, &genesis.Client{}), state: state}, nil
+	case !isKnown && !isEpochRequest:
+		return caller{}, newError(connect.CodeUnimplemented, "unknown procedure %q", procedure)
+	case slices.ContainsFunc(roles, client.HasRole):
+		return caller{client: client, state: state}, nil
+	case !hasView:
+		return caller{}, errRecovering
+	case client == nil:
+		return caller{}, newError(connect.CodePermissionDenied, "key %x is not the key of a registered client", publicKey)
+	default:
+		return caller{}, newError(connect.CodePermissionDenied, "client %q has none of the roles %v", client.Name, roles)
+	}
+}
+
+func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Request) error {
+	publicKey, procedure := identity.GetPeerKey(request.TLS), request.URL.Path
+	authorized, err := a.authorizeRequest(request.Context(), publicKey, procedure)
+	if err != nil {
+		return err
+	}
+	client := authorized.client
+	checkAccess := func(ctx context.Context) error {
+		current, err := a.authorizeRequest(ctx, publicKey, procedure)
+		if err == nil && client.HasRole(pb.Role_ROLE_READER) && !current.client.HasRole(pb.Role_ROLE_READER) {
+			// The handler has skipped the check of ownership, which a retry makes.
+			return newError(connect.CodeUnavailable, "client %q lost the reader role during the request", client.Name)
+		}
+		return err
+	}
+
+	isSubmit := request.URL.Path == declogv1connect.DecisionServiceSubmitProcedure
+	maxBytes := int64(maxQueryBytes)
+	if isSubmit || request.URL.Path == declogv1connect.DecisionServiceJudgeCaseProcedure {
+		maxBytes = getMaxRequestBytes(a.config.Log)
+	}
+	if request.ContentLength > maxBytes {
+		return newBodyTooLargeError(maxBytes)
+	}
+	if isSubmit {
+		backend, _, err := getView(a.config)
+		if err != nil {
+			return err
+		}
+		if err := backend.Replica.CheckCapacity(); err != nil {
+			return err
+		}
+	}
+
+	declaredBytes := max(request.ContentLength, 0)
+	lease, err := a.limiter.acquireLease(client.Name, declaredBytes)
+	if err != nil {
+		return err
+	}
+	defer lease.close()
+	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
+	defer cancel()
+	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, state: authorized.state, lease: lease, checkAccess: checkAccess}))
+	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
+		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
+	}
+	a.next.ServeHTTP(response, request)
+	return nil
+}
+
+func newBodyTooLargeError(maxBytes int64) error {
+	return newError(connect.CodeInvalidArgument, "request body exceeds the limit of %d bytes", maxBytes)
+}
+
+// meteredBody charges a body of unknown length to its lease as it arrives.
+type meteredBody struct {
+	io.ReadCloser
+	lease               *lease
+	readBytes, maxBytes int64
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if b.readBytes += int64(byteCount); b.readBytes > b.maxBytes {
+		return 0, newBodyTooLargeError(b.maxBytes)
+	}
+	if leaseErr := b.lease.addBytes(int64(byteCount)); leaseErr != nil {
+		return 0, leaseErr
+	}
+	return byteCount, err
+}

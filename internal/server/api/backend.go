@@ -1,0 +1,104 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+var (
+	errStorageDown = errors.New("validator's storage is down")
+	errRecovering  = errors.New("validator is recovering")
+	errStopped     = errors.New("validator stopped")
+)
+
+// getView returns the running replica and the part of the log that it may serve.
+func getView(config Config) (*Backend, *replica.View, error) {
+	backend := config.GetBackend()
+	if backend == nil {
+		if _, isMember := config.Log.FindValidatorByName(config.Name); !isMember {
+			return nil, nil, fmt.Errorf("this node is not a validator of epoch %d", config.Log.GetEpoch())
+		}
+		return nil, nil, errStorageDown
+	}
+	view := backend.Replica.GetView()
+	if view == nil {
+		return nil, nil, errRecovering
+	}
+	return backend, view, nil
+}
+
+func getLogSize(view *replica.View) uint64 {
+	return view.Certificate.GetHeader().GetCheckpoint().GetLogSize()
+}
+
+// waitForView calls isDone with the current view and each later one, until it returns true or waitMs has passed.
+// It returns the last view that isDone saw.
+func waitForView(ctx context.Context, config Config, waitMs uint32, isDone func(*Backend, *replica.View) bool) (*Backend, *replica.View, error) {
+	timeout := time.After(min(time.Duration(waitMs)*time.Millisecond, rpc.MaxWait))
+	for {
+		backend, view, err := getView(config)
+		if err != nil || isDone(backend, view) {
+			return backend, view, err
+		}
+		select {
+		case <-view.Replaced:
+		case <-timeout:
+			return backend, view, nil
+		case <-backend.Stopped:
+			return nil, nil, errStopped
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+func waitForLogSize(ctx context.Context, config Config, logSize uint64, waitMs uint32) (*Backend, *replica.View, error) {
+	return waitForView(ctx, config, waitMs, func(_ *Backend, view *replica.View) bool { return getLogSize(view) >= logSize })
+}
+
+// callOnLoop runs start on the replica's loop and returns the first result that it passes to done, then or later.
+func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	backend.Post(func() {
+		start(func(value T, err error) {
+			select {
+			case results <- result{value, err}:
+			default:
+			}
+		})
+	})
+	var zero T
+	select {
+	case first := <-results:
+		return first.value, first.err
+	case <-backend.Stopped:
+		return zero, errStopped
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+// readHistory runs operation on the local data, and through the archive if that does not suffice.
+func readHistory[T any](ctx context.Context, backend *Backend, operation func(*archive.Reader) (T, error)) (T, error) {
+	service := backend.Replica.GetArchive()
+	if result, err := operation(service.NewReader()); !errors.Is(err, archive.ErrNotFetched) {
+		return result, err
+	}
+	return callOnLoop(ctx, backend, func(done func(T, error)) { archive.Read(service, operation, done) })
+}
+
+// readEntry returns an entry that the caller knows to be covered by a view.
+func (b *Backend) readEntry(ctx context.Context, index uint64) (*pb.Entry, error) {
+	return readHistory(ctx, b, func(r *archive.Reader) (*pb.Entry, error) { return r.GetEntry(index) })
+}

@@ -1,0 +1,42 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// completeCertificate turns a receipt into a full certificate.
+func (s *service) completeCertificate(ctx context.Context, backend *Backend, certificate *pb.Certificate) error {
+	evidence, err := retrieveEvidence(ctx, backend, certificate.GetEntry())
+	if err != nil {
+		return err
+	}
+	log, err := s.loadConfiguration(ctx, backend, certificate.GetEntry().GetConfiguration())
+	if err != nil {
+		return err
+	}
+	certificate.Evidence = evidence
+	log.AttachExcerpt(certificate)
+	lease := getCaller(ctx).lease
+	defer lease.releaseBytes() // The finished response is charged as a whole.
+	if err := lease.addBytes(int64(proto.Size(evidence)) + ballot.MaxPayloadBytes); err != nil {
+		return err
+	}
+	return backend.attachBallots(ctx, certificate)
+}
+
+func (b *Backend) attachBallots(ctx context.Context, certificate *pb.Certificate) error {
+	getBlock := func(height uint64) (*pb.Block, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return readHistory(ctx, b, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+	}
+	return verify.New(b.Log).AttachBallots(certificate, getBlock)
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+)
+
+var errorCodes = []struct {
+	cause error
+	code  connect.Code
+}{
+	{replica.ErrInvalid, connect.CodeInvalidArgument},
+	{replica.ErrInvalidAction, connect.CodeInvalidArgument},
+	{ledger.ErrInvalidClaim, connect.CodeInvalidArgument},
+	{replica.ErrSuperseded, connect.CodeAlreadyExists},
+	{replica.ErrTooLarge, connect.CodeInvalidArgument},
+	{replica.ErrPermission, connect.CodePermissionDenied},
+	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
+	{replica.ErrExpired, connect.CodeFailedPrecondition},
+	{replica.ErrThrottled, connect.CodeAborted},
+	{replica.ErrOverloaded, connect.CodeResourceExhausted},
+	{archive.ErrPruned, connect.CodeNotFound},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
+}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// convertError gives err its code. Any other failure, such as a corrupt record, a gap in the history or a
+// shutdown, concerns only this validator, so the client is told to try another.
+func convertError(err error) error {
+	if _, hasCode := errors.AsType[*connect.Error](err); hasCode {
+		return err
+	}
+	for _, mapping := range errorCodes {
+		if errors.Is(err, mapping.cause) {
+			return connect.NewError(mapping.code, err)
+		}
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+// wrapHandler converts a handler's error, and charges its response to the caller until it is written.
+func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		// The client decides how long its body takes to arrive after admission.
+		if err := getCaller(ctx).checkAccess(ctx); err != nil {
+			return nil, convertError(err)
+		}
+		response, err := next(ctx, request)
+		procedure := request.Spec().Procedure
+		if err != nil {
+			if err = convertError(err); dependsOnGovernance(procedure, err) {
+				err = b.confirmRefusal(ctx, err, getCaller(ctx).state)
+			}
+			return nil, err
+		}
+		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
+		switch procedure {
+		case declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceGetDecisionProcedure, declogv1connect.DecisionServiceSearchProcedure:
+			if err := getCaller(ctx).checkAccess(ctx); err != nil {
+				return nil, convertError(err)
+			}
+		}
+		if err := getCaller(ctx).lease.addBytes(int64(proto.Size(response.Any().(proto.Message)))); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+}

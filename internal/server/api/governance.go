@@ -1,0 +1,132 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// cachedConfigurationCount earlier configurations stay compiled for the certificates of their entries.
+const cachedConfigurationCount = 8
+
+func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
+	cache, _ := lru.New[uint64, *genesis.Log](cachedConfigurationCount) // Fails only for a size below 1.
+	return cache
+}
+
+// findCaller returns the client that has the key in the validator's latest state, or nil. hasView is false while the
+// validator is catching up; it then serves no part of the log.
+func findCaller(config Config, publicKey []byte) (client *genesis.Client, state governance.State, hasView bool) {
+	backend := config.GetBackend()
+	if backend == nil {
+		return config.Log.GetRoot().FindClientByKey(publicKey), state, false
+	}
+	hasView = backend.Replica.GetView() != nil
+	state = backend.Replica.GetGovernance()
+	log := state.Log
+	if log.Version == nil { // After the first epoch, the replica awaits a snapshot.
+		log = log.GetRoot()
+	}
+	return log.FindClientByKey(publicKey), state, hasView
+}
+
+// isKeyRefused reports whether a validator that has caught up knows the key as neither a client's nor a validator's.
+func isKeyRefused(config Config, publicKey []byte) bool {
+	client, _, hasView := findCaller(config, publicKey)
+	return client == nil && hasView && config.Log.FindFormerOrCurrentValidator(publicKey) == nil
+}
+
+// loadConfiguration returns the configuration that an entry of this log names.
+func (s *service) loadConfiguration(ctx context.Context, backend *Backend, reference *pb.ConfigurationReference) (*genesis.Log, error) {
+	if reference == nil {
+		return backend.Log.GetRoot(), nil
+	}
+	if current := backend.Replica.GetGovernance().Log; current.Sequence == reference.GetSequence() {
+		return current, nil
+	}
+	if log, isCached := s.configurations.Get(reference.GetSequence()); isCached {
+		return log, nil
+	}
+	entry, err := backend.readEntry(ctx, reference.GetEntryIndex())
+	if err != nil {
+		return nil, err
+	}
+	log, err := backend.Log.OpenVersion(entry.GetGovernance().GetInstalled())
+	if err == nil {
+		s.configurations.Add(log.Sequence, log)
+	}
+	return log, err
+}
+
+func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequest) (*pb.SubmitActionResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	action, err := backend.Replica.PrepareAction(request.GetSignedAction())
+	if err != nil {
+		return nil, err
+	}
+	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.SubmitAction(action, done) })
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := s.waitForReceipt(ctx, index)
+	return &pb.SubmitActionResponse{Certificate: certificate}, err
+}
+
+// waitForReceipt returns the receipt of a finalized entry, once a signed checkpoint covers it.
+func (s *service) waitForReceipt(ctx context.Context, index uint64) (*pb.Certificate, error) {
+	backend, view, err := waitForLogSize(ctx, s.config, index+1, uint32(rpc.MaxWait.Milliseconds()))
+	if err != nil {
+		return nil, err
+	}
+	if index >= getLogSize(view) {
+		return nil, fmt.Errorf("no signed checkpoint covers entry %d yet", index)
+	}
+	return s.buildReceipt(ctx, backend, view, index)
+}
+
+func (s *service) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	state := backend.Replica.GetGovernance()
+	return &pb.GetConfigurationResponse{Version: state.Log.Version, Suspensions: state.Suspensions}, nil
+}
+
+// findResolution returns the index of the entry that resolves an escalation.
+func (s *service) findResolution(ctx context.Context, escalationIndex uint64) (uint64, error) {
+	backend, view, err := getView(s.config)
+	if err != nil {
+		return 0, err
+	}
+	query := &pb.SearchQuery{ResolutionOf: &escalationIndex}
+	if escalationIndex < backend.Store.GetFloor().Index { // The time range bounds the search of the archive.
+		escalation, err := backend.readEntry(ctx, escalationIndex)
+		if err != nil {
+			return 0, err
+		}
+		query.EndTimeMs = escalation.GetLedgerTimeMs() + governance.ResolutionWindowMs + 1
+	}
+	result, err := backend.searchLog(ctx, query, escalationIndex, getLogSize(view), 1, time.Now().Add(rpc.MaxWait))
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("find the resolution of entry %d: %w", escalationIndex, err)
+	case len(result.Indexes) > 0:
+		return result.Indexes[0], nil
+	case result.NextIndex < getLogSize(view):
+		return 0, newError(connect.CodeDeadlineExceeded, "entry %d has no resolution below index %d; Search can go on from there", escalationIndex, result.NextIndex)
+	default:
+		return 0, newError(connect.CodeNotFound, "entry %d has no resolution", escalationIndex)
+	}
+}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+)
+
+const (
+	maxSearchCount = 64
+	// searchTime is the time after which a search returns what it has found so far.
+	searchTime = 500 * time.Millisecond
+)
+
+func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	query := cmp.Or(request.GetQuery(), &pb.SearchQuery{})
+	if err := search.ValidateQuery(query); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if client := getCaller(ctx).client; !client.HasRole(pb.Role_ROLE_READER) {
+		if query.GetClient() != "" && query.GetClient() != client.Name {
+			return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decisions", client.Name)
+		}
+		query.Client = client.Name
+	}
+	backend, view, err := waitForLogSize(ctx, s.config, request.GetEndIndex(), catchUpWaitMs)
+	if err != nil {
+		return nil, err
+	}
+	endIndex := cmp.Or(request.GetEndIndex(), getLogSize(view))
+	if endIndex > getLogSize(view) {
+		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its log has %d entries, end_index is %d", getLogSize(view), endIndex)
+	}
+	if timeMs := backend.Replica.GetLedgerTimeMs(); timeMs < request.GetMinLedgerTimeMs() {
+		return nil, newError(connect.CodeUnavailable, "validator is behind the reader: its ledger time is %d, min_ledger_time_ms is %d", timeMs, request.GetMinLedgerTimeMs())
+	}
+	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, declogv1connect.DecisionServiceSearchProcedure)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	maxCount := int(min(cmp.Or(request.GetMaxCount(), maxSearchCount), maxSearchCount))
+	result, err := backend.searchLog(ctx, query, request.GetFirstIndex(), endIndex, maxCount, time.Now().Add(searchTime))
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.SearchResponse{NextIndex: result.NextIndex, EndIndex: endIndex}
+	if index := backend.Replica.GetArchive().NewReader().GetFirstRetainedIndex(); index > request.GetFirstIndex() {
+		if oldest, err := backend.readEntry(ctx, index); err != nil || query.GetFirstTimeMs() <= oldest.GetLedgerTimeMs() {
+			response.FirstRetainedIndex = index
+		}
+	}
+	for _, index := range result.Indexes {
+		certificate, err := s.buildReceipt(ctx, backend, view, index)
+		if err != nil {
+			return nil, err
+		}
+		response.Certificates = append(response.Certificates, certificate)
+	}
+	return response, nil
+}
+
+// searchLog examines entries from firstIndex until it has maxCount matches, reaches endIndex, or deadline has passed.
+func (b *Backend) searchLog(ctx context.Context, query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int, deadline time.Time) (archive.SearchResult, error) {
+	total := archive.SearchResult{NextIndex: endIndex}
+	limit, isFound, err := b.Replica.GetArchive().NewReader().FindIndexed(query, endIndex)
+	if err != nil {
+		return total, err
+	} else if isFound {
+		entry, err := b.readEntry(ctx, limit)
+		if err == nil && limit >= firstIndex && search.Matches(query, entry) {
+			total.Indexes = []uint64{limit}
+		}
+		return total, err
+	}
+	for next := firstIndex; next < limit; {
+		remainingCount := maxCount - len(total.Indexes)
+		step, err := readHistory(ctx, b, func(r *archive.Reader) (archive.SearchResult, error) {
+			return r.Search(query, next, limit, remainingCount)
+		})
+		if errors.Is(err, archive.ErrUnavailable) {
+			if local, localErr := b.Replica.GetArchive().NewReader().SearchLocally(query, next, limit, remainingCount); localErr == nil {
+				step, err = local, nil
+			}
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return total, err
+		}
+		total.Indexes, next = append(total.Indexes, step.Indexes...), step.NextIndex
+		if next < limit && (len(total.Indexes) >= maxCount || time.Now().After(deadline)) {
+			total.NextIndex = next
+			break
+		}
+	}
+	return total, nil
+}

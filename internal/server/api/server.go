@@ -1,0 +1,164 @@
+// Package api serves a validator's client API as gRPC and HTTP/JSON over mutual TLS 1.3.
+//
+// A request passes three stages: the TLS handshake, which only registered keys complete while the validator
+// is up to date; admission, which checks role, size and load before the body is read; and its handler.
+// Handlers serve only entries that a quorum-signed checkpoint covers, and report missing history as unavailable,
+// never as absent. Each stage passes a read barrier before a refusal that governance could have lifted.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// maxRequestTime bounds a handler. A proposal outlives the Submit call that waits for it.
+	maxRequestTime = 2 * time.Minute
+	// transferTimeout bounds the upload of a request and the download of a response.
+	transferTimeout = time.Minute
+)
+
+// Backend is one incarnation of the replica. The node replaces it after a storage failure.
+type Backend struct {
+	Log     *genesis.Log
+	Replica *replica.Replica
+	Store   *storage.Store
+	// Post runs a function on the replica's loop, or drops it once Stopped is closed.
+	Post    func(func())
+	Stopped <-chan struct{}
+}
+
+// Config connects a Server to its validator. All functions must be safe for concurrent use.
+type Config struct {
+	// Log is the start of the latest epoch that the validator knows.
+	Log *genesis.Log
+	// Name is empty if the key has never been a validator's.
+	Name string
+	Key  signing.PrivateKey
+	// GetBackend returns nil while storage is down, and outside the committee.
+	GetBackend func() *Backend
+	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
+	GetUsage func() *pb.ResourceUsage
+	// ListFailingDomains may be nil.
+	ListFailingDomains func(now time.Time) []*pb.FailingDomain
+	// SetFaults is called only in a simulation log.
+	SetFaults func(*pb.Faults) error
+	// JudgeShadow assesses a calibration case, at lower priority than live proposals.
+	JudgeShadow func(context.Context, *justification.Case) (judge.Judgment, error)
+	// Interceptors run around each handler, after admission.
+	Interceptors []connect.Interceptor
+	// ObserveRequest, if not nil, receives the result of each request. code is 0 for success.
+	ObserveRequest func(procedure string, code connect.Code, duration time.Duration)
+	Logger         *slog.Logger
+}
+
+// Server is the client API of one validator.
+type Server struct {
+	config     Config
+	service    *service
+	barrier    *readBarrier
+	httpServer *http.Server
+	cancel     context.CancelFunc
+	sentBytes  atomic.Uint64
+}
+
+// NewServer returns a server that does not listen yet.
+func NewServer(config Config) *Server {
+	barrier := &readBarrier{config: config}
+	options := connect.WithHandlerOptions(
+		rpc.NewHandlerOptions(),
+		connect.WithReadMaxBytes(int(getMaxRequestBytes(config.Log))),
+		connect.WithInterceptors(observeHandler(config), connect.UnaryInterceptorFunc(barrier.wrapHandler), attachEpochs(config.Log)),
+		connect.WithInterceptors(config.Interceptors...),
+	)
+	service := newService(config, barrier)
+	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{
+		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
+		HTTP2:             rpc.NewHTTP2Config(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      maxRequestTime + transferTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		// Unregistered clients can cause handshake errors at will, so they stay out of the default log level.
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}}
+}
+
+// Serve adds TLS to listener and handles requests. It returns nil after Shutdown.
+func (s *Server) Serve(listener net.Listener) error {
+	tlsConfig, err := identity.NewServerConfig(s.config.Key, func(publicKey []byte) error {
+		// A TLS alert cannot say "retry", so after a failed barrier the handshake completes and admission answers.
+		if isKeyRefused(s.config, publicKey) && s.barrier.waitUntilCurrent(context.Background()) == nil && isKeyRefused(s.config, publicKey) {
+			return fmt.Errorf("key %x is not the key of a registered client", publicKey)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.httpServer.TLSConfig = tlsConfig
+	err = s.httpServer.ServeTLS(countingListener{Listener: listener, sentBytes: &s.sentBytes}, "", "")
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown interrupts waiting requests, so that their clients fail over, and closes all connections by the end of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		return s.httpServer.Close()
+	}
+	return nil
+}
+
+// GetSentBytes returns the bytes written to clients, including TLS framing.
+func (s *Server) GetSentBytes() uint64 { return s.sentBytes.Load() }
+
+type countingListener struct {
+	net.Listener
+	sentBytes *atomic.Uint64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return countingConnection{Conn: connection, sentBytes: l.sentBytes}, nil
+}
+
+type countingConnection struct {
+	net.Conn
+	sentBytes *atomic.Uint64
+}
+
+func (c countingConnection) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	c.sentBytes.Add(uint64(byteCount))
+	return byteCount, err
+}

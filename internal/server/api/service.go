@@ -1,0 +1,135 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// service implements declogv1connect.DecisionServiceHandler for admitted requests.
+type service struct {
+	config  Config
+	barrier *readBarrier
+	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
+	prepareSlots *semaphore.Weighted
+	// calibrationSlot limits the decoding of calibration cases to one core.
+	calibrationSlot *semaphore.Weighted
+	caseOpener      *judge.CaseOpener
+	// configurations holds earlier configurations by sequence.
+	configurations *lru.Cache[uint64, *genesis.Log]
+	// submissionCount is the number of Submit calls in progress.
+	submissionCount atomic.Int64
+}
+
+func newService(config Config, barrier *readBarrier) *service {
+	return &service{
+		config: config, barrier: barrier, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
+		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
+		configurations: newConfigurationCache(),
+	}
+}
+
+func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*replica.Submission, error) {
+	if err := s.prepareSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.prepareSlots.Release(1)
+	return backend.Replica.Prepare(request)
+}
+
+func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	s.submissionCount.Add(1)
+	defer s.submissionCount.Add(-1)
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	submission, err := s.prepareSubmission(ctx, backend, request)
+	if err != nil {
+		return nil, err
+	}
+	proposalID, detach := submission.ProposalID, request.GetDetach()
+	// From here on the replica accounts for the evidence. A request that waits for slow judges must not retain it.
+	request.Evidence = nil
+	getCaller(ctx).lease.releaseBytes()
+
+	type outcome struct {
+		isDecided bool
+		index     uint64
+	}
+	var cancel func() // Used on the loop only.
+	result, err := callOnLoop(ctx, backend, func(done func(outcome, error)) {
+		waiter := replica.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
+		if detach {
+			waiter.OnStored = func() { done(outcome{}, nil) }
+		}
+		cancel = backend.Replica.Submit(submission, waiter)
+	})
+	if !result.isDecided {
+		backend.Post(func() { cancel() })
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.SubmitResponse{ProposalId: proposalID[:]}
+	if result.isDecided {
+		view := backend.Replica.GetView()
+		if view == nil {
+			return nil, errRecovering
+		}
+		if response.Certificate, err = s.buildReceipt(ctx, backend, view, result.index); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	status := &pb.GetStatusResponse{Validator: s.config.Name, Epoch: s.config.Log.GetEpoch()}
+	if backend := s.config.GetBackend(); backend != nil {
+		replicaStatus, err := callOnLoop(ctx, backend, func(done func(*pb.GetStatusResponse, error)) {
+			done(backend.Replica.GetStatus(), nil)
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			return nil, err
+		}
+		proto.Merge(status, replicaStatus)
+	}
+	if _, _, err := getView(s.config); err != nil && status.GetUnreadyCause() == "" && !status.GetReady() {
+		status.UnreadyCause = err.Error()
+	}
+	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
+	if s.config.ListFailingDomains != nil {
+		status.FailingDomains = s.config.ListFailingDomains(time.Now())
+	}
+	return status, nil
+}
+
+func (s *service) SetFaults(_ context.Context, request *pb.SetFaultsRequest) (*pb.SetFaultsResponse, error) {
+	if !s.config.Log.Genesis.GetSimulation() {
+		return nil, newError(connect.CodePermissionDenied, "fault injection requires a genesis with simulation set")
+	}
+	faults := request.GetFaults()
+	if faults == nil {
+		faults = &pb.Faults{}
+	}
+	if err := s.config.SetFaults(faults); connect.CodeOf(err) == connect.CodeUnavailable {
+		return nil, err
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("set faults: %w", err))
+	}
+	return &pb.SetFaultsResponse{}, nil
+}

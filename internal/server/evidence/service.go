@@ -1,0 +1,203 @@
+// Package evidence disseminates, verifies and retrieves evidence bundles.
+//
+// An ingress packs a bundle once and pushes it to the validators that judge it, and a Reed-Solomon shard to all.
+// A validator stores the shard, verifies the bundle for its judge and, if it is a checker, confirms that the
+// shard root commits to that bundle. What a push did not deliver is pulled from peers or rebuilt from shards.
+// docs/evidence.md has the formats and limits.
+//
+// A Service runs on the replica's loop and computes in jobs. It trusts nothing that a peer sends, and charges
+// memory, jobs and disk space to the sender, so that a faulty peer can neither block nor evict another's evidence.
+package evidence
+
+import (
+	"container/list"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// ShardStore keeps this validator's shards.
+type ShardStore interface {
+	// AppendShard is called on the loop and must not block. The shard is durable after the replica's next sync.
+	AppendShard(shard *pb.Shard)
+	// GetShard is called in a job. It returns an error if the shard is absent or corrupt.
+	GetShard(root signing.Digest) (*pb.Shard, error)
+}
+
+// Handler receives each event at most once per attempt, until the attempt is released or expires.
+// It is called on the loop, never from within a method of the Service, and may call the Service.
+type Handler interface {
+	// HandleShard reports that this validator's verified shard was appended or is already stored.
+	// It follows the other events of the same push, so a CPU backlog delays it.
+	HandleShard(attemptID signing.Digest)
+	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
+	// The Handler should call RecycleBundle once it has read the bundle.
+	HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
+	// HandleCheck reports that the shard root commits to the bundle, that Inspect and genesis.Log.InspectAttempt
+	// passed, and that the client's signature is valid.
+	HandleCheck(attemptID signing.Digest)
+	// HandleExpiry reports that an attempt was forgotten because it was not retained within the evidence timeout.
+	HandleExpiry(attemptID signing.Digest)
+}
+
+// Config holds the dependencies of a Service. All are required.
+type Config struct {
+	Log       *genesis.Log
+	Self      int
+	Scheduler runloop.Scheduler
+	Network   runloop.Network
+	Store     ShardStore
+	Handler   Handler
+	Logger    *slog.Logger
+	// FindConfiguration returns the configuration that an attempt names, or nil if the ledger does not have it.
+	FindConfiguration func(sequence uint64) *genesis.Log
+}
+
+// Service is one validator's part in evidence dissemination. Except for Encode, its methods are called on the loop.
+type Service struct {
+	// These fields are immutable or safe for concurrent use, so jobs may read them.
+	config          Config
+	evidenceTimeout time.Duration
+	// fetchAccount is charged for what Require obtains, so that no holder pays for an ingress that withheld its push.
+	fetchAccount int
+	coder        *erasure.Coder
+	// layouts holds the code of each committee size in the log's history. coder is that of the current one.
+	layouts  map[int]layout
+	codec    codec
+	verifier *cachingVerifier
+
+	outgoing outgoingBatch
+
+	records map[signing.Digest]*record
+	// unretained lists the records that are not in the ledger, in order of expiry.
+	unretained list.List
+	tombstones tombstones
+	peers      []peerState
+	memory     memory
+
+	computeJobs, diskJobs *jobQueue
+	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,
+	// so that attempts whose evidence does not exist cannot delay the others.
+	fetches, speculativeFetches, retrievals limiter
+
+	pulls         map[uint64]*pull
+	lastRequestID uint64
+	// slowPeers missed a hedge delay and have sent nothing since. They are asked last.
+	slowPeers validatorset.Set
+	// departed lists the peers that left with the last epoch, and predecessors the one whose index this validator has.
+	departed     []int
+	predecessors validatorset.Set
+
+	ignoresPushedBundles bool
+}
+
+// peerState is what one peer currently uses of its limits.
+type peerState struct {
+	unorderedShardBytes uint64
+	queuedRequestCount  int
+	servedBytes         uint64
+}
+
+// NewService returns a running Service. It is called on the loop.
+func NewService(config Config) *Service {
+	committee, parameters := config.Log.Committee, config.Log.Parameters
+	peerCount, accountCount := committee.GetSize(), len(config.Log.ListPeers())+1
+	layouts := newLayouts(config.Log, config.Self)
+	minCapacity := minBudgetBundleCount * parameters.GetMaxBundleBytes()
+	s := &Service{
+		config:          config,
+		evidenceTimeout: time.Duration(parameters.GetEvidenceTimeoutMs()) * time.Millisecond,
+		fetchAccount:    accountCount - 1,
+		coder:           layouts[peerCount].Coder,
+		layouts:         layouts,
+		codec:           codec{maxBundleBytes: parameters.GetMaxBundleBytes(), cache: newItemCache(itemCacheCapacity)},
+		verifier:        newCachingVerifier(committee.Verifier),
+		records:         make(map[signing.Digest]*record),
+		tombstones:      newTombstones(),
+		peers:           make([]peerState, peerCount),
+		memory: memory{
+			held:      newBudget(max(heldCapacity, minCapacity), accountCount),
+			unordered: newBudget(max(unorderedCapacity, minCapacity), accountCount),
+		},
+		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
+		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),
+		fetches:            limiter{maxActiveCount: maxActiveFetches},
+		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
+		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
+		pulls:              make(map[uint64]*pull),
+	}
+	for peer := peerCount; peer < accountCount-1; peer++ {
+		s.departed = append(s.departed, peer)
+	}
+	if predecessor, isFound := config.Log.FindPredecessor(config.Self); isFound {
+		s.predecessors.Add(predecessor)
+	}
+	config.Scheduler.RunAfter(sweepInterval, s.sweepState)
+	return s
+}
+
+// HandleMessage processes a message from another validator. A departed one can only answer requests.
+func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
+	s.slowPeers.Remove(peer)
+	if peer >= len(s.peers) && message.GetPullResponse() == nil {
+		return
+	}
+	switch body := message.GetBody().(type) {
+	case *pb.EvidenceMessage_PushBatch:
+		s.handlePushes(peer, body.PushBatch.GetPushes())
+	case *pb.EvidenceMessage_PullRequest:
+		s.handlePullRequest(peer, body.PullRequest)
+	case *pb.EvidenceMessage_PullResponse:
+		s.handlePullResponse(peer, body.PullResponse)
+	}
+}
+
+// GetBacklog returns the bytes of pushed evidence in memory and the number of waiting or running computations.
+// heldBytes leaves out the f peers that hold the most, so that faulty peers cannot make this validator refuse clients.
+func (s *Service) GetBacklog() (heldBytes uint64, queuedJobs int) {
+	var buffer [validatorset.MaxValidators]uint64
+	peerBytes := append(buffer[:0], s.memory.held.accountBytes[:len(s.peers)]...)
+	heldBytes, peerBytes[s.config.Self] = peerBytes[s.config.Self], 0
+	slices.Sort(peerBytes)
+	for _, size := range peerBytes[:len(peerBytes)-s.config.Log.ByzantineCount] {
+		heldBytes += size
+	}
+	return heldBytes, s.computeJobs.countJobs()
+}
+
+// sweepState expires records and tombstones, and refills the peers' allowances.
+func (s *Service) sweepState() {
+	now := s.config.Scheduler.GetElapsed()
+	s.expireRecords(now)
+	s.tombstones.rotateGenerations(now, s.evidenceTimeout)
+	for index := range s.peers {
+		peer := &s.peers[index]
+		peer.unorderedShardBytes -= min(peer.unorderedShardBytes, unorderedShardRefill)
+		peer.servedBytes = 0
+	}
+	s.config.Scheduler.RunAfter(sweepInterval, s.sweepState)
+}
+
+func (s *Service) sendMessage(peer int, message *pb.EvidenceMessage) {
+	s.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: message}})
+}
+
+func (s *Service) validateEncoding(encoding *pb.Encoding) error {
+	if len(encoding.GetShardRoot()) != sha256.Size {
+		return fmt.Errorf("shard root has %d bytes, expected %d", len(encoding.GetShardRoot()), sha256.Size)
+	}
+	if limit := s.codec.maxBundleBytes + maxPackedOverhead; encoding.GetPackedSize() > limit {
+		return fmt.Errorf("%w: packed size is %d bytes, the limit is %d", bundle.ErrTooLarge, encoding.GetPackedSize(), limit)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// A domain is failing once one of these counts is reached without a commit in between.
+const (
+	// maxUndecidedCount counts escalations for lack of votes.
+	maxUndecidedCount = 3
+	// maxUncommittedCount also counts refusals and other escalations, which are often correct.
+	maxUncommittedCount = 50
+	// maxUnadmittedCount counts submissions that the validator could not take. They must span minUnadmittedDuration.
+	maxUnadmittedCount    = 10
+	minUnadmittedDuration = 30 * time.Second
+	// resultLifetime is the time after its last result at which a count starts again.
+	resultLifetime = 15 * time.Minute
+)
+
+type failureCounter struct {
+	totalCount, undecidedCount int
+	firstAt, lastAt            time.Time
+	lastResult                 string
+}
+
+func (c *failureCounter) recordFailure(now time.Time, result string) {
+	if !c.isRecent(now) {
+		*c = failureCounter{firstAt: now}
+	}
+	c.totalCount, c.lastAt, c.lastResult = c.totalCount+1, now, result
+}
+
+func (c *failureCounter) isRecent(now time.Time) bool { return now.Sub(c.lastAt) < resultLifetime }
+
+// ResultTracker detects from results alone that a domain does not commit, so it covers causes that Assess does not know.
+// The zero value is ready, and it is safe for concurrent use.
+type ResultTracker struct {
+	mutex      sync.Mutex
+	domains    map[string]failureCounter
+	unadmitted failureCounter
+}
+
+// RecordDecision takes the decisions in log order. It ignores nil.
+func (t *ResultTracker) RecordDecision(now time.Time, decision *pb.Decision) {
+	domain, reason := decision.GetDomain(), decision.GetEscalationReason()
+	isGoverned := reason == pb.EscalationReason_ESCALATION_REASON_SUSPENDED || reason == pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED ||
+		reason == pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED
+	if domain == "" || isGoverned || decision.GetOutcome() == pb.Outcome_OUTCOME_CANARY {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if decision.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED {
+		delete(t.domains, domain)
+		t.unadmitted = failureCounter{}
+		return
+	}
+	if t.domains == nil {
+		t.domains = map[string]failureCounter{}
+	}
+	counter := t.domains[domain]
+	counter.recordFailure(now, cmp.Or(audit.FormatEnum(reason), audit.FormatEnum(decision.GetOutcome())))
+	if reason == pb.EscalationReason_ESCALATION_REASON_DEADLINE || reason == pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM {
+		counter.undecidedCount++
+	}
+	t.domains[domain] = counter
+}
+
+// RecordUnadmitted takes the error code of a submission that failed through no fault of its client.
+func (t *ResultTracker) RecordUnadmitted(now time.Time, code string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unadmitted.recordFailure(now, code)
+}
+
+// ListFailingDomains returns the value of GetStatusResponse.failing_domains.
+func (t *ResultTracker) ListFailingDomains(now time.Time) (failing []*pb.FailingDomain) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c := t.unadmitted; c.isRecent(now) && c.totalCount >= maxUnadmittedCount && c.lastAt.Sub(c.firstAt) >= minUnadmittedDuration {
+		failing = append(failing, &pb.FailingDomain{Description: fmt.Sprintf("%d submissions failed since the last commit (latest: %s)", c.totalCount, c.lastResult)})
+	}
+	for _, domain := range slices.Sorted(maps.Keys(t.domains)) {
+		if c := t.domains[domain]; c.isRecent(now) && (c.undecidedCount >= maxUndecidedCount || c.totalCount >= maxUncommittedCount) {
+			failing = append(failing, &pb.FailingDomain{Domain: domain, Description: fmt.Sprintf("none of the last %d proposals committed (latest: %s)", c.totalCount, c.lastResult)})
+		}
+	}
+	return failing
+}

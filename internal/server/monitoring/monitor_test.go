@@ -1,0 +1,64 @@
+package monitoring
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// newObservedEntries returns a commit of 64 validators, of which validator 0 rejects and validator 1 abstains.
+func newObservedEntries() (*Monitor, Observers, []ledger.Entry) {
+	monitor := New()
+	decision := &pb.Decision{Domain: "access", Outcome: pb.Outcome_OUTCOME_COMMITTED, Votes: &pb.VoteTable{
+		EndorsedBy: validatorset.NewRange(64).Subtract(validatorset.New(0, 1)).Encode(), RejectedBy: validatorset.New(0).Encode(),
+		Abstentions: []*pb.AbstentionRow{{Reason: pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN, Validators: validatorset.New(1).Encode()}},
+	}}
+	return monitor, monitor.NewObservers(genesistest.New(64, signing.Ed25519Verifier{}).Log), []ledger.Entry{{Entry: &pb.Entry{Decision: decision}}}
+}
+
+func TestVotesAreCountedByLineage(t *testing.T) {
+	monitor, observers, entries := newObservedEntries()
+	observers.ObserveEntries(append(entries, entries[0], ledger.Entry{Entry: &pb.Entry{Governance: &pb.Governance{}}}))
+	for labels, expected := range map[[3]string]float64{
+		{"lineage-0", "endorse", ""}: 14, {"lineage-0", "reject", ""}: 2, {"lineage-1", "abstain", "uncertain"}: 2,
+		{"lineage-2", "endorse", ""}: 16, {"lineage-2", "reject", ""}: 0,
+	} {
+		if actual := testutil.ToFloat64(monitor.counters.votes.WithLabelValues(labels[:]...)); actual != expected {
+			t.Errorf("votes with labels %q are %g, expected %g", labels, actual, expected)
+		}
+	}
+	if actual := testutil.ToFloat64(monitor.counters.decisions); actual != 2 {
+		t.Errorf("%g decisions were counted, expected 2", actual)
+	}
+}
+
+func TestStuckLoopFailsTheChecksAndTheScrape(t *testing.T) {
+	monitor := New()
+	monitor.SetSource(func(context.Context) (Sample, error) { return Sample{}, context.DeadlineExceeded })
+	for path, expected := range map[string]int{
+		"/livez": http.StatusServiceUnavailable, "/readyz": http.StatusServiceUnavailable, "/metrics": http.StatusInternalServerError,
+	} {
+		response := httptest.NewRecorder()
+		monitor.NewServer().Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		if response.Code != expected {
+			t.Errorf("%s returns %d, expected %d", path, response.Code, expected)
+		}
+	}
+}
+
+func BenchmarkObserveEntry(b *testing.B) {
+	_, observers, entries := newObservedEntries()
+	b.ReportAllocs()
+	for b.Loop() {
+		observers.ObserveEntries(entries)
+	}
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/justification"
+)
+
+// connectAgents sets n.agents if the configuration lists any.
+func (n *node) connectAgents() (err error) {
+	if len(n.config.Agents) == 0 {
+		if !n.log.Genesis.GetSimulation() {
+			return fmt.Errorf("agents is empty, and simulated_judge needs a genesis with simulation set, which %s is not", n.config.Genesis)
+		}
+		return nil
+	}
+	// A verdict that arrives after the judge timeout still replaces the abstention, until the decision deadline.
+	n.agents, err = remote.NewRouter(n.config.Agents, remote.Options{
+		Key: n.key, Logger: n.logger,
+		JudgeTimeout: time.Duration(n.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond,
+		CallTimeout:  time.Duration(n.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond,
+	})
+	return err
+}
+
+// judgeShadow assesses a calibration case.
+func (n *node) judgeShadow(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+	if !n.isPeer() || n.peers[n.self].HasDeparted { // It follows no revocation of the caller.
+		return judge.Judgment{}, fmt.Errorf("this node is not a validator of epoch %d", n.log.GetEpoch())
+	}
+	if n.agents != nil {
+		return n.agents.JudgeShadow(ctx, c)
+	}
+	return n.simulation.Judge(ctx, c)
+}
+
+// selectJudge returns the values of Judge and CancelJudge for the replica of one session, which ctx ends.
+func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.JudgeFunc, func(*justification.Case)) {
+	cancelFuncs := map[*justification.Case]context.CancelFunc{} // Used on the loop only.
+	cancelCall := func(c *justification.Case) {
+		if cancel := cancelFuncs[c]; cancel != nil {
+			cancel()
+			delete(cancelFuncs, c)
+		}
+	}
+	startCall := func(c *justification.Case, done func(judge.Judgment, error)) {
+		callCtx, cancel := context.WithCancel(ctx)
+		cancelFuncs[c] = cancel
+		go func() {
+			judgment, err := n.agents.Judge(callCtx, c)
+			loop.Post(runloop.LaneBulk, func() {
+				cancelCall(c)
+				done(judgment, err)
+			})
+		}()
+	}
+	return startCall, cancelCall
+}
+
+// selectProbeJudge returns the value of ProbeJudge.
+func (n *node) selectProbeJudge(ctx context.Context, loop *runloop.Loop) replica.JudgeFunc {
+	return func(c *justification.Case, done func(judge.Judgment, error)) {
+		go func() {
+			judgment, err := n.agents.JudgeProbe(ctx, c)
+			loop.Post(runloop.LaneOrdering, func() { done(judgment, err) })
+		}()
+	}
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+)
+
+// segmentsPerWindow is the least number of segments whose local data fits in the hot window. With fewer, the window
+// could fill before anything is sealed.
+const segmentsPerWindow = 4
+
+// ArchiveConfig is the table archive of a node.toml. A zero field has its default value.
+type ArchiveConfig struct {
+	HotWindowBytes uint64 `toml:"hot_window_bytes,omitempty"`
+	// Directory is the object store unless S3 is set. The default is archive in the data directory.
+	Directory string            `toml:"directory,omitempty"`
+	S3        *archive.S3Config `toml:"s3,omitempty"`
+
+	ScrubIntervalSeconds uint32 `toml:"scrub_interval_seconds,omitempty"`
+	ScrubBytesPerSecond  uint64 `toml:"scrub_bytes_per_second,omitempty"`
+	RepairBytesPerSecond uint64 `toml:"repair_bytes_per_second,omitempty"`
+}
+
+func (c *ArchiveConfig) resolvePaths(baseDirectory string) {
+	paths := []*string{&c.Directory}
+	if c.S3 != nil {
+		paths = append(paths, &c.S3.CredentialsFile)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(baseDirectory, *path)
+		}
+	}
+}
+
+func (c *ArchiveConfig) getOptions() archive.Options {
+	return archive.Options{
+		ScrubInterval: time.Duration(c.ScrubIntervalSeconds) * time.Second, ScrubRate: c.ScrubBytesPerSecond, RepairRate: c.RepairBytesPerSecond,
+	}
+}
+
+// openBucket checks the archive's configuration and returns the object store, whose requests end with ctx.
+func (n *node) openBucket(ctx context.Context) (archive.Bucket, error) {
+	config := n.config.Archive
+	minBytes := segmentsPerWindow * n.log.GetArchiveParameters().GetSegmentBytes() * uint64(n.log.Committee.GetFaultTolerance()+1)
+	if size := cmp.Or(config.HotWindowBytes, storage.DefaultHotBytes); size < minBytes {
+		return nil, fmt.Errorf("archive.hot_window_bytes is %d, expected at least %d", size, minBytes)
+	}
+	switch {
+	case config.S3 == nil:
+		return storage.NewObjectDirectory(n.fileSystem, cmp.Or(config.Directory, filepath.Join(n.config.DataDirectory, "archive"))), nil
+	case config.Directory != "":
+		return nil, errors.New("archive has both directory and s3, expected one object store")
+	}
+	bucket, err := archive.OpenS3Bucket(ctx, *config.S3)
+	if err != nil {
+		return nil, fmt.Errorf("archive.s3: %w", err)
+	}
+	return bucket, nil
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/tomlfile"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+)
+
+// Config is the content of a validator's node.toml. The key determines which validator it is.
+type Config struct {
+	Genesis string `toml:"genesis"`
+	KeyFile string `toml:"key_file"`
+	// NextKeyFile is an optional key that a membership change will give this validator. It is read in each epoch.
+	NextKeyFile   string `toml:"next_key_file,omitempty"`
+	DataDirectory string `toml:"data_directory"`
+	// WatermarkDirectory records how far the log has come. It must outlive DataDirectory; see GetWatermarkDirectory.
+	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
+	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
+	IsReadOnly bool `toml:"-"`
+	// NewSimulation is used only with a genesis that has simulation set.
+	NewSimulation SimulationFactory `toml:"-"`
+	// PeerListen and APIListen are the host:port addresses for validators and for clients.
+	PeerListen string `toml:"peer_listen"`
+	APIListen  string `toml:"api_listen"`
+	// PprofListen is an optional loopback address for Go's profiling handlers, which have no authentication.
+	PprofListen string `toml:"pprof_listen,omitempty"`
+	// MonitoringListen is an optional address for /metrics, /livez and /readyz, which have no authentication.
+	MonitoringListen string `toml:"monitoring_listen,omitempty"`
+	// Agents lists one agent for each judge version: the one in force and, during an upgrade, the next.
+	Agents []remote.Config `toml:"agents,omitempty"`
+	// SimulatedJudge is used if Agents is empty. It needs a genesis with simulation set.
+	SimulatedJudge simulated.Config `toml:"simulated_judge,omitempty"`
+	Archive        ArchiveConfig    `toml:"archive,omitempty"`
+	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
+	Seeds []string `toml:"seeds,omitempty"`
+	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after a membership change.
+	Peers map[string]string `toml:"peers,omitempty"`
+}
+
+// ReadConfig reads a node.toml and resolves its paths against the file's directory.
+func ReadConfig(path string) (Config, error) {
+	config := Config{SimulatedJudge: simulated.NewDefaultConfig()}
+	if err := tomlfile.Read(path, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&config.Genesis, &config.KeyFile, &config.NextKeyFile, &config.DataDirectory, &config.WatermarkDirectory} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	config.Archive.resolvePaths(filepath.Dir(path))
+	for index := range config.Agents {
+		config.Agents[index].ResolvePath(filepath.Dir(path))
+	}
+	return config, nil
+}
+
+// GetWatermarkDirectory defaults to a directory beside the key, because no validator starts without that.
+func (c *Config) GetWatermarkDirectory() string {
+	return cmp.Or(c.WatermarkDirectory, filepath.Join(filepath.Dir(c.KeyFile), "watermarks"))
+}
+
+func (c *Config) validate() error {
+	required := map[string]string{
+		"genesis": c.Genesis, "key_file": c.KeyFile, "data_directory": c.DataDirectory,
+		"peer_listen": c.PeerListen, "api_listen": c.APIListen,
+	}
+	for _, key := range slices.Sorted(maps.Keys(required)) {
+		if required[key] == "" {
+			return fmt.Errorf("key %s is missing or empty", key)
+		}
+	}
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("seeds contains %q, expected host:port", seed)
+		}
+	}
+	if c.PprofListen != "" {
+		if address, err := netip.ParseAddrPort(c.PprofListen); err != nil || !address.Addr().IsLoopback() {
+			return fmt.Errorf("pprof_listen is %q, expected a loopback address such as 127.0.0.1:6060", c.PprofListen)
+		}
+	}
+	return c.SimulatedJudge.Validate()
+}
+
+// listPeers joins the configured addresses with the validators of log and the departed ones.
+func (c *Config) listPeers(log *genesis.Log, self int) ([]transport.Peer, error) {
+	var errs []error
+	for _, name := range slices.Sorted(maps.Keys(c.Peers)) {
+		if _, isFound := log.GetRoot().FindValidatorByName(name); !isFound {
+			errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, c.Genesis))
+		}
+	}
+	var peers []transport.Peer
+	for index, validator := range log.ListPeers() {
+		address, hasDeparted := validator.GetPeerAddress(), index >= len(log.Validators)
+		if log.HasGenesisCommittee() {
+			address = cmp.Or(c.Peers[validator.GetName()], address)
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil && index != self && !hasDeparted {
+			errs = append(errs, fmt.Errorf("peers.%s is %q, expected host:port", validator.GetName(), address))
+		}
+		peers = append(peers, transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address, HasDeparted: hasDeparted})
+	}
+	return peers, errors.Join(errs...)
+}

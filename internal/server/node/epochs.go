@@ -1,0 +1,154 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// epochPollInterval is how often a node whose replica makes no progress asks another node for later epochs.
+const epochPollInterval = 200 * time.Millisecond
+
+// loadEpochs returns the start of the latest epoch whose proof is in the data directory, or genesis.
+func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis.Log, error) {
+	log, err := genesis.ReadFile(config.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := storage.ReadEpochs(fileSystem, config.DataDirectory)
+	if isDiskFailure(err) {
+		logger.Error("asking other nodes for the epochs", "error", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("open data_directory %s: %w", config.DataDirectory, err)
+	}
+	if log, err = log.OpenEpochs(proofs...); err != nil {
+		return nil, fmt.Errorf("data_directory %s does not continue %s: %w", config.DataDirectory, config.Genesis, err)
+	}
+	return log, nil
+}
+
+// selectKey sets n.key and n.self, and returns the node's latest record. That is nil if it has yet to join.
+func (n *node) selectKey() (*pb.Validator, error) {
+	key, err := signing.ReadKeyFile(n.config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	keys, peers := []signing.PrivateKey{key}, n.log.ListPeers()
+	if n.config.NextKeyFile != "" {
+		if nextKey, err := signing.ReadKeyFile(n.config.NextKeyFile); err == nil {
+			keys = append(keys, nextKey)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	for _, n.key = range keys {
+		hasKey := func(validator *pb.Validator) bool { return bytes.Equal(validator.GetPublicKey(), n.key.GetPublicKey()) }
+		if n.self = slices.IndexFunc(peers, hasKey); n.isPeer() {
+			return peers[n.self], nil
+		}
+	}
+	n.key = key
+	record := n.log.FindFormerOrCurrentValidator(key.GetPublicKey())
+	if record == nil && len(n.config.Seeds) == 0 {
+		return nil, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds", n.config.KeyFile, n.config.Genesis)
+	}
+	return record, nil
+}
+
+// isPeer reports whether the node is a validator, or was one until the last membership change.
+func (n *node) isPeer() bool { return n.self >= 0 }
+
+func (n *node) describeRole() string {
+	switch {
+	case !n.isPeer():
+		return "no key of this node is in the committee"
+	case n.peers[n.self].HasDeparted:
+		return "departed, serving shards"
+	default:
+		return "validator"
+	}
+}
+
+// handleEpochProof takes the proof from the replica.
+func (n *node) handleEpochProof(proof *pb.EpochProof) {
+	if next, err := n.log.OpenEpochs(proof); err == nil {
+		n.offerEpoch(next)
+	} else {
+		n.logger.Error("the replica's epoch proof is invalid", "error", err)
+	}
+}
+
+func (n *node) offerEpoch(next *genesis.Log) {
+	if next.GetEpoch() > n.log.GetEpoch() {
+		select {
+		case n.nextEpochs <- next:
+		default:
+		}
+	}
+}
+
+// waitForNextEpoch returns a later epoch once its proof is durable, or nil when ctx ends. Asking other nodes covers
+// a node that joins, one that was down, and the case in which only a departing leader has the last certificate.
+func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
+	ctx, cancel := context.WithCancel(ctx)
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	defer cancel()
+	addresses := n.listEpochSources()
+	ticker := time.NewTicker(epochPollInterval)
+	defer ticker.Stop()
+	for pollCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case next := <-n.nextEpochs:
+			err := storage.WriteEpochs(n.fileSystem, n.config.DataDirectory, next.ListEpochProofs())
+			if err == nil {
+				return next
+			}
+			n.logger.Error("cannot enter the next epoch", "error", err, "retry_in", reopenInterval)
+			time.AfterFunc(reopenInterval, func() { n.offerEpoch(next) })
+		case <-ticker.C:
+			if backend := n.backend.Load(); len(addresses) == 0 || backend != nil && !errors.Is(backend.Replica.CheckCapacity(), replica.ErrUnavailable) {
+				continue
+			}
+			address := addresses[pollCount%len(addresses)]
+			pollCount++
+			polls.Go(func() {
+				latest, err := discovery.FetchEpochs(ctx, n.key, address, n.log)
+				if err != nil {
+					n.logger.Debug("asking for epochs failed", "address", address, "error", err)
+				}
+				n.offerEpoch(latest)
+			})
+		}
+	}
+}
+
+// listEpochSources returns the API addresses of the seeds and the other peers, in random order.
+func (n *node) listEpochSources() []string {
+	addresses := slices.Clone(n.config.Seeds)
+	for index, peer := range n.log.ListPeers() {
+		if address := peer.GetApiAddress(); address != "" && index != n.self && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Identity is the position in the log that a configuration gives a node.
+type Identity struct {
+	// Log is the start of the latest epoch that the data directory proves.
+	Log *genesis.Log
+	Key signing.PrivateKey
+	// Self is an index in Peers, which is parallel to Log.ListPeers. For a node that has yet to join,
+	// it is -1 and Peers is empty.
+	Self  int
+	Peers []transport.Peer
+}
+
+// Inspect makes the checks that Run makes before it opens a port or the store.
+func Inspect(ctx context.Context, config Config) (*Identity, error) {
+	logger := slog.New(slog.DiscardHandler)
+	log, err := loadEpochs(config, vfs.Default, logger)
+	if err != nil {
+		return nil, err
+	}
+	n, err := newNode(config, log, vfs.Default, nil, logger)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := n.openBucket(ctx); err != nil {
+		return nil, err
+	}
+	return &Identity{Log: log, Key: n.key, Self: n.self, Peers: n.peers}, nil
+}

@@ -1,0 +1,190 @@
+// Package node runs one validator process: it connects storage, the replica, the peer transport, the judge and
+// the client API, and replaces the replica after a storage failure or a membership change.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/server/api"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
+	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
+	"github.com/pilgrim-cloud/declog/judge/remote"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// shutdownTimeout is short because it delays each membership change. Clients retry an abandoned request.
+const shutdownTimeout = 100 * time.Millisecond
+
+// closeTimeout ends a process whose disk hangs. Every acknowledged write is already durable.
+const closeTimeout = 20 * time.Second
+
+// node holds what outlives a session, for one epoch.
+type node struct {
+	config     Config
+	fileSystem vfs.FS
+	logger     *slog.Logger
+	// log is the start of the epoch.
+	log *genesis.Log
+	// self is an index in log.ListPeers, or -1.
+	self  int
+	key   signing.PrivateKey
+	peers []transport.Peer
+	// simulation is nil outside a simulation log.
+	simulation Simulation
+	// agents is nil if the validator uses the simulated judge.
+	agents *remote.Router
+	server *api.Server
+	// observers has nil fields while monitoring is off.
+	observers monitoring.Observers
+	results   health.ResultTracker
+	// nextEpochs receives a later epoch from the replica or from a peer.
+	nextEpochs chan *genesis.Log
+
+	// backend is nil while storage is down.
+	backend       atomic.Pointer[api.Backend]
+	peerSentBytes atomic.Uint64
+}
+
+// Run runs a validator until ctx ends, then drains it and returns nil. The data directory is on fileSystem.
+func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Logger) error {
+	log, err := loadEpochs(config, fileSystem, logger)
+	if err != nil {
+		return err
+	}
+	monitor, stopMonitor, err := startMonitor(config.MonitoringListen, logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+	for err == nil && ctx.Err() == nil {
+		var n *node
+		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
+			log, err = n.runEpoch(ctx)
+		}
+	}
+	return err
+}
+
+// runEpoch returns the start of a later epoch once its proof is saved, or nil when ctx ends.
+func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
+	if n.agents != nil {
+		defer n.agents.Close()
+	} else if n.simulation == nil {
+		return nil, fmt.Errorf("agents is empty: %w", errNoSimulation)
+	}
+	apiListener, err := net.Listen("tcp", n.config.APIListen)
+	if err != nil {
+		return nil, fmt.Errorf("api_listen: %w", err)
+	}
+	n.logger.Info("starting", "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
+		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen)
+
+	// The servers outlive ctx by the time that the drain takes.
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveCtx := errgroup.WithContext(serveCtx)
+	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
+	if n.isPeer() {
+		group.Go(func() error { return n.superviseSessions(serveCtx) })
+	}
+	if n.config.PprofListen != "" {
+		group.Go(func() error { return serveProfiles(serveCtx, n.config.PprofListen) })
+	}
+	waitCtx, stopWaiting := context.WithCancel(serveCtx)
+	defer stopWaiting()
+	defer context.AfterFunc(ctx, stopWaiting)()
+	next := n.waitForNextEpoch(waitCtx)
+	if ctx.Err() != nil {
+		n.drain(serveCtx)
+	}
+	stopServing()
+	stopped := make(chan error, 1)
+	go func() { stopped <- group.Wait() }()
+	select {
+	case err := <-stopped:
+		return next, err
+	case <-time.After(closeTimeout):
+		return nil, fmt.Errorf("data_directory %s did not close within %s", n.config.DataDirectory, closeTimeout)
+	}
+}
+
+func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monitoring.Monitor, logger *slog.Logger) (*node, error) {
+	n := &node{config: config, fileSystem: fileSystem, log: log, nextEpochs: make(chan *genesis.Log, 1)}
+	record, err := n.selectKey()
+	if err != nil {
+		return nil, err
+	}
+	if n.isPeer() {
+		if n.peers, err = config.listPeers(log, n.self); err != nil {
+			return nil, err
+		}
+	}
+	n.logger = logger.With("validator", record.GetName())
+	if err := n.connectAgents(); err != nil {
+		return nil, err
+	}
+	if monitor != nil {
+		n.observers = monitor.NewObservers(log)
+	}
+	server := api.Config{
+		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
+		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
+		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains,
+	}
+	if err := n.startSimulation(record, &server); err != nil {
+		return nil, err
+	}
+	n.server = api.NewServer(server)
+	if monitor != nil {
+		monitor.SetSource(n.takeSample)
+	}
+	return n, nil
+}
+
+type httpServer interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+}
+
+// serveHTTP serves until ctx ends. Requests that outlast shutdownTimeout are abandoned.
+func serveHTTP(ctx context.Context, server httpServer, listener net.Listener) error {
+	defer listener.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownCtx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
+}
+
+func serveProfiles(ctx context.Context, address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("pprof_listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return serveHTTP(ctx, &http.Server{Handler: mux}, listener)
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/server/api"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+)
+
+const reopenInterval = time.Second
+
+// superviseSessions runs one session after another until ctx ends. A session is one opening of the store with
+// its own loop, replica and peer connections. To its peers, a new session is a restarted validator.
+func (n *node) superviseSessions(ctx context.Context) error {
+	hasStarted := false
+	for {
+		err := n.runSession(ctx, func() { hasStarted = true })
+		if ctx.Err() != nil {
+			return nil
+		}
+		// Before the first start, any error but a disk failure is a mistake in the configuration.
+		if errors.Is(err, replica.ErrRolledBack) || !hasStarted && !isDiskFailure(err) && !errors.Is(err, replica.ErrLaterEpoch) {
+			return err
+		}
+		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)
+		select {
+		case <-time.After(reopenInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func isDiskFailure(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+}
+
+// runSession returns the reason for the session's end, after it has released all its resources.
+func (n *node) runSession(ctx context.Context, onStart func()) error {
+	ctx, endSession := context.WithCancelCause(ctx)
+	defer endSession(nil)
+	bucket, err := n.openBucket(ctx)
+	if err != nil {
+		return err
+	}
+	store, recovered, err := storage.Open(storage.Options{
+		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
+		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
+	})
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", n.config.DataDirectory, err)
+	}
+	loop := runloop.Start()
+	defer func() {
+		n.backend.Store(nil)
+		endSession(nil) // Ends the requests to the object store, for which the loop waits.
+		loop.Stop()
+		loop.Wait()
+		if err := store.Close(); err != nil {
+			n.logger.Error("closing the store failed", "error", err)
+		}
+	}()
+	peerTransport, err := transport.New(transport.Config{
+		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()),
+		Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+
+	config := replica.Config{
+		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
+		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
+		WatermarkBucket: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory()), IsReadOnly: n.config.IsReadOnly,
+		Scheduler: loop, Network: peerTransport, HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		Fail: func(err error) {
+			loop.Stop()
+			endSession(err)
+		},
+		EndEpoch: n.handleEpochProof, ObserveEntries: n.observeEntries,
+	}
+	listener, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
+	defer listener.Close()
+	var handler transport.Handler
+	if n.peers[n.self].HasDeparted {
+		runOnLoop(loop, func() { handler = replica.StartDeparted(config) })
+	} else if handler, err = n.startReplica(ctx, loop, config); err != nil {
+		return err
+	}
+	onStart()
+	peerTransport.Run(ctx, listener.(*net.TCPListener), handler)
+	return context.Cause(ctx)
+}
+
+// startReplica starts a replica with a fresh nonce on loop, and makes it the API's backend.
+func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config replica.Config) (transport.Handler, error) {
+	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
+	if n.agents != nil {
+		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
+		config.ProbeJudge = n.selectProbeJudge(ctx, loop)
+	}
+	wrapHandler, err := n.wrapReplica(&config)
+	if err != nil {
+		return nil, err
+	}
+	var started *replica.Replica
+	if runOnLoop(loop, func() { started, err = replica.Start(config) }); err != nil {
+		return nil, err
+	}
+	n.backend.Store(&api.Backend{
+		Log: n.log, Replica: started, Store: config.Store, Stopped: loop.GetStopped(),
+		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
+	})
+	return wrapHandler(started), nil
+}
+
+// runOnLoop waits for callback. The loop must not stop before it runs.
+func runOnLoop(loop *runloop.Loop, callback func()) {
+	done := make(chan struct{})
+	loop.Post(runloop.LaneOrdering, func() {
+		defer close(done)
+		callback()
+	})
+	<-done
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxSyncAge is the age up to which a synced write lets a validator answer probes. At a third of it, a probe starts a new write.
+const maxSyncAge = 3 * time.Second
+
+// probeRecord is the content of a write that only tests the disk. It is stored like a rationale, which nothing refers to.
+var probeRecord = []byte("probe")
+
+// proberHost is what a prober needs of its replica.
+type proberHost interface {
+	// hasQuorumContact reports whether the replica follows the blocks of an ordering quorum.
+	hasQuorumContact() bool
+	getOrderedSequence(validator int) uint64
+	getJudgeVersion() string
+	// syncProbeWrite writes a record, and runs done once that is durable.
+	syncProbeWrite(done func())
+	requestHeartbeat()
+}
+
+// prober sends and answers the probes behind the reports of lineage outages.
+type prober struct {
+	config *Config
+	host   proberHost
+	peers  *probe.PeerDetector
+	judge  probe.JudgeDetector
+	// report is the value of Ballot.unusable_validators at the last tick.
+	report validatorset.Set
+
+	// syncValidUntil is maxSyncAge after the last synced write.
+	syncValidUntil time.Duration
+	isSyncing      bool
+	// waiting holds the peers whose probes wait for a synced write, and answered those that got an answer in this tick.
+	waiting, answered validatorset.Set
+	// hasStatedFailure is the content of the last broadcast answer, which was sent at statedAt.
+	hasStatedFailure bool
+	statedAt         time.Duration
+}
+
+func newProber(config *Config, host proberHost, timeout time.Duration) *prober {
+	return &prober{config: config, host: host, peers: probe.NewPeerDetector(config.Self, config.Log.Committee.GetSize(), timeout)}
+}
+
+// getReport returns the validators that this one observes to be unusable.
+func (p *prober) getReport() validatorset.Set {
+	report := p.peers.GetUnusable()
+	if p.judge.HasFailed() {
+		report.Add(p.config.Self)
+	}
+	return report
+}
+
+// runTick is called every probe.TickInterval.
+func (p *prober) runTick() {
+	p.answered = validatorset.Set{}
+	p.probeJudge()
+	if !p.host.hasQuorumContact() {
+		p.peers.DiscardObservations()
+		return
+	}
+	for peer := range p.peers.Tick(p.host.getOrderedSequence).All() {
+		p.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Probe{Probe: &pb.Probe{}}})
+	}
+	if report := p.getReport(); report != p.report {
+		p.report = report
+		p.host.requestHeartbeat()
+	}
+}
+
+func (p *prober) probeJudge() {
+	p.judge.Tick()
+	p.stateJudgeHealth()
+	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
+		return
+	}
+	p.config.ProbeJudge(probe.NewCase(p.host.getJudgeVersion(), p.config.Scheduler.GetWallClockMs()), func(judgment judge.Judgment, err error) {
+		p.judge.HandleProbeResult(judgment, err)
+		p.stateJudgeHealth()
+	})
+}
+
+// stateJudgeHealth broadcasts each change of the judge's health, and repeats a failure every second.
+func (p *prober) stateJudgeHealth() {
+	hasFailed, now := p.judge.HasFailed(), p.config.Scheduler.GetElapsed()
+	if hasFailed != p.hasStatedFailure {
+		p.config.Logger.Warn("the judge's health changed", "failed", hasFailed)
+	} else if !hasFailed || now-p.statedAt < time.Second {
+		return
+	}
+	p.hasStatedFailure, p.statedAt = hasFailed, now
+	p.config.Network.Broadcast(runloop.LaneOrdering, p.buildAnswer())
+}
+
+func (p *prober) buildAnswer() *pb.PeerMessage {
+	return &pb.PeerMessage{Body: &pb.PeerMessage_ProbeAnswer{ProbeAnswer: &pb.ProbeAnswer{JudgeFailed: p.judge.HasFailed()}}}
+}
+
+// handleProbe answers whether or not the replica receives blocks, because a leader can withhold those.
+func (p *prober) handleProbe(peer int) {
+	if p.answered.Contains(peer) {
+		return
+	}
+	p.waiting.Add(peer)
+	remaining := p.syncValidUntil - p.config.Scheduler.GetElapsed()
+	if remaining > 0 {
+		p.answerWaiting()
+	}
+	if remaining < maxSyncAge*2/3 && !p.isSyncing {
+		p.isSyncing = true
+		p.host.syncProbeWrite(func() {
+			p.isSyncing = false
+			p.recordSync()
+		})
+	}
+}
+
+// recordSync is called when a write has become durable.
+func (p *prober) recordSync() {
+	p.syncValidUntil = p.config.Scheduler.GetElapsed() + maxSyncAge
+	p.answerWaiting()
+}
+
+func (p *prober) answerWaiting() {
+	for peer := range p.waiting.All() {
+		p.config.Network.Send(peer, runloop.LaneOrdering, p.buildAnswer())
+	}
+	p.waiting, p.answered = validatorset.Set{}, p.answered.Union(p.waiting)
+}
+
+func (r *Replica) hasQuorumContact() bool { return r.isParticipating() && !r.isCutOff() }
+
+func (r *Replica) getOrderedSequence(validator int) uint64 { return r.ledger.GetSequence(validator) }
+
+func (r *Replica) getJudgeVersion() string {
+	return r.GetGovernance().Log.Validators[r.config.Self].GetJudgeVersion()
+}
+
+func (r *Replica) syncProbeWrite(done func()) {
+	r.config.Store.AppendRationale(sha256.Sum256(probeRecord), probeRecord)
+	r.syncer.runAfterSync(done)
+}
+
+// requestHeartbeat makes a ballot due now, even without content.
+func (r *Replica) requestHeartbeat() {
+	r.outbox.sentAt = min(r.outbox.sentAt, r.getElapsed()-r.outbox.getHeartbeatInterval())
+	r.outbox.requestBallot()
+}

@@ -1,0 +1,294 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/transparency-dev/merkle/compact"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// These limits are part of the format, because they decide where stripes and segments end.
+const (
+	maxEntryStripeBytes = 128 << 10
+	maxBlockStripeBytes = 256 << 10
+	maxEvidenceRunBytes = 256 << 10
+	maxSegmentEntries   = 1 << 16
+	// snapshotsPerSegment bounds the blocks of a segment, so that an idle log also seals what it has.
+	snapshotsPerSegment = 8
+)
+
+const (
+	// maxStepItems entries and blocks take a few milliseconds.
+	maxStepItems  = 512
+	readAheadSize = 64
+	// maxReadAheadEvidenceBytes bounds the packed bundles whose shards are read at once.
+	maxReadAheadEvidenceBytes = 16 << 20
+)
+
+// missingShardsError lists evidence of which the store has no valid shard.
+type missingShardsError struct{ entries []*pb.Entry }
+
+func (e *missingShardsError) Error() string {
+	return fmt.Sprintf("the shard of entry %d is missing", e.entries[0].GetIndex())
+}
+
+// queuedEntry is an entry that the builder has read. shard is nil if the store lacks it.
+type queuedEntry struct {
+	entrySummary
+	shard *pb.Shard
+}
+
+// builder turns the store's entries, blocks and shards into this validator's object of one segment.
+// The result depends only on the log, not on the calls of advance. A failed call can be repeated.
+type builder struct {
+	service *Service
+	// segment describes the history added so far.
+	segment *pb.Segment
+	// layout has no Coder until the first item has determined the epoch.
+	layout layout
+	// weight estimates the size of the object without relying on the compressor.
+	weight uint64
+	// isFull means that the segment takes no more items, and isComplete that its stripes are closed too.
+	isFull, isComplete bool
+	readAhead          []queuedEntry
+	packer             packer
+
+	// rows are joined only once, in finish, because a growing buffer would copy a segment five times.
+	rows       [][]byte
+	rowBytes   uint64
+	header     pb.SegmentHeader
+	filters    pb.StripeFilters
+	rationales rationaleBuffer
+
+	// The remaining fields hold the open stripes.
+	entries       [][]byte
+	entryBytes    uint64
+	evidence      [][]byte
+	evidenceBytes uint64
+	keys          map[string]bool
+	filter        pebble.FilterWriter
+	blocks        pb.BlockList
+	blockBytes    uint64
+}
+
+// newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
+func newBuilder(service *Service, number uint64, start storage.Position, endTimeMs int64) *builder {
+	return &builder{service: service, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
+		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
+		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
+	}}
+}
+
+// advance adds a bounded number of the entries and blocks in limit, in the order of their execution.
+// It reports whether it stopped for another reason than limit.
+func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
+	for range maxStepItems {
+		if b.isComplete || b.rationales.isFull() {
+			break
+		}
+		if err := b.fillReadAhead(limit.Index); err != nil {
+			return false, err
+		}
+		switch {
+		case b.isFull:
+			if err = b.closeEntryStripe(); err == nil {
+				b.closeBlockStripe()
+				b.isComplete = true
+			}
+		case b.exceedsStripe(b.entryBytes, maxEntryStripeBytes) || b.evidenceBytes >= maxEvidenceRunBytes:
+			err = b.closeEntryStripe()
+		case len(b.readAhead) > 0 && b.readAhead[0].height < b.segment.EndHeight:
+			err = b.addEntry()
+		case b.segment.EndHeight < limit.Height:
+			err = b.addBlock()
+		default:
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		log := b.service.config.Log
+		b.isFull = b.isFull || b.weight >= log.GetArchiveParameters().GetSegmentBytes() ||
+			b.segment.EndIndex-b.segment.FirstIndex >= maxSegmentEntries ||
+			b.segment.EndHeight-b.segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
+	}
+	return true, nil
+}
+
+func (b *builder) fillReadAhead(endIndex uint64) error {
+	store, first := b.service.config.Store, b.segment.EndIndex
+	if b.isFull || len(b.readAhead) > 0 || first >= endIndex {
+		return nil
+	}
+	encoded, err := store.GetEntries(first, min(readAheadSize, endIndex-first), maxEntryStripeBytes)
+	if err != nil {
+		return err
+	}
+	entries, roots := make([]queuedEntry, 0, len(encoded)), make([]signing.Digest, 0, len(encoded))
+	for evidenceBytes := uint64(0); len(entries) < len(encoded) && evidenceBytes < maxReadAheadEvidenceBytes; {
+		summary, err := summarizeEntry(encoded[len(entries)])
+		if err != nil {
+			return err
+		}
+		if entries = append(entries, queuedEntry{entrySummary: summary}); summary.encoding != nil {
+			roots, evidenceBytes = append(roots, signing.Digest(summary.encoding.GetShardRoot())), evidenceBytes+summary.encoding.GetPackedSize()
+		}
+	}
+	shards := store.GetShards(roots)
+	for offset := range entries {
+		if entries[offset].encoding != nil {
+			entries[offset].shard, shards = shards[0], shards[1:]
+		}
+	}
+	b.readAhead = entries
+	return nil
+}
+
+// enterEpoch prepares for an item of epoch. It ends the segment instead if that belongs to another epoch.
+func (b *builder) enterEpoch(epoch uint64) (err error) {
+	if b.layout.Coder != nil {
+		b.isFull = epoch != b.segment.Epoch
+		return nil
+	}
+	shards := genesis.NewShardLayout(len(b.service.config.Log.FindEpoch(epoch).Validators))
+	b.segment.Epoch, b.segment.ShardCount, b.segment.DataShardCount = epoch, uint32(shards.Count), uint32(shards.DataCount)
+	b.layout, err = b.service.getLayout(b.segment)
+	return err
+}
+
+func (b *builder) lacksShard(entry queuedEntry) bool {
+	return entry.encoding != nil && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
+}
+
+// listMissingShards drops the entries that were read ahead, so that the next call of advance reads their shards again.
+func (b *builder) listMissingShards() error {
+	missing := &missingShardsError{}
+	for _, queued := range b.readAhead {
+		if queued.epoch == b.segment.Epoch && b.lacksShard(queued) {
+			entry, err := decodeEntry(queued.encoded)
+			if err != nil {
+				return err
+			}
+			missing.entries = append(missing.entries, entry)
+		}
+	}
+	b.readAhead = nil
+	return missing
+}
+
+func (b *builder) addEntry() error {
+	entry := b.readAhead[0]
+	if err := b.enterEpoch(entry.epoch); err != nil || b.isFull {
+		return err
+	}
+	if b.lacksShard(entry) {
+		return b.listMissingShards()
+	}
+	for _, key := range entry.searchKeys {
+		if !b.keys[string(key)] {
+			b.keys[string(key)] = true
+			b.filter.AddKey(key)
+		}
+	}
+	shard := entry.shard.GetData()
+	b.readAhead, b.entries, b.evidence = b.readAhead[1:], append(b.entries, entry.encoded), append(b.evidence, shard)
+	b.segment.EndIndex, b.segment.EndTimeMs = b.segment.EndIndex+1, entry.timeMs
+	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+uint64(len(shard))
+	b.weight += uint64(len(shard)) + b.layout.GetShardSize(uint64(len(entry.encoded)))
+	return nil
+}
+
+func (b *builder) addBlock() error {
+	stored, err := b.service.config.Store.GetBlock(b.segment.EndHeight)
+	if err == nil {
+		err = b.enterEpoch(stored.GetHeader().GetEpoch())
+	}
+	if err != nil || b.isFull {
+		return err
+	}
+	if err := b.rationales.addBlock(b.service, stored); err != nil {
+		return err
+	}
+	block := &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
+	size := uint64(proto.Size(block))
+	b.blocks.Blocks, b.blockBytes = append(b.blocks.Blocks, block), b.blockBytes+size
+	checkpoint := stored.GetHeader().GetCheckpoint()
+	b.isFull = checkpoint.GetEndsSegment() && checkpoint.GetHeight()+1 == b.segment.EndHeight
+	b.segment.EndHeight++
+	b.weight += b.layout.GetShardSize(size)
+	if b.exceedsStripe(b.blockBytes, maxBlockStripeBytes) {
+		b.closeBlockStripe()
+	}
+	return nil
+}
+
+func (b *builder) exceedsStripe(size, maxSize uint64) bool {
+	return size >= min(maxSize, b.service.config.Log.GetArchiveParameters().GetSegmentBytes()/4)
+}
+
+// closeEntryStripe takes the tree nodes from the store, so that no entry is hashed again.
+func (b *builder) closeEntryStripe() error {
+	if len(b.entries) == 0 {
+		return nil
+	}
+	first := b.segment.EndIndex - uint64(len(b.entries))
+	largeNodes := listLargeNodes(first, b.segment.EndIndex)
+	hashes, err := b.service.config.Store.GetNodes(append(largeNodes, compact.RangeNodes(0, first, nil)...))
+	if err != nil {
+		return err
+	}
+	stripe := &pb.EntryStripe{EndIndex: b.segment.EndIndex, EndTimeMs: b.segment.EndTimeMs, EvidenceOffset: b.rowBytes}
+	for position, id := range largeNodes {
+		stripe.Nodes = append(stripe.Nodes, &pb.TreeNode{Level: uint32(id.Level), Index: id.Index, Hash: hashes[position]})
+	}
+	b.rows, b.rowBytes = append(b.rows, bytes.Join(b.evidence, nil)), b.rowBytes+b.evidenceBytes
+	stripe.Entries = b.appendUnit(&pb.EntryRange{FirstIndex: first, Entries: b.entries, LeftHashes: hashes[len(largeNodes):]})
+	b.header.EntryStripes, b.filters.Filters = append(b.header.EntryStripes, stripe), append(b.filters.Filters, b.filter.Finish(nil))
+	clear(b.keys)
+	b.entries, b.entryBytes, b.evidence, b.evidenceBytes = nil, 0, nil, 0
+	return nil
+}
+
+func (b *builder) closeBlockStripe() {
+	if len(b.blocks.Blocks) > 0 {
+		b.header.BlockStripes = append(b.header.BlockStripes, &pb.BlockStripe{EndHeight: b.segment.EndHeight, Blocks: b.appendUnit(&b.blocks)})
+		b.blocks.Blocks, b.blockBytes = nil, 0
+	}
+}
+
+func (b *builder) appendUnit(message proto.Message) *pb.Extent {
+	encoding, shard := b.layout.EncodeShard(b.packer.packMessage(message), b.layout.shardIndex)
+	extent := &pb.Extent{Offset: b.rowBytes, Encoding: encoding}
+	row := b.layout.appendUnitRow(make([]byte, 0, b.layout.getUnitRowSize(extent)), shard)
+	b.rows, b.rowBytes = append(b.rows, row), b.rowBytes+uint64(len(row))
+	return extent
+}
+
+// finish makes b.segment the parent of children and returns the object. It must be called once, when b.isComplete.
+func (b *builder) finish(children []*pb.Segment) []byte {
+	segment := b.segment
+	segment.SubtreeFirstNumber, segment.SubtreeFirstIndex = segment.Number, segment.FirstIndex
+	if len(children) > 0 {
+		segment.SubtreeFirstNumber, segment.SubtreeFirstIndex = children[0].GetSubtreeFirstNumber(), children[0].GetSubtreeFirstIndex()
+	}
+	for _, child := range children {
+		segment.Nodes = append(segment.Nodes, child.GetNodes()...)
+	}
+	for _, stripe := range b.header.EntryStripes {
+		segment.Nodes = append(segment.Nodes, stripe.GetNodes()...)
+	}
+	segment.Nodes = selectLargeNodes(segment.Nodes, segment.EndIndex-segment.SubtreeFirstIndex)
+
+	b.header.Children, b.header.Filters = children, b.appendUnit(&b.filters)
+	segment.Header = b.appendUnit(&b.header)
+	object := b.layout.finishObject(b.rows, b.service.config.Log.ID, segment)
+	b.rows, b.packer = nil, packer{}
+	return object
+}

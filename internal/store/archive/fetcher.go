@@ -1,0 +1,311 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	maxActiveFetches  = 32
+	maxWaitingFetches = 4096
+	// hedgeDelay is the time after which a fetch asks all validators instead of a few more than it needs.
+	hedgeDelay   = 100 * time.Millisecond
+	fetchTimeout = 10 * time.Second
+	// transferRate, in bytes per second, extends the hedge delay and the timeout of a large fetch.
+	transferRate = 20 << 20
+	// maxDecodeBytes and maxDecodeAttempts bound one job of the search for correct rows.
+	maxDecodeBytes    = 1 << 20
+	maxDecodeAttempts = 32
+	// attemptsPerSubset random draws per possible subset find the only correct one with probability 1 - e^-8.
+	attemptsPerSubset = 8
+)
+
+// ErrUnavailable means that too few validators returned correct shards in time. A retry may succeed.
+var ErrUnavailable = errors.New("archived data is unavailable")
+
+// fetcher restores runs from the objects of any t+1 validators.
+type fetcher struct {
+	*Service
+	lastRequestID uint64
+	active        map[uint64]*fetch
+	waiting       []*fetch
+	// suspects sent a wrong row or none, and no correct one since. They are asked last.
+	suspects validatorset.Set
+}
+
+type fetch struct {
+	run
+	layout  layout
+	request *pb.SegmentReadRequest
+	done    func(*decodedRun, error)
+	// sources are the validators that have not been asked yet, in order of preference.
+	sources  []int
+	awaited  validatorset.Set
+	isHedged bool
+	rows     []receivedRow
+
+	isDecoding bool
+	// attemptCount subsets of the first decodedRowCount rows have failed.
+	attemptCount, decodedRowCount int
+	random                        *rand.Rand
+}
+
+type receivedRow struct {
+	peer, shardIndex int
+	data             []byte
+}
+
+// fetchRun calls done once, in a later turn of the loop.
+func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
+	layout, err := f.getLayout(requested.segment)
+	if err == nil && len(f.waiting) >= maxWaitingFetches {
+		err = fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, len(f.waiting))
+	}
+	if err != nil {
+		f.config.Scheduler.RunAfter(0, func() { done(nil, err) })
+		return
+	}
+	f.lastRequestID++
+	request := &pb.SegmentReadRequest{
+		RequestId: f.lastRequestID, Number: requested.segment.GetNumber(), HeaderRoot: getHeaderRoot(requested.segment),
+		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset,
+	}
+	for _, encoding := range requested.encodings {
+		request.Length += layout.GetShardSize(encoding.GetPackedSize())
+	}
+	if requested.isUnit {
+		request.Length += uint64(layout.GetProofSize(0))
+	}
+	// The nonce keeps a response to an earlier process from matching.
+	seed := binary.BigEndian.Uint64(f.config.Nonce[:])
+	request.RequestId += seed
+	f.waiting = append(f.waiting, &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))})
+	f.startWaiting()
+}
+
+func (f *fetcher) startWaiting() {
+	for len(f.waiting) > 0 && len(f.active) < maxActiveFetches {
+		started := f.waiting[0]
+		f.waiting = slices.Delete(f.waiting, 0, 1)
+		requestID := started.request.GetRequestId()
+		f.active[requestID] = started
+		started.sources = started.random.Perm(f.config.Log.Committee.GetSize())
+		started.sources = sortSuspectsLast(started.sources, f.suspects, func(peer int) int { return peer })
+		if started.segment.GetEpoch() < f.config.Log.GetEpoch() { // Departed validators may be shut down.
+			for departed := len(started.sources); departed < len(f.server.quotas); departed++ {
+				started.sources = append(started.sources, departed)
+			}
+		}
+		// Timers refer to the fetch by ID, so that they do not keep its rows alive.
+		transferTime := time.Duration(started.request.GetLength()*uint64(started.layout.GetDataShardCount())) * time.Second / transferRate
+		f.config.Scheduler.RunAfter(hedgeDelay+transferTime, func() { f.hedgeFetch(requestID, transferTime) })
+		f.advanceFetch(started)
+	}
+}
+
+func sortSuspectsLast[T any](values []T, suspects validatorset.Set, getPeer func(T) int) []T {
+	var groups [2][]T
+	for _, value := range values {
+		if suspects.Contains(getPeer(value)) {
+			groups[1] = append(groups[1], value)
+		} else {
+			groups[0] = append(groups[0], value)
+		}
+	}
+	return slices.Concat(groups[:]...)
+}
+
+func (f *fetcher) hedgeFetch(requestID uint64, transferTime time.Duration) {
+	slow := f.active[requestID]
+	if slow == nil {
+		return
+	}
+	slow.isHedged, f.suspects = true, f.suspects.Union(slow.awaited)
+	f.config.Scheduler.RunAfter(fetchTimeout+transferTime, func() {
+		if expired := f.active[requestID]; expired != nil {
+			f.finishFetch(expired, nil)
+		}
+	})
+	f.advanceFetch(slow)
+}
+
+// advanceFetch asks more validators, decodes, or fails if neither is possible.
+func (f *fetcher) advanceFetch(current *fetch) {
+	neededCount := current.layout.GetDataShardCount()
+	for len(current.sources) > 0 && (current.isHedged || len(current.rows)+current.awaited.Count() < neededCount+neededCount/8) {
+		peer := current.sources[0]
+		current.sources = current.sources[1:]
+		current.awaited.Add(peer)
+		if peer == f.config.Self {
+			f.server.serveRead(peer, current.request, func(response *pb.SegmentReadResponse) { f.handleResponse(peer, response) })
+		} else {
+			f.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: current.request}})
+		}
+	}
+	if current.isDecoding {
+		return
+	}
+	if len(current.rows) > current.decodedRowCount {
+		current.attemptCount, current.decodedRowCount = 0, len(current.rows)
+	}
+	switch {
+	case float64(current.attemptCount) < attemptsPerSubset*countSubsets(len(current.rows), neededCount):
+		f.startDecoding(current)
+	case current.awaited.IsEmpty() || len(current.rows)+current.awaited.Count() < neededCount:
+		f.finishFetch(current, nil)
+	}
+}
+
+func countSubsets(setSize, subsetSize int) float64 {
+	count := 1.0
+	for index := range subsetSize {
+		count *= float64(max(setSize-index, 0)) / float64(index+1)
+	}
+	return count
+}
+
+func (f *fetcher) handleResponse(peer int, response *pb.SegmentReadResponse) {
+	current := f.active[response.GetRequestId()]
+	if current == nil || !current.awaited.Contains(peer) {
+		return
+	}
+	current.awaited.Remove(peer)
+	if uint64(len(response.GetData())) == current.request.GetLength() && response.GetShardIndex() < current.segment.GetShardCount() {
+		current.rows = append(current.rows, receivedRow{peer, int(response.GetShardIndex()), response.GetData()})
+	} else {
+		f.suspects.Add(peer)
+	}
+	f.advanceFetch(current)
+}
+
+func (f *fetcher) startDecoding(current *fetch) {
+	current.isDecoding = true
+	rows := sortSuspectsLast(current.rows, f.suspects, func(row receivedRow) int { return row.peer })
+	var decoded *decodedRun
+	var wrongPeers validatorset.Set
+	f.config.Scheduler.RunJob(runloop.PoolEvidence, func() { decoded, wrongPeers = current.decodeRows(slices.Clone(rows)) }, func() {
+		current.isDecoding, f.suspects = false, f.suspects.Union(wrongPeers)
+		current.rows = slices.DeleteFunc(current.rows, func(row receivedRow) bool { return wrongPeers.Contains(row.peer) })
+		current.decodedRowCount -= wrongPeers.Count()
+		switch {
+		case f.active[current.request.GetRequestId()] == nil:
+		case decoded == nil:
+			current.isHedged = true
+			f.advanceFetch(current)
+		default:
+			for _, row := range rows {
+				if !wrongPeers.Contains(row.peer) {
+					f.suspects.Remove(row.peer)
+				}
+			}
+			f.finishFetch(current, decoded)
+		}
+	})
+}
+
+// decodeRows runs in a job. It returns the run, or nil, and the peers whose rows proved wrong.
+//
+// The row of a unit has a proof. Rows of evidence have none, so if the first t+1 do not restore the shard roots,
+// it draws other subsets at random.
+func (f *fetch) decodeRows(rows []receivedRow) (decoded *decodedRun, wrongPeers validatorset.Set) {
+	if f.isUnit {
+		rows, wrongPeers = f.verifyUnitRows(rows)
+	}
+	attemptBytes := f.request.GetLength() * uint64(f.layout.GetDataShardCount())
+	for range min(maxDecodeAttempts, 1+maxDecodeBytes/attemptBytes) {
+		isFirstAttempt := f.attemptCount == 0
+		if f.attemptCount++; !isFirstAttempt {
+			f.random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		}
+		selected := f.selectRows(rows)
+		contents, shards, err := f.layout.DecodeRun(f.encodings, selected, f.layout.shardIndex)
+		if err != nil {
+			continue
+		}
+		if f.isUnit {
+			return &decodedRun{contents, f.layout.appendUnitRow(nil, shards[0])}, wrongPeers
+		}
+		decoded = &decodedRun{contents: contents}
+		for _, shard := range shards {
+			decoded.row = append(decoded.row, shard.GetData()...)
+		}
+		return decoded, f.listWrongPeers(rows, contents)
+	}
+	return nil, wrongPeers
+}
+
+// verifyUnitRows returns the shards of the rows that have a valid proof, and the peers of the others.
+func (f *fetch) verifyUnitRows(rows []receivedRow) (shards []receivedRow, wrongPeers validatorset.Set) {
+	encoding := f.encodings[0]
+	shardSize := int(f.layout.GetShardSize(encoding.GetPackedSize()))
+	for _, row := range rows {
+		index := row.shardIndex
+		shard := &pb.Shard{
+			ShardRoot: encoding.GetShardRoot(), Index: uint32(index),
+			Data: row.data[:shardSize:shardSize], Proof: row.data[shardSize:][:f.layout.GetProofSize(index)],
+		}
+		if f.layout.VerifyShard(encoding, shard, index) == nil {
+			shards = append(shards, receivedRow{row.peer, index, shard.GetData()})
+		} else {
+			wrongPeers.Add(row.peer)
+		}
+	}
+	return shards, wrongPeers
+}
+
+// selectRows returns, by shard index, the first t+1 rows with distinct indexes.
+func (f *fetch) selectRows(rows []receivedRow) [][]byte {
+	selected, missingCount := make([][]byte, f.layout.GetShardCount()), f.layout.GetDataShardCount()
+	for _, row := range rows {
+		if missingCount > 0 && selected[row.shardIndex] == nil {
+			selected[row.shardIndex] = row.data
+			missingCount--
+		}
+	}
+	return selected
+}
+
+// listWrongPeers compares rows with the encoding of contents. The rows that were decoded cannot serve as the reference,
+// because a wrong byte in their padding does not change contents.
+func (f *fetch) listWrongPeers(rows []receivedRow, contents [][]byte) (wrongPeers validatorset.Set) {
+	dataRowCount := f.layout.GetDataShardCount()
+	if len(rows) <= dataRowCount {
+		return wrongPeers
+	}
+	correctRows := make([][]byte, f.layout.GetShardCount())
+	for _, content := range contents {
+		shardSize := int(f.layout.GetShardSize(uint64(len(content))))
+		for index := range dataRowCount {
+			shard := content[min(index*shardSize, len(content)):min((index+1)*shardSize, len(content))]
+			correctRows[index] = append(append(correctRows[index], shard...), make([]byte, shardSize-len(shard))...)
+		}
+	}
+	if f.layout.CompleteRows(correctRows) == nil {
+		for _, row := range rows {
+			if !bytes.Equal(row.data, correctRows[row.shardIndex]) {
+				wrongPeers.Add(row.peer)
+			}
+		}
+	}
+	return wrongPeers
+}
+
+func (f *fetcher) finishFetch(finished *fetch, decoded *decodedRun) {
+	delete(f.active, finished.request.GetRequestId())
+	var err error
+	if decoded == nil {
+		err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",
+			ErrUnavailable, finished.layout.GetDataShardCount(), finished.segment.GetNumber())
+	}
+	finished.done(decoded, err)
+	f.startWaiting()
+}

@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// virtualCluster runs the archives of a stopped cluster on one goroutine, in virtual time. It is their Scheduler.
+type virtualCluster struct {
+	services []*Service
+	// silentPeers receive no messages.
+	silentPeers validatorset.Set
+	now         time.Duration
+	timers      []virtualTimer
+}
+
+type virtualTimer struct {
+	deadline time.Duration
+	callback func()
+}
+
+type virtualNetwork struct {
+	*virtualCluster
+	self int
+}
+
+func newVirtualCluster(c *cluster) *virtualCluster {
+	v := &virtualCluster{}
+	for _, n := range c.nodes {
+		n.stop()
+		config := n.service.config
+		config.Scheduler, config.Network = v, virtualNetwork{v, n.index}
+		service := NewService(config, &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()})
+		service.SetCatalog(c.ledger.GetCatalog())
+		v.services = append(v.services, service)
+	}
+	return v
+}
+
+func (v *virtualCluster) GetElapsed() time.Duration { return v.now }
+
+func (v *virtualCluster) GetWallClockMs() int64 { return v.now.Milliseconds() }
+
+func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
+	position := sort.Search(len(v.timers), func(position int) bool { return v.timers[position].deadline > v.now+delay })
+	v.timers = slices.Insert(v.timers, position, virtualTimer{v.now + delay, callback})
+}
+
+func (v *virtualCluster) RunJob(_ runloop.Pool, work, done func()) {
+	v.RunAfter(0, func() {
+		work()
+		done()
+	})
+}
+
+func (v *virtualCluster) runFor(duration time.Duration) {
+	end := v.now + duration
+	for len(v.timers) > 0 && v.timers[0].deadline <= end {
+		first := v.timers[0]
+		v.now, v.timers = first.deadline, v.timers[1:]
+		first.callback()
+	}
+	v.now = end
+}
+
+func (n virtualNetwork) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
+	if !n.silentPeers.Contains(peer) {
+		n.RunAfter(0, func() { n.services[peer].HandleMessage(n.self, message.GetArchive()) })
+	}
+}
+
+func (virtualNetwork) Broadcast(runloop.Lane, *pb.PeerMessage) {}
+
+// TestSilentPeerDoesNotDelayAFailedFetch has two peers that refuse the read, so the third cannot complete it.
+func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	reader, segment := v.services[0], v.services[0].getCatalog()[0]
+	require.NoError(t, reader.config.Bucket.Delete(reader.formatOwnKey(segment)))
+	for _, refusing := range v.services[1:3] {
+		refusing.server.quotas[0].paidUntil = 2 * readBurstTime
+	}
+	v.silentPeers.Add(3)
+	var fetchErr error
+	reader.fetcher.fetchRun(makeUnitRun(segment, segment.GetHeader()), func(_ *decodedRun, err error) { fetchErr = err })
+	v.runFor(2 * hedgeDelay)
+	require.ErrorIs(t, fetchErr, ErrUnavailable)
+}
+
+// TestWrongPaddingIsAttributedToItsSender corrupts a byte that follows the content, which therefore still has its root.
+func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
+	coder, content := require.Value(erasure.NewCoder(4, 2)), []byte("odd")
+	encoding, shards := coder.Encode(content)
+	var rows []receivedRow
+	for index, shard := range shards {
+		rows = append(rows, receivedRow{index, index, bytes.Clone(shard.GetData())})
+	}
+	rows[1].data[1] ^= 1
+	current := &fetch{run: run{encodings: []*pb.Encoding{encoding}}, layout: layout{Coder: coder}, request: &pb.SegmentReadRequest{Length: 2}}
+	decoded, wrongPeers := current.decodeRows(rows)
+	if decoded == nil || !bytes.Equal(decoded.contents[0], content) || wrongPeers != validatorset.New(1) {
+		t.Errorf("decoded %v with wrong peers %v, expected %q with wrong peer 1", decoded, slices.Collect(wrongPeers.All()), content)
+	}
+}
+
+// TestRestorationFasterThanTheReadQuotaCompletes has an object that exceeds the burst of the peers' quotas.
+func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	restoring, segment := v.services[0], v.services[0].getCatalog()[0]
+	bucket, key := restoring.config.Bucket, restoring.formatOwnKey(segment)
+	original := require.Value(bucket.Get(key))
+	require.NoError(t, bucket.Delete(key))
+	for _, service := range v.services {
+		service.server.quotas = make([]readQuota, clusterReadRate/2048) // Each peer's share is 2,048 bytes per second.
+	}
+	restoreErr := errors.New("the restoration has not finished")
+	restoring.keeper.restoreObject(segment, func(err error) { restoreErr = err })
+	v.runFor(time.Minute)
+	require.NoError(t, restoreErr)
+	if !bytes.Equal(require.Value(bucket.Get(key)), original) {
+		t.Error("the restored object differs from the original")
+	}
+}
+
+// badSectorBucket fails each read of the whole object at badKey until that object is replaced.
+type badSectorBucket struct {
+	Bucket
+	badKey string
+}
+
+func (b *badSectorBucket) Get(key string) ([]byte, error) {
+	if key == b.badKey {
+		return nil, &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}
+	}
+	return b.Bucket.Get(key)
+}
+
+func (b *badSectorBucket) Put(key string, data []byte) error {
+	if key == b.badKey {
+		b.badKey = ""
+	}
+	return b.Bucket.Put(key, data)
+}
+
+func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	scrubbing := v.services[0]
+	key := scrubbing.formatOwnKey(scrubbing.getCatalog()[0])
+	original := require.Value(scrubbing.config.Bucket.Get(key))
+	bucket := &badSectorBucket{scrubbing.config.Bucket, key}
+	scrubbing.config.Bucket = bucket
+	scrubbing.keeper.advance()
+	v.runFor(time.Minute)
+	if object, err := bucket.Get(key); !bytes.Equal(object, original) {
+		t.Errorf("after the scrub the object has %d bytes and error %v, expected the original %d bytes", len(object), err, len(original))
+	}
+}

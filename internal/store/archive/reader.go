@@ -1,0 +1,277 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/proof"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Reader reads history from the local store, and what that lacks from the archive. Its methods may wait for the
+// local disk but never for the network: they return ErrNotFetched instead. It is not safe for concurrent use.
+type Reader struct {
+	service *Service
+	store   *storage.Store
+	catalog Catalog
+	fetched map[runKey]*decodedRun
+	missing []run
+}
+
+// NewReader returns a Reader that has fetched nothing. It is safe for concurrent use.
+func (s *Service) NewReader() *Reader {
+	return &Reader{service: s, store: s.config.Store, catalog: s.getCatalog()}
+}
+
+// Read runs operation in a job, and again after fetching what it lacked, until it returns another result than
+// ErrNotFetched. Then it runs done on the loop.
+func Read[T any](s *Service, operation func(*Reader) (T, error), done func(T, error)) {
+	reader := s.NewReader()
+	reader.fetched = map[runKey]*decodedRun{}
+	var result T
+	var err error
+	var attempt func()
+	attempt = func() {
+		s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+			reader.missing = nil
+			result, err = operation(reader)
+		}, func() {
+			if !errors.Is(err, ErrNotFetched) {
+				done(result, err)
+				return
+			}
+			reader.fetchMissing(func(fetchErr error) {
+				if fetchErr == nil {
+					attempt()
+				} else {
+					done(result, fetchErr)
+				}
+			})
+		})
+	}
+	attempt()
+}
+
+func (r *Reader) fetchMissing(done func(error)) {
+	outstandingCount := len(r.missing)
+	var firstErr error
+	for _, requested := range r.missing {
+		r.service.fetcher.fetchRun(requested, func(decoded *decodedRun, err error) {
+			r.fetched[requested.getKey()], firstErr = decoded, cmp.Or(firstErr, err)
+			if outstandingCount--; outstandingCount == 0 {
+				done(firstErr)
+			}
+		})
+	}
+}
+
+// isSealed reports whether the entry at index is in the archive.
+func (r *Reader) isSealed(index uint64) bool { return index < r.catalog.GetEnd().Index }
+
+// GetEntries is storage.Store.GetEntries for both tiers. An archived result ends with its stripe.
+func (r *Reader) GetEntries(first, maxCount uint64, maxBytes int) ([][]byte, error) {
+	entries, err := r.store.GetEntries(first, maxCount, maxBytes)
+	if err == nil || !r.isSealed(first) {
+		return entries, err
+	}
+	_, _, stripe, err := r.findEntryStripe(first)
+	if err != nil {
+		return nil, err
+	}
+	entries = stripe.entries[first-stripe.firstIndex:]
+	return entries[:min(uint64(len(entries)), maxCount)], nil
+}
+
+// GetEntry returns the decoded entry at index.
+func (r *Reader) GetEntry(index uint64) (*pb.Entry, error) {
+	encoded, err := r.GetEntries(index, 1, 0)
+	var entry *pb.Entry
+	if err == nil {
+		entry, err = decodeEntry(encoded[0])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read entry %d: %w", index, err)
+	}
+	return entry, nil
+}
+
+func (r *Reader) locateEntryStripe(index uint64) (*pb.Segment, *pb.EntryStripe, error) {
+	segment, err := r.findSegmentByIndex(index)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := r.loadHeader(segment)
+	if err != nil {
+		return nil, nil, err
+	}
+	stripes := header.GetEntryStripes()
+	return segment, stripes[slices.IndexFunc(stripes, func(stripe *pb.EntryStripe) bool { return index < stripe.GetEndIndex() })], nil
+}
+
+func (r *Reader) findEntryStripe(index uint64) (*pb.Segment, *pb.EntryStripe, *entryStripe, error) {
+	segment, stripe, err := r.locateEntryStripe(index)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	content, err := r.loadEntryStripe(segment, stripe)
+	return segment, stripe, content, err
+}
+
+// GetBlock returns the finalized block at height. An archived block has no parent certificate.
+func (r *Reader) GetBlock(height uint64) (*pb.Block, error) {
+	block, err := r.store.GetBlock(height)
+	if err == nil || height >= r.catalog.GetEnd().Height {
+		return block, err
+	}
+	segment, err := r.findSegmentByHeight(height)
+	if err != nil {
+		return nil, err
+	}
+	header, err := r.loadHeader(segment)
+	if err != nil {
+		return nil, err
+	}
+	stripes := header.GetBlockStripes()
+	stripe := stripes[slices.IndexFunc(stripes, func(stripe *pb.BlockStripe) bool { return height < stripe.GetEndHeight() })]
+	list, err := loadUnit(r, r.service.caches.blocks, makeUnitRun(segment, stripe.GetBlocks()), unpackInto)
+	if err != nil {
+		return nil, err
+	}
+	return list.GetBlocks()[uint64(len(list.GetBlocks()))-(stripe.GetEndHeight()-height)], nil
+}
+
+// GetPackedBundle returns the packed evidence of a sealed decision, verified against its shard root.
+func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
+	segment, stripe, content, err := r.findEntryStripe(index)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := r.service.getLayout(segment)
+	if err != nil {
+		return nil, err
+	}
+	evidence := layout.makeEvidenceRun(segment, stripe, content, index, index+1)
+	if len(evidence.encodings) == 0 {
+		return nil, fmt.Errorf("%w: entry %d has no evidence", storage.ErrNotFound, index)
+	}
+	decoded, err := r.loadRun(evidence)
+	if err != nil {
+		return nil, err
+	}
+	return decoded.contents[0], nil
+}
+
+// GetReceipt returns the certificate of an entry under checkpoint, without the excerpt of its configuration.
+func (r *Reader) GetReceipt(index uint64, checkpoint *pb.QuorumCertificate) (*pb.Certificate, error) {
+	certificate := &pb.Certificate{Version: signing.FormatVersion, LogId: r.service.config.Log.ID[:], Checkpoint: checkpoint}
+	var entryErr, proofErr error
+	certificate.Entry, entryErr = r.GetEntry(index)
+	if certificate.InclusionProof, proofErr = r.proveInclusion(index, checkpoint.GetHeader().GetCheckpoint().GetLogSize()); proofErr != nil {
+		proofErr = fmt.Errorf("prove entry %d: %w", index, proofErr)
+	}
+	return certificate, cmp.Or(entryErr, proofErr)
+}
+
+func (r *Reader) proveInclusion(index, logSize uint64) ([][]byte, error) {
+	nodes, err := proof.Inclusion(index, logSize)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildProof(nodes, index)
+}
+
+// ProveConsistency returns the RFC 6962 consistency proof between two log sizes.
+func (r *Reader) ProveConsistency(size1, size2 uint64) ([][]byte, error) {
+	nodes, err := proof.Consistency(size1, size2)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildProof(nodes, size1-1)
+}
+
+func (r *Reader) buildProof(nodes proof.Nodes, subjectIndex uint64) ([][]byte, error) {
+	hashes, err := r.getNodes(nodes.IDs, subjectIndex)
+	if err != nil {
+		return nil, err
+	}
+	return nodes.Rehash(hashes, rangeFactory.Hash)
+}
+
+// GetEntryRange is storage.Store.GetEntryRange for both tiers.
+func (r *Reader) GetEntryRange(first, maxCount uint64, maxBytes int, logSize uint64) (*pb.EntryRange, error) {
+	result, err := r.store.GetEntryRange(first, maxCount, maxBytes, logSize)
+	if err == nil || first >= logSize {
+		return result, err
+	}
+	result = &pb.EntryRange{FirstIndex: first}
+	if result.Entries, err = r.GetEntries(first, min(maxCount, logSize-first), maxBytes); err != nil {
+		return nil, err
+	}
+	var leftErr, rightErr error
+	result.LeftHashes, leftErr = r.getNodes(compact.RangeNodes(0, first, nil), first)
+	result.RightHashes, rightErr = r.getNodes(compact.RangeNodes(first+uint64(len(result.Entries)), logSize, nil), first)
+	return result, cmp.Or(leftErr, rightErr)
+}
+
+// getNodes returns the hashes of nodes on the path of the entry at subjectIndex, or to the right of that path.
+func (r *Reader) getNodes(ids []compact.NodeID, subjectIndex uint64) ([][]byte, error) {
+	hashes, err := r.store.GetNodes(ids)
+	if err == nil {
+		return hashes, nil
+	}
+	hashes = make([][]byte, len(ids))
+	var firstErr error
+	for position, id := range ids { // The loop goes on after an error, so that all missing units are fetched at once.
+		hashes[position], err = r.getNode(id, subjectIndex)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return hashes, firstErr
+}
+
+func (r *Reader) getNode(id compact.NodeID, subjectIndex uint64) ([]byte, error) {
+	hashes, err := r.store.GetNodes([]compact.NodeID{id})
+	_, end := id.Coverage()
+	index := end - 1
+	switch {
+	case err == nil:
+		return hashes[0], nil
+	case !r.isSealed(index):
+		return nil, err
+	case index < subjectIndex:
+		// A later stripe has the node in its frontier, even if retention has deleted the entries under the node.
+		_, _, stripe, err := r.findEntryStripe(min(subjectIndex, r.catalog.GetEnd().Index-1))
+		if err != nil {
+			return nil, err
+		}
+		return stripe.getNode(id)
+	}
+	record, err := r.walkCatalog(
+		func(segment *pb.Segment) bool { return index < segment.GetEndIndex() },
+		func(segment *pb.Segment) bool { return findNode(segment.GetNodes(), id) != nil })
+	if hash := findNode(record.GetNodes(), id); hash != nil || err != nil {
+		return hash, err
+	}
+	segment, stripe, err := r.locateEntryStripe(index)
+	if hash := findNode(stripe.GetNodes(), id); hash != nil || err != nil {
+		return hash, err
+	}
+	content, err := r.loadEntryStripe(segment, stripe)
+	if err != nil {
+		return nil, err
+	}
+	return content.getNode(id)
+}
+
+func (s *entryStripe) getNode(id compact.NodeID) ([]byte, error) {
+	if hash := s.nodes[id]; hash != nil {
+		return hash, nil
+	}
+	return nil, fmt.Errorf("the stripe from index %d has no tree node %d of level %d", s.firstIndex, id.Index, id.Level)
+}

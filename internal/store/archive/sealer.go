@@ -1,0 +1,277 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// lagSampleCount calls of Advance pass before the builder reads what was finalized, so that late shards can arrive.
+	lagSampleCount = 8
+	// The backlog of samples that accrues while a segment awaits its seal shrinks by 1/catchUpDivisor and one sample per call,
+	// because all validators resume at the same block. Above maxBacklogSamples the builder runs at full speed.
+	catchUpDivisor    = 16
+	maxBacklogSamples = 32
+	// stepPause keeps a builder that is behind from occupying a core.
+	stepPause = time.Millisecond
+	// uploadStaggerRate, in bytes per second, spreads the uploads of one segment by all validators over time.
+	uploadStaggerRate = 400 << 20
+	maxUploadDelay    = 3 * time.Second
+	// maxShardRepairs is the number of missing shards above which rebuilding a whole sealed object is cheaper.
+	maxShardRepairs = 1024
+)
+
+// sealer builds one segment after another from local data, uploads this validator's object and offers the
+// acknowledgement. A segment that a quorum has sealed first is built all the same, or left to the keeper.
+type sealer struct {
+	*Service
+	nextNumber uint64
+	// archived is the history before segment nextNumber, once that is known.
+	archived storage.Position
+	// samples holds the finalized positions at the latest calls of advance.
+	samples []storage.Position
+	isBusy  bool
+	// skipCount doubles with each consecutive segment that cannot be built, so that an empty disk skips history quickly.
+	skipCount uint64
+
+	builder     *builder
+	repairCount int
+	// object is finished and awaits its upload; isUploaded then replaces it.
+	object     []byte
+	isUploaded bool
+}
+
+// GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
+func (s *Service) GetAcknowledgement() *pb.Segment {
+	if s.sealer.isUploaded && s.sealer.nextNumber == s.getCatalog().getSealedCount() {
+		return s.sealer.builder.segment
+	}
+	return nil
+}
+
+func (s *sealer) getFirstUnstored() uint64 {
+	if s.isUploaded {
+		return s.nextNumber + 1
+	}
+	return s.nextNumber
+}
+
+func (s *sealer) isSealed() bool { return s.nextNumber < s.getCatalog().getSealedCount() }
+
+func (s *sealer) advance(finalized storage.Position) {
+	s.samples = append(s.samples, finalized)
+	backlogCount := max(len(s.samples)-lagSampleCount, 0)
+	droppedCount := max(backlogCount-maxBacklogSamples, 0)
+	if !s.isBusy && !s.isUploaded {
+		droppedCount = min(backlogCount, 2+backlogCount/catchUpDivisor)
+	}
+	s.samples = s.samples[droppedCount:]
+	s.runStep()
+}
+
+func (s *sealer) runStep() {
+	if s.isBusy || s.nextNumber > s.getCatalog().getSealedCount() {
+		return
+	}
+	s.isBusy = true
+	switch {
+	case s.builder == nil:
+		s.startSegment()
+	case s.isUploaded:
+		s.awaitSeal()
+	case s.object != nil:
+		s.uploadObject()
+	case s.builder.rationales.isFull():
+		s.uploadRationales(func() { s.resumeAfter(0) })
+	case s.builder.isComplete:
+		s.uploadRationales(s.finishSegment)
+	default:
+		s.extendSegment()
+	}
+}
+
+func (s *sealer) resumeAfter(delay time.Duration) {
+	s.config.Scheduler.RunAfter(delay, func() {
+		s.isBusy = false
+		s.runStep()
+	})
+}
+
+func (s *sealer) startSegment() {
+	start := func(position storage.Position, endTimeMs int64) {
+		s.builder, s.archived, s.repairCount = newBuilder(s.Service, s.nextNumber, position, endTimeMs), position, 0
+		s.resumeAfter(0)
+	}
+	catalog := s.getCatalog()
+	firstNumber, _ := catalog.getFirstRetained()
+	if s.nextNumber = max(s.nextNumber, firstNumber); !s.isSealed() {
+		start(catalog.GetEnd(), catalog.getLast().GetEndTimeMs())
+		return
+	}
+	s.readSealedRecord(func(sealed *pb.Segment) {
+		start(storage.Position{Index: sealed.GetFirstIndex(), Height: sealed.GetFirstHeight()}, sealed.GetEndTimeMs())
+	})
+}
+
+func (s *sealer) readSealedRecord(next func(*pb.Segment)) {
+	number := s.nextNumber
+	readSealed(s, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }, next)
+}
+
+// readSealed passes the result of operation to next, or ends the step.
+func readSealed[T any](s *sealer, operation func(*Reader) (T, error), next func(T)) {
+	Read(s.Service, operation, func(result T, err error) {
+		switch {
+		case errors.Is(err, ErrPruned):
+			s.leaveSegments(1)
+		case err != nil:
+			s.resumeAfter(retryDelay)
+		default:
+			next(result)
+		}
+	})
+}
+
+func (s *sealer) extendSegment() {
+	builder, limit := s.builder, s.samples[0]
+	var hasMore bool
+	var err error
+	s.config.Scheduler.RunJob(runloop.PoolDisk, func() { hasMore, err = builder.advance(limit) }, func() {
+		missing, lacksShards := errors.AsType[*missingShardsError](err)
+		switch {
+		case lacksShards && (s.repairCount < maxShardRepairs || !s.isSealed()):
+			s.repairShards(missing.entries)
+		case err != nil:
+			s.handleBuildFailure(err)
+		case hasMore:
+			s.resumeAfter(stepPause)
+		default:
+			s.isBusy = false
+		}
+	})
+}
+
+func (s *sealer) repairShards(entries []*pb.Entry) {
+	s.repairCount += len(entries)
+	outstandingCount := len(entries)
+	var lastErr error
+	for _, entry := range entries {
+		s.config.RepairShard(entry, func(err error) {
+			if err != nil {
+				lastErr = err
+			}
+			if outstandingCount--; outstandingCount > 0 {
+				return
+			}
+			if lastErr == nil {
+				s.resumeAfter(stepPause)
+			} else {
+				s.handleBuildFailure(lastErr)
+			}
+		})
+	}
+}
+
+// handleBuildFailure waits for the repair of local data, unless the segment can be rebuilt from other validators' objects.
+func (s *sealer) handleBuildFailure(cause error) {
+	if !s.isSealed() {
+		s.resumeAfter(retryDelay)
+		return
+	}
+	s.config.Logger.Debug("local data does not suffice for a sealed segment", "segment", s.nextNumber, "error", cause)
+	s.uploadRationales(func() {
+		s.leaveSegments(min(s.skipCount, s.getCatalog().getSealedCount()-s.nextNumber))
+		s.skipCount = min(2*s.skipCount, s.nextNumber)
+	})
+}
+
+// leaveSegments hands count segments to the keeper and goes on after them.
+func (s *sealer) leaveSegments(count uint64) {
+	s.keeper.addUnverified(numberRange{s.nextNumber, s.nextNumber + count})
+	s.moveTo(s.nextNumber + count)
+}
+
+func (s *sealer) moveTo(number uint64) {
+	s.nextNumber, s.builder, s.object, s.isUploaded = number, nil, nil, false
+	s.resumeAfter(0)
+}
+
+func (s *sealer) uploadRationales(next func()) {
+	builder := s.builder
+	if len(builder.rationales.texts) == 0 {
+		next()
+		return
+	}
+	s.runBucketWrite(func() error { return builder.rationales.upload(&s.config, builder.segment.GetNumber()) }, func(err error) {
+		if err != nil {
+			s.resumeAfter(s.writeBackoff)
+		} else {
+			next()
+		}
+	})
+}
+
+func (s *sealer) finishSegment() {
+	builder, number := s.builder, s.nextNumber
+	readSealed(s, func(r *Reader) ([]*pb.Segment, error) {
+		if r.catalog.getSealedCount() == number {
+			return r.catalog.listChildren(s.config.Log.GetRetentionMarginMs()), nil
+		}
+		sealed, err := r.findSegmentByNumber(number)
+		if err != nil || sealed.GetSubtreeFirstNumber() == number {
+			return nil, err
+		}
+		header, err := r.loadHeader(sealed)
+		return header.GetChildren(), err
+	}, func(children []*pb.Segment) {
+		var object []byte
+		s.config.Scheduler.RunAfter(s.getUploadDelay(), func() {
+			s.config.Scheduler.RunJob(runloop.PoolDisk, func() { object = builder.finish(children) }, func() {
+				s.object = object
+				s.resumeAfter(0)
+			})
+		})
+	})
+}
+
+// getUploadDelay rotates with the segment, so that the same validators are not always too late for the quorum.
+func (s *sealer) getUploadDelay() time.Duration {
+	if s.isSealed() {
+		return 0
+	}
+	validatorCount := uint64(s.config.Log.Committee.GetSize())
+	period := min(time.Duration(s.builder.rowBytes*validatorCount)*time.Second/uploadStaggerRate, maxUploadDelay)
+	return period * time.Duration((uint64(s.config.Self)+s.nextNumber)%validatorCount) / time.Duration(validatorCount)
+}
+
+func (s *sealer) uploadObject() {
+	key, object := s.formatOwnKey(s.builder.segment), s.object
+	s.runBucketWrite(func() error { return putReadable(s.config.Bucket, key, object) }, func(err error) {
+		if err != nil {
+			s.resumeAfter(s.writeBackoff)
+			return
+		}
+		s.object, s.isUploaded, s.skipCount = nil, true, 1
+		s.resumeAfter(0)
+	})
+}
+
+func (s *sealer) awaitSeal() {
+	if !s.isSealed() {
+		s.isBusy = false
+		return
+	}
+	s.readSealedRecord(func(sealed *pb.Segment) {
+		if bytes.Equal(getHeaderRoot(sealed), getHeaderRoot(s.builder.segment)) {
+			s.moveTo(s.nextNumber + 1)
+			return
+		}
+		s.config.Logger.Error("the sealed segment differs from this validator's build, and will be restored from peers", "segment", s.nextNumber)
+		s.leaveSegments(1)
+	})
+}

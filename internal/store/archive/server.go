@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	maxQueuedReads = 2 * maxActiveFetches
+	// clusterReadRate is the rate, in bytes per second, at which one validator can read from the object stores of
+	// all others together. Each grants an equal share, which can be saved up for readBurstTime.
+	clusterReadRate = 256 << 20
+	readBurstTime   = 2 * time.Second
+	// minReadLimit exceeds the row of any unit.
+	minReadLimit = 5 << 20
+)
+
+// server answers reads of this validator's objects.
+type server struct {
+	*Service
+	quotas []readQuota
+	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
+	ownIndexes []int
+}
+
+func newServer(service *Service) *server {
+	log := service.config.Log
+	peers := log.ListPeers()
+	s := &server{Service: service, quotas: make([]readQuota, len(peers))}
+	for start := log; start != nil; start = log.FindEpoch(start.GetEpoch() - 1) {
+		if index, isMember := start.FindValidatorByName(peers[service.config.Self].GetName()); isMember && !slices.Contains(s.ownIndexes, index) {
+			s.ownIndexes = append(s.ownIndexes, index)
+		}
+	}
+	return s
+}
+
+type readQuota struct {
+	queuedCount int
+	// paidUntil is the time by which the peer's share covers all its earlier reads.
+	paidUntil time.Duration
+}
+
+// serveRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
+// response, so that it asks another validator at once.
+func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
+	scheduler, quota := s.config.Scheduler, &s.quotas[peer]
+	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
+	maxLength := max(2*s.config.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
+	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
+	if !isValid || quota.queuedCount >= maxQueuedReads || quota.paidUntil > now+readBurstTime {
+		if peer == s.config.Self {
+			scheduler.RunAfter(0, func() { respond(response) })
+		} else {
+			respond(response)
+		}
+		return
+	}
+	quota.queuedCount++
+	quota.paidUntil = max(quota.paidUntil, now) + time.Duration(request.GetLength())*time.Second/clusterReadRate*time.Duration(len(s.quotas))
+	scheduler.RunJob(runloop.PoolArchive, func() {
+		for _, index := range s.ownIndexes {
+			shardIndex := getShardIndex(index, request.GetShardCount())
+			key := formatObjectKey(s.config.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
+			// The requester treats every cause of an empty response alike.
+			if data, err := s.config.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
+				response.Data, response.ShardIndex = data, uint32(shardIndex)
+				break
+			}
+		}
+	}, func() {
+		quota.queuedCount--
+		respond(response)
+	})
+}

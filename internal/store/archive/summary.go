@@ -1,0 +1,69 @@
+package archive
+
+import (
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Field numbers of pb.Entry and its submessages.
+const (
+	entryEpochField, entryHeightField, entryTimeField, entryDecisionField = 3, 4, 5, 6
+	decisionProposalField, decisionOutcomeField, decisionEncodingField    = 1, 2, 9
+	decisionWaivedLineageField                                            = 14
+	encodingRootField, encodingSizeField                                  = 1, 2
+	signedProposalField                                                   = 1
+	proposalClientField, proposalChangeField                              = 2, 4
+	changeResourceField                                                   = 2
+)
+
+// entrySummary is what the builder needs of an entry. Decoding a whole decision would cost it ten times as much.
+type entrySummary struct {
+	encoded       []byte
+	epoch, height uint64
+	timeMs        int64
+	// encoding is nil if the entry has no evidence.
+	encoding   *pb.Encoding
+	searchKeys [][]byte
+}
+
+func summarizeEntry(encoded wire.View) (entrySummary, error) {
+	summary := entrySummary{
+		encoded: encoded, epoch: encoded.GetVarint(entryEpochField), height: encoded.GetVarint(entryHeightField),
+		timeMs: int64(encoded.GetVarint(entryTimeField)), encoding: findEncoding(encoded),
+	}
+	decision := encoded.GetBytes(entryDecisionField)
+	if decision == nil {
+		entry, err := decodeEntry(encoded)
+		summary.searchKeys = search.ListEntryKeys(entry)
+		return summary, err
+	}
+	proposal := decision.GetBytes(decisionProposalField).GetBytes(signedProposalField)
+	id := signing.HashEncodedProposal(proposal)
+	summary.searchKeys = search.ListFieldKeys(&pb.SearchQuery{
+		ProposalId: id[:], Resource: string(proposal.GetBytes(proposalChangeField).GetBytes(changeResourceField)),
+		Client: string(proposal.GetBytes(proposalClientField)), Outcome: pb.Outcome(decision.GetVarint(decisionOutcomeField)),
+		Waived: len(decision.GetBytes(decisionWaivedLineageField)) > 0,
+	})
+	return summary, nil
+}
+
+// findEncoding returns the encoding of an entry's evidence, or nil.
+func findEncoding(entry wire.View) *pb.Encoding {
+	encoding := entry.GetBytes(entryDecisionField).GetBytes(decisionEncodingField)
+	if encoding == nil {
+		return nil
+	}
+	return &pb.Encoding{ShardRoot: encoding.GetBytes(encodingRootField), PackedSize: encoding.GetVarint(encodingSizeField)}
+}
+
+func decodeEntry(encoded []byte) (*pb.Entry, error) {
+	entry := &pb.Entry{}
+	if err := signing.Unmarshal(encoded, entry); err != nil {
+		return nil, fmt.Errorf("decode an entry: %w", err)
+	}
+	return entry, nil
+}
