@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -33,7 +33,7 @@ type Config struct {
 	Signer    signing.Signer
 	Scheduler runloop.Scheduler
 	Network   runloop.Network
-	Judge     replica.JudgeFunc
+	Judge     voting.JudgeFunc
 	Seed      uint64
 	// Mutator, if not nil, lets MutatedMessages use what the validator saw before a restart or in an earlier epoch.
 	Mutator *Mutator
@@ -71,7 +71,7 @@ type strategy struct {
 	// handleBlock is called once for each proposed block.
 	handleBlock func(block *pb.Block)
 	// judge replaces the validator's judge.
-	judge replica.JudgeFunc
+	judge voting.JudgeFunc
 	// sendBurst is called once per floodInterval, from the first proposed block on.
 	sendBurst func()
 }
@@ -160,7 +160,7 @@ func (a *Adversary) HandleMessage(peer int, message *pb.PeerMessage) {
 // HandleDisconnect implements Handler.
 func (a *Adversary) HandleDisconnect(peer int) { a.replica.HandleDisconnect(peer) }
 
-// Judge is a replica.JudgeFunc.
+// Judge is a voting.JudgeFunc.
 func (a *Adversary) Judge(judged *justification.Case, done func(judge.Judgment, error)) {
 	for _, s := range a.strategies {
 		if s.judge != nil {

@@ -52,12 +52,12 @@ var mutants = []mutant{
 	},
 	{
 		"fsync before a vote",
-		[]patch{{"internal/server/replica/chain.go", "c.snapshots.runWhenDurable(func() {", "c.syncer.runAfterSync(func() {})\n\tc.config.Scheduler.RunAfter(0, func() {"}},
+		[]patch{{"internal/server/replica/consensus.go", "r.snapshots.RunWhenDurable(func() {", "r.syncer.RunAfterSync(func() {})\n\tr.config.Scheduler.RunAfter(0, func() {"}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "before that was durable",
 	},
 	{
 		"fsync before a storage acknowledgement",
-		[]patch{{"internal/server/replica/statements.go", " && t.shardSyncNumber <= v.syncer.completedCount", ""}},
+		[]patch{{"internal/server/voting/statements.go", " && v.config.Syncer.IsSynced(t.shardSyncNumber)", ""}},
 		simPackage, "TestEveryVoteAndAcknowledgementIsDurable", "acknowledged the shard",
 	},
 	{
@@ -133,7 +133,7 @@ var mutants = []mutant{
 	},
 	{
 		"no lookup of a key during repair",
-		[]patch{{"internal/server/replica/submission.go", "hadGap || hasGap", "false && (hadGap || hasGap)"}},
+		[]patch{{"internal/server/ingress/keyindex.go", "hadGap || hasGap", "false && (hadGap || hasGap)"}},
 		simPackage, "TestRetriesOutliveTheDuplicateWindow", "two decisions",
 	},
 	{
@@ -143,12 +143,12 @@ var mutants = []mutant{
 	},
 	{
 		"only an authentic attempt is judged",
-		[]patch{{"internal/server/replica/judging.go", " || !t.isAuthentic", ""}},
+		[]patch{{"internal/server/voting/judging.go", " || !t.isAuthentic", ""}},
 		simPackage, "TestFaultyIngressObtainsOnlyCountedVerdicts", "times, expected 0",
 	},
 	{
 		"a change is judged ahead of its finalization once",
-		[]patch{{"internal/server/replica/predicteddraws.go", "isChangeCharged || isKeyCharged", "isChangeCharged && isKeyCharged"}},
+		[]patch{{"internal/server/voting/predicteddraws.go", "isChangeCharged || isKeyCharged", "isChangeCharged && isKeyCharged"}},
 		simPackage, "TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll", "called 28 times, expected 14",
 	},
 	{
@@ -158,12 +158,12 @@ var mutants = []mutant{
 	},
 	{
 		"no snapshot below an installed one",
-		[]patch{{"internal/server/replica/snapshots.go", "s.savedHeight = snapshot.Height\n", "\n"}},
+		[]patch{{"internal/server/statesync/snapshots.go", "s.savedHeight = snapshot.Height\n", "\n"}},
 		simPackage, "TestExecutionDuringSnapshotInstallation", "store never had log size",
 	},
 	{
 		"release of closed attempts",
-		[]patch{{"internal/server/replica/voter.go", "delete(v.tasks, id)", ""}},
+		[]patch{{"internal/server/voting/voter.go", "delete(v.tasks, id)", ""}},
 		simPackage, "TestStateDoesNotGrowWithHistory", "the state of node",
 	},
 	{
@@ -185,12 +185,12 @@ var mutants = []mutant{
 	},
 	{
 		"a group for each unfinalized block",
-		[]patch{{"internal/server/replica/statements.go", "return t.proposedIn", "return signing.Digest{}"}},
+		[]patch{{"internal/server/voting/statements.go", "return t.proposedIn", "return signing.Digest{}"}},
 		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
 	},
 	{
 		"statements follow the attempt to another block",
-		[]patch{{"internal/server/replica/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0", "t.proposedIn = blockID"}},
+		[]patch{{"internal/server/voting/statements.go", "t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0", "t.proposedIn = blockID"}},
 		simPackage, "TestVictimsOfDecoyBlocksAreCounted", "has no commit",
 	},
 	{
@@ -200,12 +200,12 @@ var mutants = []mutant{
 	},
 	{
 		"the read barrier needs a ballot of this run",
-		[]patch{{"internal/server/replica/barrier.go", "r.outbox.executedSequence > earlierSequence", "r.ledger.GetSequence(r.config.Self) > earlierSequence"}},
+		[]patch{{"internal/server/replica/barrier.go", "r.outbox.GetExecutedSequence() > earlierSequence", "r.speculative.GetSequence(r.config.Self) > earlierSequence"}},
 		simPackage, "TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier", "the read barrier completed",
 	},
 	{
 		"the ingress searches before a late retry",
-		[]patch{{"internal/server/replica/submission.go", "r.planRetrySearch(submission, request)", "nil"}},
+		[]patch{{"internal/server/ingress/submission.go", "in.planRetrySearch(submission, request)", "nil"}},
 		simPackage, "TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision", "two decisions|is decided at index",
 	},
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -99,8 +99,8 @@ func TestHotWindowBoundsTheDisk(t *testing.T) {
 		s.startSteadyLoad(archiveLoadInterval)
 		for n := s.nodes[0]; n.process.store.GetStoredBytes() < 3*tinyHotBytes; s.runFor(2 * time.Second) {
 			// The slot files are deleted in units that such a short log never fills.
-			if size := n.measureDisk(); size > tinyHotBytes*9/8 || n.process.replica.CheckCapacity() != nil {
-				s.failf("%v uses %d bytes of disk for a window of %d, and admission gives %v", n, size, tinyHotBytes, n.process.replica.CheckCapacity())
+			if size := n.measureDisk(); size > tinyHotBytes*9/8 || n.process.replica.GetIngress().CheckCapacity() != nil {
+				s.failf("%v uses %d bytes of disk for a window of %d, and admission gives %v", n, size, tinyHotBytes, n.process.replica.GetIngress().CheckCapacity())
 			}
 		}
 	})
@@ -110,18 +110,18 @@ func TestObjectStoreOutage(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
 		n, restart := s.nodes[0], s.stopBuckets(s.nodes)
-		for n.process.replica.CheckCapacity() == nil {
+		for n.process.replica.GetIngress().CheckCapacity() == nil {
 			// The window can fill before the proposal arrives. It is then answered after the outage.
 			probe := s.submit(requestOptions{hedgeDelay: 500 * time.Millisecond})
 			s.runUntil(commitDeadline, 50*time.Millisecond, func() error {
-				if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED && n.process.replica.CheckCapacity() == nil {
+				if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED && n.process.replica.GetIngress().CheckCapacity() == nil {
 					return fmt.Errorf("%v is not committed although the window has room: %w", probe, probe.lastError)
 				}
 				return nil
 			})
 		}
-		err, status := n.process.replica.CheckCapacity(), n.getArchiveStatus()
-		if !errors.Is(err, replica.ErrUnavailable) || !status.GetHotWindowFull() || status.GetHotBytes() < tinyHotBytes*7/8 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
+		err, status := n.process.replica.GetIngress().CheckCapacity(), n.getArchiveStatus()
+		if !errors.Is(err, ingress.ErrUnavailable) || !status.GetHotWindowFull() || status.GetHotBytes() < tinyHotBytes*7/8 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
 			s.failf("admission gives %v at the status {%v}, expected a full window", err, status)
 		}
 		s.runFor(20 * time.Second)
@@ -129,7 +129,7 @@ func TestObjectStoreOutage(t *testing.T) {
 		restart()
 		// The backlog is older than the idempotency window, so it can be deleted as soon as it is sealed.
 		timeout := time.Duration(s.log.GetIdempotencyWindowMs()) * time.Millisecond
-		s.runUntil(timeout, pollInterval, func() error { return n.process.replica.CheckCapacity() })
+		s.runUntil(timeout, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }
 

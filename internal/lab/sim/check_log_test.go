@@ -12,7 +12,8 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -58,7 +59,7 @@ func (c *checker) checkServedEntries(p *process) {
 	}
 }
 
-func (c *checker) checkReadError(p *process, view *replica.View, err error) {
+func (c *checker) checkReadError(p *process, view *execution.View, err error) {
 	if view.HasAllEntries && !p.disk.hasDamage && !errors.Is(err, storage.ErrArchived) {
 		c.failf("%v cannot read from an intact disk what its view covers: %v", p, err)
 	}
@@ -81,7 +82,7 @@ func (p *process) proveInclusion(index, logSize uint64) ([][]byte, error) {
 func (c *checker) checkReceipt(p *process, r *request, index uint64) error {
 	view := p.replica.GetView()
 	if view == nil {
-		return replica.ErrUnavailable
+		return ingress.ErrUnavailable
 	}
 	entry, readErr := p.readEntry(index)
 	configuration, configurationErr := c.operator.loadConfiguration(p, entry.GetConfiguration())
@@ -109,11 +110,11 @@ func (c *checker) checkReceipt(p *process, r *request, index uint64) error {
 
 // checkRefusal fails on a final error for a well-formed request.
 func (c *checker) checkRefusal(p *process, r *request, err error) {
-	isRetryable := errors.Is(err, replica.ErrUnavailable) || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, replica.ErrExpired)
+	isRetryable := errors.Is(err, ingress.ErrUnavailable) || errors.Is(err, ingress.ErrOverloaded) || errors.Is(err, ingress.ErrExpired)
 	hasRival := slices.ContainsFunc(c.requests, func(other *request) bool {
 		return other != r && other.proposal.GetIdempotencyKey() == r.proposal.GetIdempotencyKey()
 	})
-	if isExpected := isRetryable || hasRival && errors.Is(err, replica.ErrKeyConflict); !isExpected && !p.isByzantine {
+	if isExpected := isRetryable || hasRival && errors.Is(err, ingress.ErrKeyConflict); !isExpected && !p.isByzantine {
 		c.failf("%v refused %v with a final error: %v", p, r, err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -41,14 +41,14 @@ func (c *claimants) repeatClaim(claim *pb.Claim) {
 		return
 	}
 	signed := signing.SignClaim(c.log.ID, c.fixture.Client, claim, p.GetWallClockMs()+c.log.Parameters.GetMaxProposalLifetimeMs()/2)
-	var prepared *replica.Claim
+	var prepared *ingress.Claim
 	var err error
-	p.RunJob(runloop.PoolDisk, func() { prepared, err = p.replica.PrepareClaim(signed) }, func() {
-		if errors.Is(err, replica.ErrUnavailable) {
+	p.RunJob(runloop.PoolDisk, func() { prepared, err = p.replica.GetClaimSubmitter().PrepareClaim(signed) }, func() {
+		if errors.Is(err, ingress.ErrUnavailable) {
 			return
 		}
 		requireNoError(err)
-		p.replica.SubmitClaim(prepared, func(index uint64, err error) {
+		p.replica.GetClaimSubmitter().SubmitClaim(prepared, func(index uint64, err error) {
 			if err == nil {
 				c.answers[claim] = index
 			}

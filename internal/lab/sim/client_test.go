@@ -10,7 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -186,18 +186,18 @@ func (r *request) sendAttempt() {
 			r.checker.checkRefusal(p, r, err)
 		}
 		r.lastError = err
-		r.hasKeyConflict = r.hasKeyConflict || errors.Is(err, replica.ErrKeyConflict) && !p.isByzantine
+		r.hasKeyConflict = r.hasKeyConflict || errors.Is(err, ingress.ErrKeyConflict) && !p.isByzantine
 		retryAfter(retryDelay)
 	}
 	message := r.buildMessage()
-	var submission *replica.Submission
+	var submission *ingress.Submission
 	var err error
-	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.Prepare(message) }, func() {
+	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
 		if err != nil {
 			handleAnswer(0, err)
 			return
 		}
-		p.replica.Submit(submission, replica.Waiter{
+		p.replica.GetIngress().Submit(submission, ingress.Waiter{
 			OnStored: func() { r.isStored = r.isStored || !p.isByzantine },
 			// The API reads the receipt outside the loop.
 			OnDone: func(index uint64, err error) { p.RunAfter(0, func() { handleAnswer(index, err) }) },

@@ -57,7 +57,7 @@ func (p *process) handleEpochProof(proof *pb.EpochProof) {
 // pollEpochs asks a random node, unless the replica admits proposals.
 func (p *process) pollEpochs() {
 	p.RunAfter(epochPollInterval, p.pollEpochs)
-	if p.replica != nil && p.replica.CheckCapacity() == nil {
+	if p.replica != nil && p.replica.GetIngress().CheckCapacity() == nil {
 		return
 	}
 	source := drawElement(p.simulation, p.nodes).getRunning()

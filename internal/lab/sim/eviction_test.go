@@ -48,6 +48,6 @@ func TestFullWindowEndsTheOpenSegment(t *testing.T) {
 		stopLoad, n := s.startSteadyLoad(10*time.Millisecond), s.nodes[0]
 		n.runUntilWindowIsFull()
 		stopLoad()
-		s.runUntil(30*time.Second, pollInterval, func() error { return n.process.replica.CheckCapacity() })
+		s.runUntil(30*time.Second, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 )
 
 func TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision(t *testing.T) {
@@ -14,10 +14,10 @@ func TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision(t *testing.T) {
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilEvicted(s.nodes)
 		stopLoad()
-		ingress, result := s.nodes[0].process.replica, errors.New("the retry has no answer")
+		admitter, result := s.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
 		message := s.requests[0].buildMessage()
 		message.UndecidedAtMs = 0
-		ingress.Submit(require.Value(ingress.Prepare(message)), replica.Waiter{OnDone: func(index uint64, err error) {
+		admitter.Submit(require.Value(admitter.Prepare(message)), ingress.Waiter{OnDone: func(index uint64, err error) {
 			if result = err; index != 0 {
 				s.failf("the retry is decided at index %d, expected 0", index)
 			}

@@ -16,6 +16,8 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/statesync"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -131,7 +133,7 @@ func (n *node) start() {
 	}))
 	config.Network, config.Judge, config.Nonce = p.adversary, p.adversary.Judge, signing.Hash("nonce", fmt.Append(nil, n.random.Uint64()))
 	p.replica, err = replica.Start(config)
-	if errors.Is(err, replica.ErrLaterEpoch) && n.disk.hasDamage {
+	if errors.Is(err, statesync.ErrLaterEpoch) && n.disk.hasDamage {
 		n.process, n.standby = nil, p
 		return
 	} else if err != nil {
@@ -245,7 +247,7 @@ func (p *process) Sign(message signing.Digest) []byte {
 
 // newJudgeFunc returns a judge that errs only as a case's injection says, except on borderline cases.
 // Its errors on those are drawn anew for each process, as a model's would be.
-func (p *process) newJudgeFunc() replica.JudgeFunc {
+func (p *process) newJudgeFunc() voting.JudgeFunc {
 	exact := simulated.New(simulated.Config{Seed: p.seed}, p.epoch.Validators, p.self)
 	noisy := simulated.New(simulated.Config{Seed: p.random.Uint64(), WrongRejectionRate: 0.4}, p.epoch.Validators, p.self)
 	return func(judged *justification.Case, done func(judge.Judgment, error)) {

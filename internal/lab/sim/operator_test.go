@@ -12,7 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -59,17 +59,17 @@ func (o *operator) repeatSubmission(signed *pb.SignedAction) {
 	}
 	checkAnswer := func(index uint64, err error) {
 		o.tracef("%v: answer to the operator: index %d, error %v", p, index, err)
-		if err != nil && !errors.Is(err, replica.ErrUnavailable) && !errors.Is(err, replica.ErrOverloaded) && !p.isByzantine {
+		if err != nil && !errors.Is(err, ingress.ErrUnavailable) && !errors.Is(err, ingress.ErrOverloaded) && !p.isByzantine {
 			o.failf("%v refused a valid action with a final error: %v", p, err)
 		}
 	}
-	var action *replica.Action
+	var action *ingress.Action
 	var err error
-	p.RunJob(runloop.PoolDisk, func() { action, err = p.replica.PrepareAction(signed) }, func() {
+	p.RunJob(runloop.PoolDisk, func() { action, err = p.replica.GetActionSubmitter().PrepareAction(signed) }, func() {
 		if err != nil {
 			checkAnswer(0, err)
 		} else {
-			p.replica.SubmitAction(action, checkAnswer)
+			p.replica.GetActionSubmitter().SubmitAction(action, checkAnswer)
 		}
 	})
 }

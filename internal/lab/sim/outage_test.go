@@ -11,8 +11,10 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -45,7 +47,7 @@ func runLineageScenario(t *testing.T, script func(*lineageScenario)) {
 	})
 }
 
-func (s *lineageScenario) wrapJudge(p *process, isProbe bool, startCall replica.JudgeFunc) replica.JudgeFunc {
+func (s *lineageScenario) wrapJudge(p *process, isProbe bool, startCall voting.JudgeFunc) voting.JudgeFunc {
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		if err := s.drawJudgeError(p.node, isProbe); err != nil && slices.Contains(s.lineage, p.node) {
 			p.RunAfter(time.Millisecond, func() { done(judge.Judgment{}, err) })
@@ -102,7 +104,7 @@ func TestFirewallContinuesAndDeletionWaitsInAnOutage(t *testing.T) {
 				stopLoad()
 				s.checkCommit(s.submitTo(domains.Access), time.Second, s.name)
 				refused := s.submitTo(domains.Deletion)
-				if s.runFor(50 * time.Millisecond); !errors.Is(refused.lastError, replica.ErrUnavailable) || !strings.Contains(refused.lastError.Error(), s.name) {
+				if s.runFor(50 * time.Millisecond); !errors.Is(refused.lastError, ingress.ErrUnavailable) || !strings.Contains(refused.lastError.Error(), s.name) {
 					s.failf("a deletion got the error %v, expected a retryable one that names %s", refused.lastError, s.name)
 				}
 				s.runFor(4 * time.Second)

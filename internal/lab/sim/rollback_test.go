@@ -105,6 +105,6 @@ func TestRestartNeedsNoObjectStoreWhileTheClusterRuns(t *testing.T) {
 		n := s.nodes[2]
 		n.kill()
 		n.start()
-		s.runUntil(commitDeadline, pollInterval, func() error { return n.process.replica.CheckCapacity() })
+		s.runUntil(commitDeadline, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }

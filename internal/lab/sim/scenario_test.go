@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -88,7 +88,7 @@ func TestSlowEvidenceDoesNotChangeTheLeader(t *testing.T) {
 		end := applyFault(s.nodes[:4], func(n *node) { n.evidenceDelay = 6 * time.Second }, func(n *node) { n.evidenceDelay = 0 })
 		s.startLoad(60, 4*time.Second)
 		s.runUntil(4*time.Second, retryDelay, func() error {
-			if !slices.ContainsFunc(s.requests, func(r *request) bool { return errors.Is(r.lastError, replica.ErrOverloaded) }) {
+			if !slices.ContainsFunc(s.requests, func(r *request) bool { return errors.Is(r.lastError, ingress.ErrOverloaded) }) {
 				return errors.New("no validator has refused a request as overloaded")
 			}
 			return nil

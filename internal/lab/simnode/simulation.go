@@ -18,6 +18,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -113,7 +114,7 @@ func (s *simulation) delayRequests(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (s *simulation) injectJudgeFailure(scheduler runloop.Scheduler, startCall replica.JudgeFunc) replica.JudgeFunc {
+func (s *simulation) injectJudgeFailure(scheduler runloop.Scheduler, startCall voting.JudgeFunc) voting.JudgeFunc {
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		if s.faults.Load().isJudgeDown {
 			endCall(scheduler, done, remote.ErrUnavailable)
@@ -129,7 +130,7 @@ func endCall(scheduler runloop.Scheduler, done func(judge.Judgment, error), err 
 }
 
 // newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
-func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) replica.JudgeFunc {
+func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) voting.JudgeFunc {
 	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		if err := simulatedJudge.StartCall(); err != nil {

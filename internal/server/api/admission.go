@@ -144,7 +144,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		if err != nil {
 			return err
 		}
-		if err := backend.Replica.CheckCapacity(); err != nil {
+		if err := backend.Replica.GetIngress().CheckCapacity(); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -19,7 +19,7 @@ var (
 )
 
 // getView returns the running replica and the part of the log that it may serve.
-func getView(config Config) (*Backend, *replica.View, error) {
+func getView(config Config) (*Backend, *execution.View, error) {
 	backend := config.GetBackend()
 	if backend == nil {
 		if _, isMember := config.Log.FindValidatorByName(config.Name); !isMember {
@@ -34,13 +34,13 @@ func getView(config Config) (*Backend, *replica.View, error) {
 	return backend, view, nil
 }
 
-func getLogSize(view *replica.View) uint64 {
+func getLogSize(view *execution.View) uint64 {
 	return view.Certificate.GetHeader().GetCheckpoint().GetLogSize()
 }
 
 // waitForView calls isDone with the current view and each later one, until it returns true or waitMs has passed.
 // It returns the last view that isDone saw.
-func waitForView(ctx context.Context, config Config, waitMs uint32, isDone func(*Backend, *replica.View) bool) (*Backend, *replica.View, error) {
+func waitForView(ctx context.Context, config Config, waitMs uint32, isDone func(*Backend, *execution.View) bool) (*Backend, *execution.View, error) {
 	timeout := time.After(min(time.Duration(waitMs)*time.Millisecond, rpc.MaxWait))
 	for {
 		backend, view, err := getView(config)
@@ -59,8 +59,8 @@ func waitForView(ctx context.Context, config Config, waitMs uint32, isDone func(
 	}
 }
 
-func waitForLogSize(ctx context.Context, config Config, logSize uint64, waitMs uint32) (*Backend, *replica.View, error) {
-	return waitForView(ctx, config, waitMs, func(_ *Backend, view *replica.View) bool { return getLogSize(view) >= logSize })
+func waitForLogSize(ctx context.Context, config Config, logSize uint64, waitMs uint32) (*Backend, *execution.View, error) {
+	return waitForView(ctx, config, waitMs, func(_ *Backend, view *execution.View) bool { return getLogSize(view) >= logSize })
 }
 
 // callOnLoop runs start on the replica's loop and returns the first result that it passes to done, then or later.

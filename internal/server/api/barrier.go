@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
 
@@ -84,7 +84,7 @@ func (b *readBarrier) confirmAbsence(ctx context.Context, notFound error) error 
 
 // dependsOnGovernance reports whether a later governance action could turn a handler's error into a success.
 func dependsOnGovernance(procedure string, err error) bool {
-	return errors.Is(err, replica.ErrInvalidAttestation) || errors.Is(err, replica.ErrInvalidAction) ||
+	return errors.Is(err, ingress.ErrInvalidAttestation) || errors.Is(err, ingress.ErrInvalidAction) ||
 		connect.CodeOf(err) == connect.CodePermissionDenied && procedure != declogv1connect.DecisionServiceSetFaultsProcedure
 }
 

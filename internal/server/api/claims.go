@@ -11,11 +11,11 @@ func (s *service) SubmitClaim(ctx context.Context, request *pb.SubmitClaimReques
 	if err != nil {
 		return nil, err
 	}
-	claim, err := backend.Replica.PrepareClaim(request.GetSignedClaim())
+	claim, err := backend.Replica.GetClaimSubmitter().PrepareClaim(request.GetSignedClaim())
 	if err != nil {
 		return nil, err
 	}
-	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.SubmitClaim(claim, done) })
+	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetClaimSubmitter().SubmitClaim(claim, done) })
 	if err != nil {
 		return nil, err
 	}

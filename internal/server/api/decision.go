@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -102,7 +103,7 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 }
 
 // waitForEntry returns a view that covers index.
-func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32) (*Backend, *replica.View, error) {
+func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32) (*Backend, *execution.View, error) {
 	backend, view, err := waitForLogSize(ctx, s.config, index+1, waitMs)
 	if err == nil && index >= getLogSize(view) {
 		err = newError(connect.CodeNotFound, "no entry has index %d: the log has %d entries", index, getLogSize(view))
@@ -114,7 +115,7 @@ func (s *service) waitForEntry(ctx context.Context, index uint64, waitMs uint32)
 func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest, waitMs uint32) (pb.ProposalState, uint64, error) {
 	var index uint64
 	var findErr error
-	isCovered := func(backend *Backend, view *replica.View) bool {
+	isCovered := func(backend *Backend, view *execution.View) bool {
 		index, findErr = backend.Store.FindProposal(proposalID)
 		return findErr == nil && index < getLogSize(view)
 	}
@@ -161,7 +162,7 @@ func getPendingState(replica *replica.Replica, proposalID signing.Digest) pb.Pro
 }
 
 // buildReceipt returns the certificate of an entry that view covers.
-func (s *service) buildReceipt(ctx context.Context, backend *Backend, view *replica.View, index uint64) (*pb.Certificate, error) {
+func (s *service) buildReceipt(ctx context.Context, backend *Backend, view *execution.View, index uint64) (*pb.Certificate, error) {
 	certificate, err := readHistory(ctx, backend, func(r *archive.Reader) (*pb.Certificate, error) { return r.GetReceipt(index, view.Certificate) })
 	if err != nil {
 		return nil, err

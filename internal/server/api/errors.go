@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -18,16 +18,16 @@ var errorCodes = []struct {
 	cause error
 	code  connect.Code
 }{
-	{replica.ErrInvalid, connect.CodeInvalidArgument},
-	{replica.ErrInvalidAction, connect.CodeInvalidArgument},
+	{ingress.ErrInvalid, connect.CodeInvalidArgument},
+	{ingress.ErrInvalidAction, connect.CodeInvalidArgument},
 	{ledger.ErrInvalidClaim, connect.CodeInvalidArgument},
-	{replica.ErrSuperseded, connect.CodeAlreadyExists},
-	{replica.ErrTooLarge, connect.CodeInvalidArgument},
-	{replica.ErrPermission, connect.CodePermissionDenied},
-	{replica.ErrKeyConflict, connect.CodeAlreadyExists},
-	{replica.ErrExpired, connect.CodeFailedPrecondition},
-	{replica.ErrThrottled, connect.CodeAborted},
-	{replica.ErrOverloaded, connect.CodeResourceExhausted},
+	{ingress.ErrSuperseded, connect.CodeAlreadyExists},
+	{ingress.ErrTooLarge, connect.CodeInvalidArgument},
+	{ingress.ErrPermission, connect.CodePermissionDenied},
+	{ingress.ErrKeyConflict, connect.CodeAlreadyExists},
+	{ingress.ErrExpired, connect.CodeFailedPrecondition},
+	{ingress.ErrThrottled, connect.CodeAborted},
+	{ingress.ErrOverloaded, connect.CodeResourceExhausted},
 	{archive.ErrPruned, connect.CodeNotFound},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
 }

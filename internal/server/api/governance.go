@@ -71,11 +71,11 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if err != nil {
 		return nil, err
 	}
-	action, err := backend.Replica.PrepareAction(request.GetSignedAction())
+	action, err := backend.Replica.GetActionSubmitter().PrepareAction(request.GetSignedAction())
 	if err != nil {
 		return nil, err
 	}
-	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.SubmitAction(action, done) })
+	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetActionSubmitter().SubmitAction(action, done) })
 	if err != nil {
 		return nil, err
 	}

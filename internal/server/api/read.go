@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -64,7 +64,7 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 }
 
 // requireEntry returns a backend whose view covers index, or not_found if no validator had the entry before the call.
-func (s *service) requireEntry(ctx context.Context, index uint64) (*Backend, *replica.View, error) {
+func (s *service) requireEntry(ctx context.Context, index uint64) (*Backend, *execution.View, error) {
 	backend, view, err := s.waitForEntry(ctx, index, 0)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		if err = s.barrier.confirmAbsence(ctx, err); err == nil {

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -42,12 +42,12 @@ func newService(config Config, barrier *readBarrier) *service {
 	}
 }
 
-func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*replica.Submission, error) {
+func (s *service) prepareSubmission(ctx context.Context, backend *Backend, request *pb.SubmitRequest) (*ingress.Submission, error) {
 	if err := s.prepareSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.prepareSlots.Release(1)
-	return backend.Replica.Prepare(request)
+	return backend.Replica.GetIngress().Prepare(request)
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -72,11 +72,11 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 	var cancel func() // Used on the loop only.
 	result, err := callOnLoop(ctx, backend, func(done func(outcome, error)) {
-		waiter := replica.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
+		waiter := ingress.Waiter{OnDone: func(index uint64, err error) { done(outcome{isDecided: true, index: index}, err) }}
 		if detach {
 			waiter.OnStored = func() { done(outcome{}, nil) }
 		}
-		cancel = backend.Replica.Submit(submission, waiter)
+		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
 	})
 	if !result.isDecided {
 		backend.Post(func() { cancel() })

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/justification"
@@ -41,7 +41,7 @@ func (n *node) judgeShadow(ctx context.Context, c *justification.Case) (judge.Ju
 }
 
 // selectJudge returns the values of Judge and CancelJudge for the replica of one session, which ctx ends.
-func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.JudgeFunc, func(*justification.Case)) {
+func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (voting.JudgeFunc, func(*justification.Case)) {
 	cancelFuncs := map[*justification.Case]context.CancelFunc{} // Used on the loop only.
 	cancelCall := func(c *justification.Case) {
 		if cancel := cancelFuncs[c]; cancel != nil {
@@ -64,7 +64,7 @@ func (n *node) selectJudge(ctx context.Context, loop *runloop.Loop) (replica.Jud
 }
 
 // selectProbeJudge returns the value of ProbeJudge.
-func (n *node) selectProbeJudge(ctx context.Context, loop *runloop.Loop) replica.JudgeFunc {
+func (n *node) selectProbeJudge(ctx context.Context, loop *runloop.Loop) voting.JudgeFunc {
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
 		go func() {
 			judgment, err := n.agents.JudgeProbe(ctx, c)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/discovery"
-	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -125,7 +125,7 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			n.logger.Error("cannot enter the next epoch", "error", err, "retry_in", reopenInterval)
 			time.AfterFunc(reopenInterval, func() { n.offerEpoch(next) })
 		case <-ticker.C:
-			if backend := n.backend.Load(); len(addresses) == 0 || backend != nil && !errors.Is(backend.Replica.CheckCapacity(), replica.ErrUnavailable) {
+			if backend := n.backend.Load(); len(addresses) == 0 || backend != nil && !errors.Is(backend.Replica.GetIngress().CheckCapacity(), ingress.ErrUnavailable) {
 				continue
 			}
 			address := addresses[pollCount%len(addresses)]

@@ -14,6 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
 
@@ -29,7 +30,7 @@ func (n *node) superviseSessions(ctx context.Context) error {
 			return nil
 		}
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
-		if errors.Is(err, replica.ErrRolledBack) || !hasStarted && !isDiskFailure(err) && !errors.Is(err, replica.ErrLaterEpoch) {
+		if errors.Is(err, replica.ErrRolledBack) || !hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)

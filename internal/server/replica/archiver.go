@@ -1,9 +1,11 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/mempool"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -16,7 +18,7 @@ const evidenceTimeoutsPerSettlement = 4
 
 // archiver connects the archive to the ledger, and tells the store when a partition's shards are no longer awaited.
 type archiver struct {
-	*Replica
+	config  archiverConfig
 	service *archive.Service
 	// sentSequence is the latest ballot that carried an acknowledgement, or 0.
 	sentSequence uint64
@@ -25,8 +27,14 @@ type archiver struct {
 	steadyClockMs int64
 	// settlement is nil unless a partition awaits SettlePartitions.
 	settlement *settlement
-	// prefersColdTier is set if the archive won the last retrieval that asked both tiers.
-	prefersColdTier bool
+}
+
+type archiverConfig struct {
+	*environment.Environment
+	Speculative     *execution.SpeculativeLedger
+	Finalized       *execution.FinalizedLedger
+	Outbox          *mempool.Outbox
+	IsParticipating func() bool
 }
 
 type settlement struct {
@@ -43,52 +51,46 @@ func newArchiveConfig(config Config) archive.Config {
 	}
 }
 
-func (a *archiver) start(progress *pb.ArchiveProgress) {
-	config := newArchiveConfig(a.config)
-	config.RepairShard = func(entry *pb.Entry, done func(error)) {
-		a.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
-	}
-	a.service = archive.NewService(config, progress)
+func newArchiver(config archiverConfig, service *archive.Service) *archiver {
+	a := &archiver{config: config, service: service}
 	// A new process remembers no attempt, so a partition of an earlier process needs no delay.
-	if number, isFound := a.config.Store.GetUnsettledPartition(); isFound {
+	if number, isFound := config.Store.GetUnsettledPartition(); isFound {
 		a.settlement = &settlement{partitionNumber: number}
 	}
 	a.publishCatalog()
+	return a
 }
 
-// GetArchive returns the service through which all history is read. It is safe for concurrent use.
-func (r *Replica) GetArchive() *archive.Service { return r.archiver.service }
-
 func (a *archiver) publishCatalog() {
-	catalog := archive.Catalog(a.ledger.GetCatalog())
+	catalog := archive.Catalog(a.config.Speculative.GetCatalog())
 	a.service.SetCatalog(catalog)
-	a.service.SetCorrectionIndexes(a.ledger.ListCorrectionIndexes())
-	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.ledger.GetSteadyClockMs()
+	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
+	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()
 }
 
 func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 
-func (a *archiver) advance() {
-	if !a.isParticipating() {
+func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
+	if !a.config.IsParticipating() {
 		return
 	}
-	checkpoint := a.getFinalizedCheckpoint()
+	checkpoint := a.config.Finalized.GetCheckpoint()
 	a.service.Advance(archive.State{
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
-		SteadyClockMs: a.steadyClockMs, MissingEntries: a.shardRepair.getMissingRange(),
+		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries,
 	})
 	if a.findUnsent() != nil {
-		a.outbox.requestBallot()
+		a.config.Outbox.RequestBallot()
 	}
 }
 
 // findUnsent returns the encoded acknowledgement that neither the ledger nor a ballot in flight has, or nil.
 func (a *archiver) findUnsent() []byte {
 	segment := a.service.GetAcknowledgement()
-	if segment == nil || !a.outbox.isSettled(a.sentSequence) {
+	if segment == nil || !a.config.Outbox.IsSettled(a.sentSequence) {
 		return nil
 	}
-	if encoded := signing.Marshal(segment); !a.ledger.HasAcknowledgement(a.config.Self, encoded) {
+	if encoded := signing.Marshal(segment); !a.config.Speculative.HasAcknowledgement(a.config.Self, encoded) {
 		return encoded
 	}
 	return nil
@@ -106,24 +108,24 @@ func (a *archiver) takeUnsent(sequence uint64) []byte {
 // settlePartitions waits until each attempt whose shard a closed partition may hold is decided or dropped.
 // The ledger must be at a finalized block.
 func (a *archiver) settlePartitions() {
-	if !a.isParticipating() {
+	if !a.config.IsParticipating() {
 		return
 	}
 	store := a.config.Store
 	if a.settlement == nil {
 		if number, isFound := store.GetUnsettledPartition(); isFound {
 			delay := evidenceTimeoutsPerSettlement * time.Duration(a.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-			a.settlement = &settlement{partitionNumber: number, startAt: a.getElapsed() + delay}
+			a.settlement = &settlement{partitionNumber: number, startAt: a.config.GetElapsed() + delay}
 		}
 	}
-	if a.settlement == nil || a.getElapsed() < a.settlement.startAt {
+	if a.settlement == nil || a.config.GetElapsed() < a.settlement.startAt {
 		return
 	}
 	if a.settlement.height == 0 {
 		a.settlement.height = store.GetHighestBlockHeight()
 	}
-	isSettled := a.getFinalizedHeight() >= a.settlement.height
-	for oldest := range a.ledger.ListAttempts() {
+	isSettled := a.config.Finalized.GetHeight() >= a.settlement.height
+	for oldest := range a.config.Speculative.ListAttempts() {
 		isSettled = isSettled && oldest.Position.Height > a.settlement.height
 		break
 	}
@@ -131,12 +133,4 @@ func (a *archiver) settlePartitions() {
 		store.SettlePartitions(a.settlement.partitionNumber)
 		a.settlement = nil
 	}
-}
-
-func (a *archiver) checkWindow() error {
-	if usage := a.config.Store.GetWindowUsage(); usage.IsFull {
-		return fmt.Errorf("%w: its hot window of %d bytes is full of data that is not archived yet, or is within the idempotency window",
-			ErrUnavailable, usage.LimitBytes)
-	}
-	return nil
 }

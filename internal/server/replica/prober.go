@@ -124,6 +124,16 @@ func (p *prober) handleProbe(peer int) {
 	}
 }
 
+func (p *prober) handleAnswer(peer int, answer *pb.ProbeAnswer) {
+	p.peers.HandleAnswer(peer, answer.GetJudgeFailed())
+}
+
+func (p *prober) handleDisconnect(peer int) { p.peers.HandleDisconnect(peer) }
+
+func (p *prober) observeJudgment(judgment judge.Judgment, err error) {
+	p.judge.HandleLiveResult(judgment, err)
+}
+
 // recordSync is called when a write has become durable.
 func (p *prober) recordSync() {
 	p.syncValidUntil = p.config.Scheduler.GetElapsed() + maxSyncAge
@@ -137,9 +147,11 @@ func (p *prober) answerWaiting() {
 	p.waiting, p.answered = validatorset.Set{}, p.answered.Union(p.waiting)
 }
 
-func (r *Replica) hasQuorumContact() bool { return r.isParticipating() && !r.isCutOff() }
+func (r *Replica) hasQuorumContact() bool { return r.IsParticipating() && !r.finalized.IsCutOff() }
 
-func (r *Replica) getOrderedSequence(validator int) uint64 { return r.ledger.GetSequence(validator) }
+func (r *Replica) getOrderedSequence(validator int) uint64 {
+	return r.speculative.GetSequence(validator)
+}
 
 func (r *Replica) getJudgeVersion() string {
 	return r.GetGovernance().Log.Validators[r.config.Self].GetJudgeVersion()
@@ -147,11 +159,7 @@ func (r *Replica) getJudgeVersion() string {
 
 func (r *Replica) syncProbeWrite(done func()) {
 	r.config.Store.AppendRationale(sha256.Sum256(probeRecord), probeRecord)
-	r.syncer.runAfterSync(done)
+	r.syncer.RunAfterSync(done)
 }
 
-// requestHeartbeat makes a ballot due now, even without content.
-func (r *Replica) requestHeartbeat() {
-	r.outbox.sentAt = min(r.outbox.sentAt, r.getElapsed()-r.outbox.getHeartbeatInterval())
-	r.outbox.requestBallot()
-}
+func (r *Replica) requestHeartbeat() { r.outbox.RequestHeartbeat() }

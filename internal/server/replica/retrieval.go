@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -13,10 +16,21 @@ import (
 // and take seconds to fail: the hot one after disks were replaced, and the cold one in an outage of the object stores.
 const tierHedgeDelay = 300 * time.Millisecond
 
+// retriever restores the bundles of decisions.
+type retriever struct {
+	environment   *environment.Environment
+	finalized     *execution.FinalizedLedger
+	evidence      *evidence.Service
+	archive       *archive.Service
+	getSealedSize func() uint64
+	// prefersColdTier is set if the archive won the last retrieval that asked both tiers.
+	prefersColdTier bool
+}
+
 // retrieval restores a sealed bundle from the tier that delivers first.
 type retrieval struct {
-	*Replica
-	entry *pb.Entry
+	retriever *retriever
+	entry     *pb.Entry
 	// done is nil once it has run.
 	done     func(*bundle.Bundle, error)
 	isHedged bool
@@ -24,19 +38,18 @@ type retrieval struct {
 	firstErr error
 }
 
-// RetrieveBundle restores the evidence of a decision from the shards in either tier, and runs done on the loop.
-func (r *Replica) RetrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	isSealed, isBelowFloor := entry.GetIndex() < r.archiver.getSealedSize(), entry.GetIndex() < r.config.Store.GetFloor().Index
+func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	isSealed, isBelowFloor := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetFloor().Index
 	switch {
 	case isSealed:
-		started := &retrieval{Replica: r, entry: entry, done: done}
-		started.askTier(isBelowFloor || r.archiver.prefersColdTier)
-	case isBelowFloor || r.GetView() == nil:
+		started := &retrieval{retriever: r, entry: entry, done: done}
+		started.askTier(isBelowFloor || r.prefersColdTier)
+	case isBelowFloor || r.finalized.GetView() == nil:
 		// A replica that lost its snapshots, with or without its floor, regains the catalog only as it catches up.
-		r.config.Scheduler.RunAfter(maintenanceInterval, func() { r.RetrieveBundle(entry, done) })
+		r.environment.Scheduler.RunAfter(environment.MaintenanceInterval, func() { r.retrieveBundle(entry, done) })
 	default:
 		r.retrieveHot(entry, func(restored *bundle.Bundle, err error) {
-			if err != nil && entry.GetIndex() < r.archiver.getSealedSize() {
+			if err != nil && entry.GetIndex() < r.getSealedSize() {
 				r.retrieveCold(entry, done)
 			} else {
 				done(restored, err)
@@ -52,9 +65,9 @@ func (r *retrieval) askTier(isCold bool) {
 			r.askTier(!isCold)
 		}
 	}
-	retrieve := r.retrieveHot
+	retrieve := r.retriever.retrieveHot
 	if isCold {
-		retrieve = r.retrieveCold
+		retrieve = r.retriever.retrieveCold
 	}
 	retrieve(r.entry, func(restored *bundle.Bundle, err error) {
 		done := r.done
@@ -62,7 +75,7 @@ func (r *retrieval) askTier(isCold bool) {
 		case done == nil:
 		case err == nil:
 			if r.done = nil; r.isHedged {
-				r.archiver.prefersColdTier = isCold
+				r.retriever.prefersColdTier = isCold
 			}
 			done(restored, nil)
 		case r.firstErr == nil:
@@ -73,19 +86,19 @@ func (r *retrieval) askTier(isCold bool) {
 			done(nil, errors.Join(r.firstErr, err))
 		}
 	})
-	r.config.Scheduler.RunAfter(tierHedgeDelay, askOther)
+	r.retriever.environment.Scheduler.RunAfter(tierHedgeDelay, askOther)
 }
 
 func getManifestDigest(entry *pb.Entry) []byte {
 	return entry.GetDecision().GetSignedProposal().GetProposal().GetManifestDigest()
 }
 
-func (r *Replica) retrieveHot(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+func (r *retriever) retrieveHot(entry *pb.Entry, done func(*bundle.Bundle, error)) {
 	r.evidence.Retrieve(entry.GetEpoch(), entry.GetDecision().GetEncoding(), getManifestDigest(entry), done)
 }
 
-func (r *Replica) retrieveCold(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	archive.Read(r.archiver.service, func(reader *archive.Reader) (*bundle.Bundle, error) {
+func (r *retriever) retrieveCold(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	archive.Read(r.archive, func(reader *archive.Reader) (*bundle.Bundle, error) {
 		packed, err := reader.GetPackedBundle(entry.GetIndex())
 		if err != nil {
 			return nil, err

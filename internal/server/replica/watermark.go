@@ -6,13 +6,14 @@ import (
 	"math"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 )
 
 // ErrRolledBack means that no validator has the end of the history. Continuing would give old indexes to new entries.
 var ErrRolledBack = errors.New("refusing to begin a second history")
 
-var errReadOnly = fmt.Errorf("%w: it runs with --read-only", ErrUnavailable)
+var errReadOnly = fmt.Errorf("%w: it runs with --read-only", ingress.ErrUnavailable)
 
 // loadWatermark keeps consensus from signing until it knows how far earlier runs have come.
 func (r *Replica) loadWatermark() {
@@ -25,7 +26,7 @@ func (r *Replica) loadWatermark() {
 	}
 	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, func() {
 		updateCore()
-		r.tickCore()
+		r.Tick()
 	})
 	updateCore()
 }
@@ -36,10 +37,10 @@ func (r *Replica) checkWatermark() error {
 		return errReadOnly
 	}
 	if _, err := r.core.CheckWatermark(); err != nil {
-		return fmt.Errorf("%w: %w; it waits for a validator that has the rest", ErrUnavailable, err)
+		return fmt.Errorf("%w: %w; it waits for a validator that has the rest", ingress.ErrUnavailable, err)
 	}
 	if _, err := r.watermark.GetLoadedHeight(); err != nil && !r.core.GetStatus().IsRecovered {
-		return fmt.Errorf("%w: it has not read its watermark: %w", ErrUnavailable, err)
+		return fmt.Errorf("%w: it has not read its watermark: %w", ingress.ErrUnavailable, err)
 	}
 	return nil
 }

@@ -1,0 +1,69 @@
+package execution
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// prefetcher decodes the blocks that a lagging or restarted replica is about to execute, and checks their signatures,
+// in jobs. On the loop that would take as long as the execution itself.
+type prefetcher struct {
+	scheduler runloop.Scheduler
+	finalized *FinalizedLedger
+	// queue is in the expected order of execution. Its first maxDecodedBlocks elements have a job.
+	queue []prefetchedBlock
+}
+
+type prefetchedBlock struct {
+	height  uint64
+	payload []byte
+	// getBatch is nil until the job is started. Whichever of the job and the loop calls it first does the work.
+	getBatch func() *ledger.Batch
+}
+
+// addBlocks takes unverified blocks. They replace the queue unless they continue it.
+func (p *prefetcher) addBlocks(blocks []*pb.Block) {
+	if len(p.queue) > 0 && len(blocks) > 0 && blocks[0].GetHeader().GetHeight() != p.queue[len(p.queue)-1].height+1 {
+		p.queue = nil
+	}
+	for _, block := range blocks {
+		p.queue = append(p.queue, prefetchedBlock{height: block.GetHeader().GetHeight(), payload: block.GetPayload()})
+	}
+	p.startJobs()
+}
+
+func (p *prefetcher) startJobs() {
+	for index := range min(len(p.queue), maxDecodedBlocks) {
+		next := &p.queue[index]
+		if next.getBatch != nil {
+			continue
+		}
+		payload, log := next.payload, p.finalized.GetGovernance().Log
+		getBatch := sync.OnceValue(func() *ledger.Batch {
+			batch := ledger.DecodeBatch(payload)
+			batch.VerifySignatures(log)
+			return batch
+		})
+		next.getBatch = getBatch
+		p.scheduler.RunJob(runloop.PoolOrdering, func() { getBatch() }, func() {})
+	}
+}
+
+// takeBatch returns the decoded payload of the next block to execute.
+func (p *prefetcher) takeBatch(block *pb.Block) *ledger.Batch {
+	defer p.startJobs()
+	passedCount := 0
+	for ; passedCount < len(p.queue) && p.queue[passedCount].height <= block.GetHeader().GetHeight(); passedCount++ {
+		if passed := p.queue[passedCount]; passed.getBatch != nil && bytes.Equal(passed.payload, block.GetPayload()) {
+			p.queue = slices.Delete(p.queue, 0, passedCount+1)
+			return passed.getBatch()
+		}
+	}
+	p.queue = slices.Delete(p.queue, 0, passedCount)
+	return ledger.DecodeBatch(block.GetPayload())
+}

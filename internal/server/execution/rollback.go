@@ -1,0 +1,57 @@
+package execution
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+// rollbackRetryInterval is the time after which a rollback reads again a block that was unreadable.
+const rollbackRetryInterval = time.Second
+
+// RollBack builds a new ledger outside the loop, so that the replica still takes part in changes of the term.
+// A snapshot that is installed in the meantime makes the result obsolete; otherwise done receives it.
+// getSnapshot returns the latest snapshot of a finalized block, or nil.
+func (e *Executor) RollBack(getSnapshot func() *ledger.Snapshot, done func(*ledger.Ledger)) {
+	orphan := e.finalized.speculated
+	snapshot := getSnapshot()
+	var rebuilt *ledger.Ledger
+	var err error
+	e.environment.Scheduler.RunJob(runloop.PoolDisk, func() { rebuilt, err = e.rebuildLedger(snapshot, orphan.parent.Checkpoint.GetHeight()) }, func() {
+		switch {
+		case e.finalized.speculated != orphan:
+		case err != nil:
+			e.environment.Logger.Warn("cannot roll back the ledger", "error", err, "retry_in", rollbackRetryInterval)
+			e.environment.Scheduler.RunAfter(rollbackRetryInterval, func() {
+				if e.finalized.speculated == orphan {
+					e.RollBack(getSnapshot, done)
+				}
+			})
+		case !proto.Equal(rebuilt.GetCheckpoint(), orphan.parent.Checkpoint):
+			e.environment.Fail(fmt.Errorf("executing the blocks up to height %d again gave another checkpoint", orphan.parent.Checkpoint.GetHeight()))
+		default:
+			done(rebuilt)
+		}
+	})
+}
+
+// rebuildLedger executes the finalized blocks up to height, from snapshot or, if that is nil, from genesis. It blocks.
+func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64) (rebuilt *ledger.Ledger, err error) {
+	if snapshot == nil {
+		rebuilt = ledger.New(e.environment.Log)
+	} else if rebuilt, _, err = ledger.Restore(e.environment.Log, snapshot.Parts); err != nil {
+		return nil, fmt.Errorf("restore the snapshot at height %d: %w", snapshot.Height, err)
+	}
+	for next := rebuilt.GetCheckpoint().GetHeight() + 1; next <= height; next++ {
+		block, err := e.environment.Store.GetBlock(next)
+		if err != nil {
+			return nil, fmt.Errorf("read block %d: %w", next, err)
+		}
+		rebuilt.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload()))
+	}
+	return rebuilt, nil
+}

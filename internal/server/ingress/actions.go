@@ -1,0 +1,143 @@
+package ingress
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// maxQueuedActions bounds the governance actions that one validator orders at a time.
+const maxQueuedActions = 64
+
+// ActionSubmitter orders the governance actions of this validator's clients.
+type ActionSubmitter struct {
+	config Config
+	// queue is oldest first. Only its first action is in a ballot, because a block takes one per validator.
+	queue []*queuedAction
+}
+
+// NewActionSubmitter returns an ActionSubmitter with an empty queue.
+func NewActionSubmitter(config Config) *ActionSubmitter { return &ActionSubmitter{config: config} }
+
+// Action is a validated governance action.
+type Action struct {
+	ID signing.Digest
+
+	// decidedIndex is set if the log already has the action.
+	decidedIndex *uint64
+	encoded      []byte
+	isChange     bool
+}
+
+type queuedAction struct {
+	*Action
+	done     func(index uint64, err error)
+	queuedAt time.Duration
+	// sentSequence is the latest ballot that carried the action, or 0.
+	sentSequence uint64
+}
+
+// PrepareAction does the blocking part of SubmitAction. It changes no state and is safe for concurrent use.
+func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error) {
+	// The state is read before the lookup, so that the lookup finds any action that the state includes.
+	state := s.config.Finalized.GetGovernance()
+	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(governance.OmitEpochs(signed)), isChange: signed.GetAction().GetChange() != nil}
+	entry, lookupErr := s.config.Keys.findEntry(signing.HashActionKey(signed.GetAction()))
+	if entry != nil {
+		if signing.HashAction(entry.GetGovernance().GetAction()) != action.ID {
+			return nil, fmt.Errorf("%w by entry %d", ErrSuperseded, entry.GetIndex())
+		}
+		action.decidedIndex = &entry.Index
+		return action, nil
+	}
+	_, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
+	switch {
+	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.
+		return action, nil
+	case lookupErr != nil:
+		return nil, lookupErr
+	case errors.Is(err, ErrSuperseded):
+		return nil, err
+	case errors.Is(err, governance.ErrFutureSequence), errors.Is(err, governance.ErrFutureEntry):
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case errors.Is(err, governance.ErrUnauthorized):
+		return nil, fmt.Errorf("%w: %w", ErrPermission, err)
+	default:
+		return nil, fmt.Errorf("%w: %w", ErrInvalidAction, err)
+	}
+}
+
+// SubmitAction orders a prepared action. It runs done once, on the loop, with an error or with the index of the
+// action's entry, which GetView may not cover yet. Load does not delay or refuse an action.
+func (s *ActionSubmitter) SubmitAction(action *Action, done func(index uint64, err error)) {
+	switch err := s.config.CheckReadiness(); {
+	case action.decidedIndex != nil:
+		done(*action.decidedIndex, nil)
+	case action.isChange && s.config.Speculative.IsEpochEnding():
+		done(0, errEpochEnding)
+	case err != nil:
+		done(0, err)
+	case len(s.queue) >= maxQueuedActions:
+		done(0, fmt.Errorf("%w: %d governance actions are queued", ErrOverloaded, len(s.queue)))
+	default:
+		s.queue = append(s.queue, &queuedAction{Action: action, done: done, queuedAt: s.config.GetElapsed()})
+		s.config.Outbox.RequestBallot()
+	}
+}
+
+// HasUnsent reports whether an action waits for a ballot.
+func (s *ActionSubmitter) HasUnsent() bool {
+	return len(s.queue) > 0 && s.config.Outbox.IsSettled(s.queue[0].sentSequence)
+}
+
+// TakeUnsent returns the encoded action for the ballot with this sequence, or nil.
+func (s *ActionSubmitter) TakeUnsent(sequence uint64) []byte {
+	if !s.HasUnsent() {
+		return nil
+	}
+	s.queue[0].sentSequence = sequence
+	return s.queue[0].encoded
+}
+
+// HandleFinalized answers the actions that a finalized block has applied or rejected.
+func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
+	for _, entry := range result.Entries {
+		if entry.Entry.GetGovernance() != nil {
+			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == entry.ProposalID }, entry.Entry.GetIndex(), nil)
+		}
+	}
+	for _, rejected := range result.RejectedActions {
+		// The entry that superseded the action may be the action itself, so the retry's PrepareAction names the cause.
+		if rejected.Ingress == s.config.Self {
+			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, fmt.Errorf("%w: %s", ErrUnavailable, rejected.Err.Error()))
+		}
+	}
+	if s.HasUnsent() {
+		s.config.Outbox.RequestBallot()
+	}
+}
+
+// Reconcile gives up the actions that were not ordered in time, so that their clients turn to another validator.
+func (s *ActionSubmitter) Reconcile() {
+	if len(s.queue) > 0 {
+		timeout := 4 * s.config.GetOrderingTimeout()
+		isLate := func(queued *queuedAction) bool { return s.config.GetElapsed()-queued.queuedAt > timeout }
+		s.finishMatching(isLate, 0, fmt.Errorf("%w: the action was not ordered within %v", ErrUnavailable, timeout))
+	}
+}
+
+func (s *ActionSubmitter) finishMatching(matches func(*queuedAction) bool, index uint64, err error) {
+	s.queue = slices.DeleteFunc(s.queue, func(queued *queuedAction) bool {
+		isMatch := matches(queued)
+		if isMatch {
+			queued.done(index, err)
+		}
+		return isMatch
+	})
+}

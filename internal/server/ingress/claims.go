@@ -1,0 +1,186 @@
+package ingress
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// minClaimCostBytes is what a small claim takes of a ballot, which has limits on both their number and their size.
+	minClaimCostBytes = ballot.MaxClaimBytes / ballot.MaxClaims
+	// maxQueuedClaimBytes is the content of 16 ballots.
+	maxQueuedClaimBytes = 16 * ballot.MaxClaimBytes
+)
+
+// ClaimSubmitter orders the claims of this validator's clients.
+type ClaimSubmitter struct {
+	config Config
+	// claims is oldest first. A claim stays until a finalized block answers it.
+	claims        []*queuedClaim
+	byteCount     int
+	bytesByClient map[string]int
+}
+
+// NewClaimSubmitter returns a ClaimSubmitter with an empty queue.
+func NewClaimSubmitter(config Config) *ClaimSubmitter {
+	return &ClaimSubmitter{config: config, bytesByClient: map[string]int{}}
+}
+
+// Claim is a claim with a valid signature.
+type Claim struct {
+	requestID   signing.Digest
+	client      string
+	expiresAtMs int64
+	encoded     []byte
+	// answeredIndex is set if the log already has the claim's entry.
+	answeredIndex *uint64
+}
+
+func (c *Claim) getCostBytes() int { return max(len(c.encoded), minClaimCostBytes) }
+
+// PrepareClaim does the blocking part of SubmitClaim. It changes no state and is safe for concurrent use.
+func (s *ClaimSubmitter) PrepareClaim(signed *pb.SignedClaim) (*Claim, error) {
+	if s.config.Finalized.GetView() == nil {
+		return nil, ErrCatchingUp
+	}
+	claim := &Claim{client: signed.GetClaim().GetClient(), expiresAtMs: signed.GetExpiresAtMs(), encoded: signing.Marshal(signed)}
+	inspected := ledger.InspectClaims(s.config.Finalized.GetGovernance().Log, claim.encoded)[0]
+	if errors.Is(inspected.Err, ledger.ErrClaimant) {
+		return nil, fmt.Errorf("%w: %w", ErrPermission, inspected.Err)
+	} else if inspected.Err != nil {
+		return nil, inspected.Err
+	}
+	claim.requestID = inspected.RequestID
+	// After a failed lookup, the ledger refuses a repeated claim.
+	if index, err := s.config.Store.FindKey(claim.requestID); err == nil {
+		claim.answeredIndex = &index
+	}
+	return claim, nil
+}
+
+// SubmitClaim orders a prepared claim. It runs done once, on the loop, with an error or with the index of the
+// claim's entry, which GetView may not cover yet.
+func (s *ClaimSubmitter) SubmitClaim(claim *Claim, done func(index uint64, err error)) {
+	if claim.answeredIndex != nil {
+		done(*claim.answeredIndex, nil)
+		return
+	}
+	err := s.config.CheckReadiness()
+	if err == nil {
+		err = convertClaimError(s.config.Speculative.CheckClaim(claim.requestID, claim.expiresAtMs))
+	}
+	if err == nil {
+		err = s.addClaim(&queuedClaim{Claim: claim, done: done, queuedAt: s.config.GetElapsed()})
+	}
+	if err != nil {
+		done(0, err)
+		return
+	}
+	s.config.Outbox.RequestBallot()
+}
+
+// convertClaimError makes an error of the ledger retryable. If it is final, the retry's PrepareClaim says so.
+func convertClaimError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ledger.ErrExpired):
+		return fmt.Errorf("%w: %s", ErrExpired, err.Error())
+	default:
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+}
+
+type queuedClaim struct {
+	*Claim
+	done     func(index uint64, err error)
+	queuedAt time.Duration
+	// sentSequence is the latest ballot that carried the claim, or 0.
+	sentSequence uint64
+}
+
+// addClaim lets no client hold more than the free space, so that a flood leaves room for the others.
+func (s *ClaimSubmitter) addClaim(claim *queuedClaim) error {
+	costBytes := claim.getCostBytes()
+	if s.bytesByClient[claim.client]+costBytes > maxQueuedClaimBytes-s.byteCount {
+		return fmt.Errorf("%w: %d claims are queued", ErrOverloaded, len(s.claims))
+	}
+	s.claims, s.byteCount = append(s.claims, claim), s.byteCount+costBytes
+	s.bytesByClient[claim.client] += costBytes
+	return nil
+}
+
+// HasUnsent reports whether a claim waits for a ballot.
+func (s *ClaimSubmitter) HasUnsent() bool {
+	return slices.ContainsFunc(s.claims, func(claim *queuedClaim) bool { return s.config.Outbox.IsSettled(claim.sentSequence) })
+}
+
+// TakeUnsent returns the encoded claims for the ballot with this sequence, and a bound of their size in it.
+func (s *ClaimSubmitter) TakeUnsent(sequence uint64) (encodedClaims [][]byte, byteCount int) {
+	const framingBytes = 5
+	for _, claim := range s.claims {
+		if !s.config.Outbox.IsSettled(claim.sentSequence) {
+			continue
+		}
+		if byteCount+claim.getCostBytes() > ballot.MaxClaimBytes {
+			break
+		}
+		claim.sentSequence = sequence
+		encodedClaims, byteCount = append(encodedClaims, claim.encoded), byteCount+claim.getCostBytes()
+	}
+	return encodedClaims, byteCount + framingBytes*len(encodedClaims)
+}
+
+// HandleFinalized answers the claims of a finalized block.
+// It ignores what the ledger rejected in other validators' ballots, which may have altered the signature.
+func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
+	if len(s.claims) == 0 {
+		return
+	}
+	indexes, errs := map[signing.Digest]uint64{}, map[signing.Digest]error{}
+	for _, entry := range result.Entries {
+		if entry.Entry.GetClaim() != nil {
+			indexes[entry.KeyID] = entry.Entry.GetIndex()
+		}
+	}
+	for _, rejected := range result.RejectedClaims {
+		if _, isAnswered := indexes[rejected.RequestID]; !isAnswered && rejected.Ingress == s.config.Self {
+			errs[rejected.RequestID] = convertClaimError(rejected.Err)
+		}
+	}
+	s.claims = slices.DeleteFunc(s.claims, func(claim *queuedClaim) bool {
+		index, isAnswered := indexes[claim.requestID]
+		isFinished := isAnswered || errs[claim.requestID] != nil
+		if isFinished {
+			s.finishClaim(claim, index, errs[claim.requestID])
+		}
+		return isFinished
+	})
+	if s.HasUnsent() {
+		s.config.Outbox.RequestBallot()
+	}
+}
+
+// Reconcile gives up the claims that were not ordered in time, so that their clients turn to another validator.
+func (s *ClaimSubmitter) Reconcile() {
+	oldest := s.config.GetElapsed() - 4*s.config.GetOrderingTimeout()
+	for len(s.claims) > 0 && s.claims[0].queuedAt < oldest {
+		s.finishClaim(s.claims[0], 0, fmt.Errorf("%w: the claim was not ordered in time", ErrUnavailable))
+		s.claims = slices.Delete(s.claims, 0, 1)
+	}
+}
+
+func (s *ClaimSubmitter) finishClaim(claim *queuedClaim, index uint64, err error) {
+	s.byteCount -= claim.getCostBytes()
+	if s.bytesByClient[claim.client] -= claim.getCostBytes(); s.bytesByClient[claim.client] == 0 {
+		delete(s.bytesByClient, claim.client)
+	}
+	claim.done(index, err)
+}

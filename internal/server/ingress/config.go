@@ -1,0 +1,46 @@
+// Package ingress admits the proposals, governance actions and claims of this validator's clients, and reports their results.
+// Methods must be called on the loop unless their comment says otherwise.
+package ingress
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// Outbox sends this validator's ballots.
+type Outbox interface {
+	// RequestBallot makes sure that queued content is sent.
+	RequestBallot()
+	// IsSettled reports whether the ballot with this sequence was finalized or given up.
+	IsSettled(sequence uint64) bool
+}
+
+// PanelChooser returns the panel number for an attempt, and the validators that will probably judge it.
+type PanelChooser interface {
+	ChoosePanel(attempt *pb.Attempt, keyID signing.Digest) (number uint32, readers validatorset.Set)
+}
+
+// Voter reports the memory of the available proposals with and without this validator's vote.
+type Voter interface {
+	GetBacklog() (judgedBytes, unjudgedBytes uint64)
+}
+
+// Config holds the dependencies of an Ingress, an ActionSubmitter and a ClaimSubmitter.
+type Config struct {
+	*environment.Environment
+	Speculative *execution.SpeculativeLedger
+	Finalized   *execution.FinalizedLedger
+	Keys        *KeyIndex
+	Evidence    *evidence.Service
+	Archive     *archive.Service
+	Outbox      Outbox
+	Panels      PanelChooser
+	Voter       Voter
+	// CheckReadiness returns an ErrUnavailable unless the replica is up to date with a chain that makes progress.
+	CheckReadiness func() error
+}

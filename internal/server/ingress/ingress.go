@@ -1,0 +1,287 @@
+package ingress
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// Waiter receives the progress of a submission, on the loop.
+type Waiter struct {
+	// OnStored, if not nil, runs once a quorum holds the evidence. A decision is then certain to follow.
+	OnStored func()
+	// OnDone runs once, with an error or with an index that GetView covers.
+	OnDone func(index uint64, err error)
+}
+
+// Ingress orders the attempts of this validator's clients and reports their decisions.
+type Ingress struct {
+	config Config
+	// admissions holds the undecided submissions by idempotency key digest.
+	admissions map[signing.Digest]*admission
+	// unstored lists, oldest first, the admissions whose evidence is not yet available.
+	unstored []*admission
+	unsent   []*admission
+	// uncovered lists the decided admissions that wait for a signed checkpoint.
+	uncovered []*admission
+	// retrySearchCount is the number of submissions that wait for the archive.
+	retrySearchCount int
+
+	capacityError atomic.Pointer[error]
+}
+
+type admission struct {
+	*Submission
+	waiters   []*Waiter
+	startedAt time.Duration
+	// sentSequence is the ballot that carries the attempt; 0 while it is queued.
+	sentSequence uint64
+	isOrdered    bool
+	isStored     bool
+	isClosed     bool
+	index        uint64
+}
+
+// New returns an Ingress without admissions.
+func New(config Config) *Ingress {
+	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}}
+}
+
+func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
+	entered := in.admissions[submission.keyID]
+	switch {
+	case entered == nil:
+		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
+		in.admit(entered)
+	case entered.ProposalID != submission.ProposalID:
+		waiter.OnDone(0, fmt.Errorf("%w, which is pending", ErrKeyConflict))
+	default:
+		entered.waiters = append(entered.waiters, &waiter)
+		if entered.isStored && waiter.OnStored != nil {
+			waiter.OnStored()
+		}
+	}
+	return func() {
+		entered.waiters = slices.DeleteFunc(slices.Clone(entered.waiters), func(other *Waiter) bool { return other == &waiter })
+	}
+}
+
+func (in *Ingress) admit(entered *admission) {
+	if entered.decidedIndex != nil {
+		in.decide(entered, *entered.decidedIndex)
+		return
+	}
+	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
+		in.admissions[entered.keyID], entered.encoded = entered, nil
+		return
+	}
+	if in.config.Finalized.IsAvailable(entered.ProposalID) {
+		// Another ingress has disseminated the evidence, so a retry costs nothing.
+		in.admissions[entered.keyID], entered.encoded = entered, nil
+		in.markStored(entered)
+		return
+	}
+	if err := in.checkCapacity(); err != nil {
+		in.fail(entered, err)
+		return
+	}
+	if err := in.config.Speculative.CheckAdmission(entered.attempt.GetSignedProposal(), entered.ProposalID); err != nil {
+		in.handleLedgerError(entered, err)
+		return
+	}
+	in.admissions[entered.keyID] = entered
+	in.unstored = append(in.unstored, entered)
+	in.unsent = append(in.unsent, entered)
+	in.pushEvidence(entered)
+	entered.encoded = nil
+	in.config.Outbox.RequestBallot()
+}
+
+// pushEvidence completes the attempt with its panel, and sends the bundle to the validators that will probably judge it.
+func (in *Ingress) pushEvidence(entered *admission) {
+	var readers validatorset.Set
+	entered.attempt.Panel, readers = in.config.Panels.ChoosePanel(entered.attempt, entered.keyID)
+	entered.attemptID = signing.HashAttempt(entered.attempt)
+	in.config.Evidence.Push(entered.attempt, entered.encoded, readers)
+}
+
+func (in *Ingress) handleLedgerError(entered *admission, err error) {
+	switch {
+	case errors.Is(err, ledger.ErrDuplicateKey):
+		in.close(entered)
+		var index *uint64
+		in.config.Scheduler.RunJob(runloop.PoolDisk, func() { index, err = in.config.Keys.findDecision(entered.attempt.GetSignedProposal().GetProposal()) }, func() {
+			switch {
+			case err != nil:
+				in.fail(entered, err)
+			case index == nil:
+				in.fail(entered, fmt.Errorf("%w: the entry with the idempotency key is not readable", ErrUnavailable))
+			default:
+				in.decide(entered, *index)
+			}
+		})
+	case errors.Is(err, ledger.ErrKeyConflict):
+		in.fail(entered, fmt.Errorf("%w, which is pending", ErrKeyConflict))
+	case errors.Is(err, ledger.ErrExpired), errors.Is(err, ledger.ErrExpiryTooLate):
+		in.fail(entered, fmt.Errorf("%w: %w", ErrExpired, err))
+	case errors.Is(err, ErrThrottled):
+		in.fail(entered, err)
+	case errors.Is(err, ledger.ErrTooManyPending), errors.Is(err, ledger.ErrStaleConfiguration):
+		in.fail(entered, fmt.Errorf("%w: %w", ErrOverloaded, err))
+	default:
+		in.fail(entered, fmt.Errorf("%w: %w", ErrUnavailable, err))
+	}
+}
+
+// HasUnsent reports whether an attempt waits for a ballot.
+func (in *Ingress) HasUnsent() bool { return len(in.unsent) > 0 }
+
+// TakeUnsent returns queued attempts within maxBytes, and their size, for the ballot with this sequence.
+func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Attempt, size int) {
+	const framingBytes = 4
+	for ; len(in.unsent) > 0; in.unsent = in.unsent[1:] {
+		entered := in.unsent[0]
+		if entered.isClosed || entered.isOrdered || entered.isStored {
+			continue
+		}
+		attemptBytes := proto.Size(entered.attempt) + framingBytes
+		if size+attemptBytes > maxBytes {
+			break
+		}
+		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
+	}
+	if len(attempts) > 0 {
+		in.config.Evidence.FlushPushes()
+	}
+	return attempts, size
+}
+
+// RequeueLost queues the attempts whose ballots were given up.
+func (in *Ingress) RequeueLost() {
+	for _, entered := range in.unstored {
+		if !entered.isOrdered && entered.sentSequence != 0 && in.config.Outbox.IsSettled(entered.sentSequence) {
+			entered.sentSequence = 0
+			in.unsent = append(in.unsent, entered)
+		}
+	}
+}
+
+// HandleFinalized advances the admissions that a finalized block concerns.
+func (in *Ingress) HandleFinalized(result *ledger.Result) {
+	for _, entry := range result.Entries {
+		switch entered := in.admissions[entry.KeyID]; {
+		case entered == nil:
+		case entered.ProposalID == entry.ProposalID:
+			in.decide(entered, entry.Entry.GetIndex())
+		default:
+			in.fail(entered, newKeyConflict(entry.Entry.GetIndex()))
+		}
+	}
+	ignored := map[signing.Digest]error{}
+	for _, attempt := range result.Ignored {
+		if attempt.Ingress == in.config.Self {
+			ignored[attempt.AttemptID] = attempt.Err
+		}
+	}
+	for _, entered := range in.unstored {
+		isInLedger := in.config.Speculative.FindAttempt(entered.attemptID) != nil
+		switch {
+		case entered.isClosed:
+		case in.config.Speculative.IsAvailable(entered.ProposalID):
+			in.markStored(entered)
+		case isInLedger:
+			entered.isOrdered = true
+		case entered.isOrdered:
+			in.fail(entered, fmt.Errorf("%w: a quorum did not store the evidence in time", ErrUnavailable))
+		case ignored[entered.attemptID] != nil:
+			in.handleLedgerError(entered, ignored[entered.attemptID])
+		}
+	}
+	in.UpdateCapacity()
+}
+
+// Reconcile gives up attempts that could not be ordered while peers still hold their evidence.
+func (in *Ingress) Reconcile() {
+	timeout := time.Duration(in.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond / 2
+	for _, entered := range in.unstored {
+		switch age := in.config.GetElapsed() - entered.startedAt; {
+		case entered.isClosed:
+		case !entered.isOrdered && age > timeout:
+			in.fail(entered, fmt.Errorf("%w: the proposal was not ordered within %v", ErrUnavailable, timeout))
+		case entered.isKeyUnchecked && !entered.isStored && age > in.config.GetLeaderTimeout():
+			// The checkers may have found the key, and then another validator has the answer.
+			in.fail(entered, errRestoringEntries)
+		}
+	}
+	in.UpdateCapacity()
+	in.RequeueLost()
+}
+
+// HasProposal reports whether the proposal is admitted here, and awaits storage or a signed checkpoint.
+func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
+	matches := func(entered *admission) bool { return entered.ProposalID == proposalID }
+	return slices.ContainsFunc(in.unstored, matches) || slices.ContainsFunc(in.uncovered, matches)
+}
+
+func (in *Ingress) markStored(entered *admission) {
+	entered.isStored = true
+	for _, waiter := range entered.waiters {
+		if waiter.OnStored != nil {
+			waiter.OnStored()
+		}
+	}
+}
+
+func (in *Ingress) close(entered *admission) {
+	if in.admissions[entered.keyID] == entered {
+		delete(in.admissions, entered.keyID)
+	}
+	entered.isClosed = true
+}
+
+func (in *Ingress) fail(entered *admission, err error) {
+	in.close(entered)
+	for _, waiter := range entered.waiters {
+		waiter.OnDone(0, err)
+	}
+}
+
+func (in *Ingress) decide(entered *admission, index uint64) {
+	in.close(entered)
+	entered.index = index
+	in.uncovered = append(in.uncovered, entered)
+	if logSize := in.config.Finalized.GetView().GetLogSize(); index < logSize {
+		in.ReleaseCovered(logSize)
+	}
+}
+
+// ReleaseCovered answers the waiters of all decisions below logSize.
+func (in *Ingress) ReleaseCovered(logSize uint64) {
+	in.uncovered = slices.DeleteFunc(in.uncovered, func(entered *admission) bool {
+		if entered.index >= logSize {
+			return false
+		}
+		for _, waiter := range entered.waiters {
+			waiter.OnDone(entered.index, nil)
+		}
+		return true
+	})
+}
+
+// FailAll ends every undecided admission, in a deterministic order.
+func (in *Ingress) FailAll(err error) {
+	for _, keyID := range slices.SortedFunc(maps.Keys(in.admissions), signing.CompareDigests) {
+		in.fail(in.admissions[keyID], err)
+	}
+}

@@ -1,0 +1,83 @@
+package ingress
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Submission is a validated and encoded proposal.
+type Submission struct {
+	ProposalID signing.Digest
+
+	keyID signing.Digest
+	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:
+	// it needs more than f checks, and a validator checks it only after a conclusive lookup of the key.
+	isKeyUnchecked bool
+	retrySearch    retrySearch
+	// decidedIndex is set, and the fields below are not, if the log already has the decision.
+	decidedIndex *uint64
+	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
+	attempt   *pb.Attempt
+	attemptID signing.Digest
+	encoded   *evidence.Encoded
+}
+
+// Prepare does the blocking part of admission. It changes no state and is safe for concurrent use.
+func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
+	if in.config.Finalized.GetView() == nil { // The ledger may lack the client.
+		return nil, ErrCatchingUp
+	}
+	log, signed := in.config.Finalized.GetGovernance().Log, request.GetSignedProposal()
+	proposal := signed.GetProposal()
+	change, err := genesis.ValidateProposal(proposal)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
+	if err := verifyProposer(log, signed, submission.ProposalID); err != nil {
+		return nil, err
+	}
+
+	submission.decidedIndex, err = in.config.Keys.checkIdempotencyKey(signed)
+	switch {
+	case errors.Is(err, errRestoringEntries):
+		submission.isKeyUnchecked = true
+	case err != nil:
+		return nil, err
+	case submission.decidedIndex != nil:
+		return submission, nil
+	}
+
+	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
+	errorKind := ErrInvalid
+	if err == nil {
+		errorKind = ErrInvalidAttestation
+		submission.encoded, err = in.config.Evidence.Encode(log, opened)
+	}
+	if errors.Is(err, ErrTooLarge) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errorKind, err)
+	}
+	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
+	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
+	return submission, in.planRetrySearch(submission, request)
+}
+
+func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {
+	client, err := log.FindProposer(signed.GetProposal())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrPermission, err)
+	}
+	message := signing.BuildProposalMessage(log.ID, proposalID, signed.GetExpiresAtMs())
+	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0] {
+		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, client.Name)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	maxPooledBallotsPerAuthor = 16
+	// ballotFramingBytes bounds what a SignedBallot adds to its body inside a payload.
+	ballotFramingBytes = signing.SignatureSize + 16
+	// minShareBytes is the space that each author has in every block, however little the others have queued.
+	minShareBytes = 16 << 10
+	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.
+	maxExcessBytes = 128 << 10
+)
+
+// ballotPool holds the ballots that wait for a block. Every replica keeps one, because a ballot for a new
+// leader can arrive before that leader enters its term. Signatures are checked when a block is executed.
+type ballotPool struct {
+	queues [][]pooledBallot
+	// overdueSequences holds, per author, the highest overdue ballot accepted in this term.
+	overdueSequences []uint64
+	// overdueBallots has one slot per author, which ordinary ballots cannot displace.
+	overdueBallots []overdueBallot
+	// contentCount counts the pooled ballots that are not mere heartbeats.
+	contentCount int
+	nextAuthor   int
+}
+
+type pooledBallot struct {
+	signed     *pb.SignedBallot
+	receivedAt time.Duration
+	hasContent bool
+}
+
+type overdueBallot struct {
+	signed   *pb.SignedBallot
+	sequence uint64
+}
+
+func newBallotPool(validatorCount int) *ballotPool {
+	return &ballotPool{
+		queues:           make([][]pooledBallot, validatorCount),
+		overdueSequences: make([]uint64, validatorCount),
+		overdueBallots:   make([]overdueBallot, validatorCount),
+	}
+}
+
+// add queues a ballot that author sent itself.
+func (p *ballotPool) add(author int, signed *pb.SignedBallot, now time.Duration) {
+	if len(p.queues[author]) >= maxPooledBallotsPerAuthor {
+		return
+	}
+	body, err := ballot.Decode(signed)
+	if err != nil || int(body.GetValidator()) != author {
+		return
+	}
+	p.queues[author] = append(p.queues[author], pooledBallot{signed: signed, receivedAt: now, hasContent: ballot.HasContent(body)})
+	if ballot.HasContent(body) {
+		p.contentCount++
+	}
+}
+
+func (p *ballotPool) acceptsOverdue(author int, sequence uint64) bool {
+	return sequence > p.overdueSequences[author]
+}
+
+// addOverdue stores a verified ballot that acceptsOverdue allowed.
+func (p *ballotPool) addOverdue(author int, sequence uint64, signed *pb.SignedBallot) {
+	if p.overdueBallots[author].signed == nil {
+		p.contentCount++
+	}
+	p.overdueSequences[author], p.overdueBallots[author] = sequence, overdueBallot{signed: signed, sequence: sequence}
+}
+
+// resetOverdue accepts each overdue ballot again, because its block may have been orphaned.
+func (p *ballotPool) resetOverdue() { clear(p.overdueSequences) }
+
+func (p *ballotPool) hasContent() bool { return p.contentCount > 0 }
+
+func (p *ballotPool) dropOlderThan(oldest time.Duration) {
+	for author, queue := range p.queues {
+		for ; len(queue) > 0 && queue[0].receivedAt < oldest; queue = p.queues[author] {
+			p.removeQueued(author)
+		}
+	}
+}
+
+// dropIneligibleBallots removes the ordinary ballots of authors that are over their quota, and overdue ballots that a later one
+// has satisfied. The overdue ballot of an author that is over its quota waits.
+func (p *ballotPool) dropIneligibleBallots(allowed *quotas, state *execution.SpeculativeLedger) {
+	for author := range p.queues {
+		for !allowed.allowsUnverified(author) && len(p.queues[author]) > 0 {
+			p.removeQueued(author)
+		}
+		if p.overdueBallots[author].signed != nil && p.overdueBallots[author].sequence <= state.GetSequence(author) {
+			p.removeOverdue(author)
+		}
+	}
+}
+
+// takeBallots removes one block's ballots: one per author in turn, so that no author can crowd out another.
+// Authors also take turns, across blocks, at exceeding their share. Otherwise a few could make a block so large
+// that its round outlasts the leader timeout, before any quota applies.
+func (p *ballotPool) takeBallots(allowed *quotas) []*pb.SignedBallot {
+	var ballots []*pb.SignedBallot
+	freeBytes, excessBytes, shareBytes := ballot.MaxPayloadBytes, 0, p.getShareBytes()
+	takenBytes, firstDeferred := make([]int, len(p.queues)), -1
+	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes >= ballot.MaxBytes+ballotFramingBytes; {
+		author := p.nextAuthor
+		p.nextAuthor = (author + 1) % len(p.queues)
+		signed, remove := p.findNext(author, allowed)
+		size := len(signed.GetBody()) + ballotFramingBytes
+		isExcess := takenBytes[author]+size > shareBytes
+		if signed == nil || isExcess && excessBytes >= maxExcessBytes {
+			if emptyCount++; signed != nil && firstDeferred < 0 {
+				firstDeferred = author
+			}
+			continue
+		}
+		if isExcess {
+			excessBytes += size
+		}
+		remove(author)
+		ballots, emptyCount = append(ballots, signed), 0
+		freeBytes, takenBytes[author] = freeBytes-size, takenBytes[author]+size
+	}
+	if firstDeferred >= 0 {
+		p.nextAuthor = firstDeferred
+	}
+	return ballots
+}
+
+// getShareBytes returns an author's share of the next block. It follows the load, by the median of the queued bytes.
+func (p *ballotPool) getShareBytes() int {
+	queuedBytes := make([]int, len(p.queues))
+	for author, queue := range p.queues {
+		for _, pooled := range queue {
+			queuedBytes[author] += len(pooled.signed.GetBody())
+		}
+	}
+	slices.Sort(queuedBytes)
+	return max(2*queuedBytes[len(queuedBytes)/2], minShareBytes)
+}
+
+// findNext returns the author's next ballot, or nil, and the method that removes it.
+func (p *ballotPool) findNext(author int, allowed *quotas) (signed *pb.SignedBallot, remove func(author int)) {
+	if overdue := p.overdueBallots[author].signed; overdue != nil && allowed.allowsOverdue(author) {
+		return overdue, p.removeOverdue
+	}
+	if queue := p.queues[author]; len(queue) > 0 {
+		return queue[0].signed, p.removeQueued
+	}
+	return nil, nil
+}
+
+func (p *ballotPool) removeOverdue(author int) {
+	p.overdueBallots[author] = overdueBallot{}
+	p.contentCount--
+}
+
+func (p *ballotPool) removeQueued(author int) {
+	if p.queues[author][0].hasContent {
+		p.contentCount--
+	}
+	p.queues[author] = slices.Delete(p.queues[author], 0, 1)
+}

@@ -1,0 +1,58 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const poolAuthorCount = 16
+
+func addBallot(pool *ballotPool, author, sizeBytes int) {
+	body := signing.Marshal(&pb.Ballot{Version: signing.FormatVersion, Validator: uint32(author), Sequence: 1, Statements: make([]byte, sizeBytes)})
+	pool.add(author, &pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}, 0)
+}
+
+// takeBallotCounts returns the number of each author's ballots in the next block.
+func takeBallotCounts(t *testing.T, pool *ballotPool) (counts [poolAuthorCount]int) {
+	t.Helper()
+	for _, signed := range pool.takeBallots(&quotas{accounts: make([]account, poolAuthorCount)}) {
+		body, err := ballot.Decode(signed)
+		require.NoError(t, err)
+		counts[body.GetValidator()]++
+	}
+	return counts
+}
+
+func TestLargeBallotsOfAFewAuthorsTakeTurns(t *testing.T) {
+	const largeAuthorCount = 3
+	pool := newBallotPool(poolAuthorCount)
+	for height := range 2 * largeAuthorCount {
+		var expected [poolAuthorCount]int
+		for author := range poolAuthorCount {
+			if author < largeAuthorCount {
+				addBallot(pool, author, maxExcessBytes)
+			} else {
+				addBallot(pool, author, 1000)
+				expected[author] = 1
+			}
+		}
+		expected[height%largeAuthorCount] = 1
+		if counts := takeBallotCounts(t, pool); counts != expected {
+			t.Errorf("block %d has ballot counts %v, expected %v", height, counts, expected)
+		}
+	}
+}
+
+func TestLargeBallotsOfMostAuthorsShareABlock(t *testing.T) {
+	pool := newBallotPool(poolAuthorCount)
+	for author := range poolAuthorCount {
+		addBallot(pool, author, maxExcessBytes)
+	}
+	if counts := takeBallotCounts(t, pool); pool.hasContent() {
+		t.Errorf("block has ballot counts %v, expected 1 for each author", counts)
+	}
+}

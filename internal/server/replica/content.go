@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// ballotContentBytes leaves room in a ballot for its fixed fields.
+const ballotContentBytes = ballot.MaxBytes - 256
+
+// ballotContent implements mempool.Content. It divides a ballot among the parts that have something to order.
+type ballotContent struct {
+	actions  *ingress.ActionSubmitter
+	claims   *ingress.ClaimSubmitter
+	ingress  *ingress.Ingress
+	voter    *voting.Voter
+	archive  *archive.Service
+	archiver *archiver
+	prober   *prober
+}
+
+func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
+	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
+}
+
+func (c *ballotContent) TakeContent(sequence uint64, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
+	action, segment := c.actions.TakeUnsent(sequence), c.archiver.takeUnsent(sequence)
+	claims, claimBytes := c.claims.TakeUnsent(sequence)
+	contentBytes := ballotContentBytes - claimBytes - len(action) - len(segment)
+	maxAttemptBytes := contentBytes / 2
+	if !allowsAttempts {
+		maxAttemptBytes = 0
+	}
+	attempts, attemptBytes := c.ingress.TakeUnsent(sequence, maxAttemptBytes)
+	return &pb.Ballot{
+		Attempts: attempts, SignedAction: action, Claims: claims, Segment: segment,
+		RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode(),
+	}, c.voter.TakeStatements(sequence, contentBytes-attemptBytes)
+}
+
+func (c *ballotContent) RequeueLost() {
+	c.ingress.RequeueLost()
+	c.voter.RequeueLost()
+}

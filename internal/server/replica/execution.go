@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// Speculate executes a certified block, and starts only work that does no harm if the block is orphaned.
+func (r *Replica) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	r.mempool.PrepareBlock(block.GetHeader())
+	result := r.executor.Speculate(id, block).Result
+	r.voter.AnswerRequests(result)
+	return result.Checkpoint
+}
+
+// Finalize executes a finalized block unless Speculate has, and applies its effects to all parts.
+func (r *Replica) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+	if r.executor.GetSpeculated() == nil {
+		r.Speculate(id, block)
+	}
+	executed := r.executor.Finalize(id, block)
+	result := executed.Result
+	r.archiver.publishCatalog()
+	r.archiver.settlePartitions()
+	r.archive.HandleExecuted(block.GetHeader().GetHeight(), executed.Batch)
+	r.mempool.HandleFinalized(block, executed)
+	r.actions.HandleFinalized(result)
+	r.claims.HandleFinalized(result)
+	r.voter.HandleFinalized(id, result)
+	r.panels.HandleFinalized(result)
+	r.ingress.HandleFinalized(result)
+	if r.config.ObserveEntries != nil && r.GetView() != nil {
+		r.config.ObserveEntries(result.Entries)
+	}
+	if result.Snapshot != nil {
+		r.snapshots.AddSnapshot(result.Snapshot)
+	}
+	return result.Checkpoint
+}
+
+// RollBack discards the speculated block.
+func (r *Replica) RollBack() { r.executor.RollBack(r.snapshots.GetLatest, r.replaceLedger) }
+
+// installLedger continues from a downloaded snapshot.
+func (r *Replica) installLedger(restored *ledger.Ledger) {
+	r.executor.ClearView()
+	r.executor.SetCertificate(nil)
+	r.replaceLedger(restored)
+}
+
+// replaceLedger continues from a ledger that has executed only finalized blocks.
+func (r *Replica) replaceLedger(restored *ledger.Ledger) {
+	r.executor.SetLedger(restored)
+	r.ingress.FailAll(ingress.ErrCatchingUp)
+	r.archiver.publishCatalog()
+	r.voter.AdoptLedger()
+	r.core.InstallSnapshot(r.environment.GetElapsed(), r.finalized.GetBase())
+	r.Tick()
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+)
+
+var errDraining = fmt.Errorf("%w: it is shutting down", ingress.ErrUnavailable)
+
+// Drain prepares for a shutdown: the replica admits no more proposals and resigns whenever it leads.
+// It continues to vote, and to complete the submissions that it has admitted.
+func (r *Replica) Drain() {
+	r.isDraining = true
+	r.ingress.UpdateCapacity()
+	r.core.Resign()
+	r.Tick()
+}
+
+// checkReadiness returns an error unless the replica is up to date with a chain that makes progress.
+func (r *Replica) checkReadiness() error {
+	if r.isDraining {
+		return errDraining
+	}
+	if err := r.checkWatermark(); err != nil {
+		return err
+	}
+	if r.GetView() == nil || !r.IsParticipating() || r.finalized.GetTimeMs() == 0 {
+		return ingress.ErrCatchingUp
+	}
+	if stall := r.finalized.GetStallDuration(); stall > 2*r.environment.GetOrderingTimeout() {
+		return fmt.Errorf("%w: no block was finalized for %v", ingress.ErrUnavailable, stall)
+	}
+	return nil
+}
+
+// IsParticipating reports whether the replica may send ballots: it has recovered, is not behind, and the epoch has not ended.
+func (r *Replica) IsParticipating() bool {
+	if r.core == nil || r.finalized.HasEpochEnded() {
+		return false
+	}
+	status := r.core.GetStatus()
+	return status.IsRecovered && status.IsCaughtUp
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/mempool"
+	"github.com/pilgrim-cloud/declog/internal/server/statesync"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// restoreState builds the parts that hold the ledger and its snapshots, and returns the archive's saved progress.
+func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
+	config := &r.config
+	r.environment = &environment.Environment{
+		Log: config.Log, Self: config.Self, Signer: config.Signer, Store: config.Store, Scheduler: config.Scheduler,
+		Network: config.Network, Nonce: config.Nonce, Logger: config.Logger,
+		Fail: func(err error) {
+			r.executor.ClearView()
+			config.Fail(err)
+		},
+	}
+	r.syncer = environment.NewSyncer(r.environment)
+	r.executor = execution.New(r.environment)
+	r.speculative, r.finalized = r.executor.GetSpeculative(), r.executor.GetFinalized()
+
+	syncConfig := statesync.Config{
+		Environment: r.environment, Finalized: r.finalized, Syncer: r.syncer, IsParticipating: r.IsParticipating,
+		RepairShard: r.repairShard, InstallLedger: r.installLedger,
+		GetArchiveProgress: func() *pb.ArchiveProgress { return r.archive.GetProgress() },
+	}
+	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
+	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer)
+	r.snapshots = statesync.NewSnapshots(syncConfig, r.transfer, r.shardRepair)
+	restored, progress, err := r.snapshots.Restore(config.Recovered.SnapshotParts)
+	if err != nil {
+		return nil, err
+	}
+	r.executor.SetLedger(restored)
+	return progress, nil
+}
+
+// connectParts builds the parts that read the restored ledger.
+func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
+	// The outbox and the sources of its content refer to each other, so content is filled last.
+	content := &ballotContent{}
+	r.mempool = mempool.New(mempool.Config{
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Consensus: r, Content: content,
+	})
+	r.outbox = r.mempool.GetOutbox()
+
+	keys := ingress.NewKeyIndex(r.environment, r.finalized)
+	r.prober = newProber(&r.config, r, r.environment.GetLeaderTimeout())
+	r.panels = voting.NewPanelChooser(r.environment, r.speculative)
+	r.voter, r.evidence = voting.New(voting.Config{
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
+		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
+		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment,
+	})
+
+	archiveConfig := newArchiveConfig(r.config)
+	archiveConfig.RepairShard = r.repairShard
+	r.archive = archive.NewService(archiveConfig, progress)
+	r.archiver = newArchiver(archiverConfig{
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Outbox: r.outbox, IsParticipating: r.IsParticipating,
+	}, r.archive)
+	r.retriever = &retriever{
+		environment: r.environment, finalized: r.finalized, evidence: r.evidence, archive: r.archive, getSealedSize: r.archiver.getSealedSize,
+	}
+
+	ingressConfig := ingress.Config{
+		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
+		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, CheckReadiness: r.checkReadiness,
+	}
+	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
+	*content = ballotContent{
+		actions: r.actions, claims: r.claims, ingress: r.ingress, voter: r.voter, archive: r.archive, archiver: r.archiver, prober: r.prober,
+	}
+}
+
+func (r *Replica) repairShard(entry *pb.Entry, done func(error)) {
+	r.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
+}

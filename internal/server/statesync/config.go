@@ -1,0 +1,25 @@
+// Package statesync saves snapshots, and restores from peers what a replica lacks: snapshots, entries, blocks and shards.
+// Methods must be called on the loop.
+package statesync
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Config holds the dependencies that the parts of this package share.
+type Config struct {
+	*environment.Environment
+	Finalized *execution.FinalizedLedger
+	Syncer    *environment.Syncer
+	// IsParticipating reports whether the replica has recovered and is not behind.
+	IsParticipating func() bool
+	// RepairShard verifies or rebuilds this validator's shard of a decision.
+	RepairShard func(entry *pb.Entry, done func(error))
+	// GetArchiveProgress returns the progress that is saved with a snapshot.
+	GetArchiveProgress func() *pb.ArchiveProgress
+	// InstallLedger receives the ledger of a downloaded snapshot, once that is durable.
+	InstallLedger func(*ledger.Ledger)
+}

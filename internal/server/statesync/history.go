@@ -1,0 +1,135 @@
+package statesync
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const scrubInterval = time.Second
+
+// HistoryRepair fills the store's gaps from peers: entries and blocks that a snapshot skipped or that are corrupt.
+// It also scrubs the store, which turns latent corruption into gaps.
+type HistoryRepair struct {
+	config   Config
+	transfer *Transfer
+
+	isFetchingEntries, isFetchingBlocks, isScrubbing bool
+	scrubCursor                                      storage.ScrubCursor
+	scrubAt                                          time.Duration
+}
+
+// NewHistoryRepair returns a HistoryRepair that fetches through transfer.
+func NewHistoryRepair(config Config, transfer *Transfer) *HistoryRepair {
+	return &HistoryRepair{config: config, transfer: transfer}
+}
+
+// IsComplete reports whether the store has no gap.
+func (h *HistoryRepair) IsComplete() bool {
+	_, hasEntryGap := h.config.Store.GetEntryGap()
+	_, hasBlockGap := h.config.Store.GetBlockGap()
+	return !hasEntryGap && !hasBlockGap
+}
+
+// RunMaintenance starts the fetches and the scrub that are due.
+func (h *HistoryRepair) RunMaintenance() {
+	h.fetchEntries()
+	h.fetchBlocks()
+	h.scrub()
+}
+
+// fetchEntries works downwards, because shard repair and sealing wait for the latest entries.
+func (h *HistoryRepair) fetchEntries() {
+	gap, hasGap := h.config.Store.GetEntryGap()
+	checkpoint := h.config.Finalized.GetCertificate().GetHeader().GetCheckpoint()
+	logSize := checkpoint.GetLogSize()
+	if h.isFetchingEntries || !hasGap || gap.First >= logSize {
+		return
+	}
+	h.isFetchingEntries = true
+	end := min(gap.End, logSize)
+	first := end - min(end-gap.First, maxEntriesPerResponse)
+	request := &pb.EntryRangeRequest{FirstIndex: first, Count: end - first, LogSize: logSize}
+	var entries *pb.EntryRange
+	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Entries{Entries: request}}, func(response *pb.SyncResponse) bool {
+		entries = response.GetEntries()
+		return entries.GetFirstIndex() == first && len(entries.GetEntries()) > 0 &&
+			verify.VerifyEntryRange(entries, logSize, checkpoint.GetLogRoot()) == nil
+	}, func(isAccepted bool) {
+		h.writeAccepted(isAccepted, "repair entries", func() error { return h.config.Store.RepairEntries(entries, logSize) }, func() {
+			h.isFetchingEntries = false
+			h.fetchEntries()
+		})
+	})
+}
+
+// fetchBlocks works downwards from the block above the gap, whose parent ID authenticates the next one.
+func (h *HistoryRepair) fetchBlocks() {
+	gap, hasGap := h.config.Store.GetBlockGap()
+	if h.isFetchingBlocks || !hasGap || gap.End > h.config.Finalized.GetHeight() {
+		return
+	}
+	h.isFetchingBlocks = true
+	request := &pb.BlockRangeRequest{LastHeight: gap.End - 1, Count: gap.End - gap.First}
+	var blocks []*pb.Block
+	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Blocks{Blocks: request}}, func(response *pb.SyncResponse) bool {
+		child, err := h.config.Store.GetBlock(gap.End)
+		if err == nil {
+			blocks = h.selectAncestors(child, response.GetBlocks())
+		}
+		return len(blocks) > 0
+	}, func(isAccepted bool) {
+		h.writeAccepted(isAccepted, "repair blocks", func() error { return h.config.Store.RepairBlocks(blocks) }, func() {
+			h.isFetchingBlocks = false
+			h.fetchBlocks()
+		})
+	})
+}
+
+// selectAncestors returns the leading candidates that are, in descending order, intact ancestors of child.
+func (h *HistoryRepair) selectAncestors(child *pb.Block, candidates []*pb.Block) []*pb.Block {
+	for index, block := range candidates {
+		id := signing.HashBlockHeader(block.GetHeader())
+		if !bytes.Equal(id[:], child.GetHeader().GetParentId()) || h.verifyBlock(block) != nil {
+			return candidates[:index]
+		}
+		child = block
+	}
+	return candidates
+}
+
+func (h *HistoryRepair) writeAccepted(isAccepted bool, operation string, write func() error, done func()) {
+	if isAccepted {
+		h.config.RunWrite(runloop.PoolDisk, operation, write, done)
+	} else {
+		done()
+	}
+}
+
+func (h *HistoryRepair) scrub() {
+	if h.isScrubbing || h.config.GetElapsed() < h.scrubAt {
+		return
+	}
+	h.isScrubbing, h.scrubAt = true, h.config.GetElapsed()+scrubInterval
+	cursor := h.scrubCursor
+	h.config.RunWrite(runloop.PoolDisk, "scrub the log", func() (err error) {
+		cursor, err = h.config.Store.Scrub(cursor)
+		return err
+	}, func() { h.isScrubbing, h.scrubCursor = false, cursor })
+}
+
+// verifyBlock checks a block of any epoch under the committee of that epoch.
+func (h *HistoryRepair) verifyBlock(block *pb.Block) error {
+	start := h.config.Log.FindEpoch(block.GetHeader().GetEpoch())
+	if start == nil {
+		return fmt.Errorf("block is of unknown epoch %d", block.GetHeader().GetEpoch())
+	}
+	return consensus.VerifyBlock(start.Committee, block)
+}

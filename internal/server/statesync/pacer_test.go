@@ -1,0 +1,39 @@
+package statesync
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+func TestReadsArePacedPerPeer(t *testing.T) {
+	const peerCount, duration, readBytes = 65, 10 * time.Second, 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		loop := runloop.Start()
+		pacer := &readPacer{scheduler: loop, paidUntil: make([]time.Duration, peerCount)}
+		read := func() int { return readBytes }
+		floodBytes := 0
+		var requestAgain func()
+		requestAgain = func() {
+			pacer.startRead(1, read, func() {
+				floodBytes += readBytes
+				requestAgain()
+			})
+		}
+		loop.Post(runloop.LaneOrdering, func() {
+			requestAgain()
+			if pacer.startRead(1, read, nil) {
+				t.Error("a peer has two reads in progress")
+			}
+			loop.RunAfter(duration, func() { pacer.startRead(2, read, loop.Stop) })
+		})
+		loop.Wait()
+		expectedBytes := clusterReadRate / (peerCount - 1) * int((duration + readBurstTime).Seconds())
+		if floodBytes < expectedBytes || floodBytes > expectedBytes+readBytes || loop.GetElapsed() != duration {
+			t.Errorf("the flood read %d bytes, expected %d; the other peer's read ended at %v, expected %v",
+				floodBytes, expectedBytes, loop.GetElapsed(), duration)
+		}
+	})
+}

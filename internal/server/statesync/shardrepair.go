@@ -1,0 +1,174 @@
+package statesync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// shardRepairDelay lets a late push, or a peer that is restarting, arrive before a repair starts.
+	shardRepairDelay = time.Second
+	shardRepairBatch = 32
+	// shardScrubBatch shards are verified per maintenance interval while no repair is queued.
+	shardScrubBatch = 8
+	// maxRepairRanges bounds the queue. Beyond it ranges merge, which only adds reads of intact shards.
+	maxRepairRanges = 4096
+)
+
+// ShardRepair rebuilds this validator's shards of decided bundles, until the archive has sealed them.
+// It works through the entries that were decided without a local shard, and otherwise scrubs all others in a cycle.
+type ShardRepair struct {
+	config Config
+	queue  []indexRange
+	// active is the batch in progress, or empty.
+	active      indexRange
+	isScrubbing bool
+	scrubIndex  uint64
+}
+
+type indexRange struct {
+	first, end uint64
+	queuedAt   time.Duration
+}
+
+// NewShardRepair returns a ShardRepair with an empty queue.
+func NewShardRepair(config Config) *ShardRepair { return &ShardRepair{config: config} }
+
+// IsComplete reports whether no entry awaits a repair.
+func (s *ShardRepair) IsComplete() bool {
+	return len(s.queue) == 0 && (s.active.first == s.active.end || s.isScrubbing)
+}
+
+// CountQueued returns the number of entries that await a repair. It counts overlapping ranges twice.
+func (s *ShardRepair) CountQueued() (count uint64) {
+	if !s.isScrubbing {
+		count = s.active.end - s.active.first
+	}
+	for _, queued := range s.queue {
+		count += queued.end - queued.first
+	}
+	return count
+}
+
+// GetMissingRange returns a range that contains the entries whose shard is overdue, or nil.
+func (s *ShardRepair) GetMissingRange() (missing *pb.IndexRange) {
+	for _, queued := range append([]indexRange{s.active}, s.queue...) {
+		if queued.first == queued.end || s.isScrubbing && queued == s.active || s.config.GetElapsed()-queued.queuedAt < shardRepairDelay {
+			continue
+		}
+		missing = cmp.Or(missing, &pb.IndexRange{First: queued.first})
+		missing.First, missing.End = min(missing.First, queued.first), max(missing.End, queued.end)
+	}
+	return missing
+}
+
+// AddRange queues the entries with indexes in [first, end).
+func (s *ShardRepair) AddRange(first, end uint64) {
+	if first >= end {
+		return
+	}
+	now := s.config.GetElapsed()
+	if count := len(s.queue); count > 0 {
+		last := &s.queue[count-1]
+		if count >= maxRepairRanges || (last.end == first && now-last.queuedAt < shardRepairDelay/2) {
+			last.first, last.end = min(last.first, first), max(last.end, end)
+			return
+		}
+	}
+	s.queue = append(s.queue, indexRange{first: first, end: end, queuedAt: now})
+}
+
+func (s *ShardRepair) encodeQueue() []byte {
+	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self), Archive: s.config.GetArchiveProgress()}
+	for _, queued := range append([]indexRange{s.active}, s.queue...) {
+		queue.Ranges = append(queue.Ranges, &pb.IndexRange{First: queued.first, End: queued.end})
+	}
+	return signing.Marshal(queue)
+}
+
+// decodeQueue restores the queue that was saved at logSize. Under a new index, every shard must be replaced.
+func (s *ShardRepair) decodeQueue(encoded []byte, logSize uint64) (*pb.ArchiveProgress, error) {
+	var queue pb.ShardRepairQueue
+	err := signing.Unmarshal(encoded, &queue)
+	progress := cmp.Or(queue.GetArchive(), &pb.ArchiveProgress{})
+	if int(queue.GetValidator()) != s.config.Self {
+		s.AddRange(0, logSize)
+		progress.UnverifiedSegments = &pb.IndexRange{End: progress.GetNextSegment()}
+	}
+	for _, queued := range queue.GetRanges() {
+		s.AddRange(queued.GetFirst(), queued.GetEnd())
+	}
+	return progress, err
+}
+
+// RunMaintenance starts the next batch from sealedSize on. Repairs follow each other without a pause; scrubbing takes one batch per call.
+func (s *ShardRepair) RunMaintenance(sealedSize uint64) {
+	s.queue = slices.DeleteFunc(s.queue, func(queued indexRange) bool { return queued.end <= sealedSize })
+	for index := range s.queue {
+		s.queue[index].first = max(s.queue[index].first, sealedSize)
+	}
+	if s.startRepair() || s.active.first != s.active.end || !s.config.IsParticipating() {
+		return
+	}
+	logSize := s.config.Finalized.GetView().GetLogSize()
+	if s.scrubIndex >= logSize || s.scrubIndex < sealedSize {
+		s.scrubIndex = sealedSize
+	}
+	if batch := (indexRange{first: s.scrubIndex, end: min(s.scrubIndex+shardScrubBatch, logSize)}); batch.first < batch.end {
+		s.scrubIndex, s.isScrubbing = batch.end, true
+		s.repairBatch(batch)
+	}
+}
+
+func (s *ShardRepair) startRepair() bool {
+	if s.active.first != s.active.end || len(s.queue) == 0 || !s.config.IsParticipating() || s.config.GetElapsed()-s.queue[0].queuedAt < shardRepairDelay {
+		return false
+	}
+	next := &s.queue[0]
+	batch := indexRange{first: next.first, end: min(next.first+shardRepairBatch, next.end)}
+	if next.first = batch.end; next.first == next.end {
+		s.queue = slices.Delete(s.queue, 0, 1)
+	}
+	s.isScrubbing = false
+	s.repairBatch(batch)
+	return true
+}
+
+// repairBatch verifies or rebuilds the shard of each entry, and queues again the entries for which that fails.
+func (s *ShardRepair) repairBatch(batch indexRange) {
+	s.active = batch
+	var entries []*pb.Entry
+	s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		// An entry that cannot be read is in a gap, and is retried after HistoryRepair has filled it.
+		entries, _ = execution.ReadEntries(s.config.Store, batch.first, batch.end-batch.first)
+	}, func() {
+		if !s.isScrubbing {
+			s.AddRange(batch.first+uint64(len(entries)), batch.end)
+		}
+		hasRead := len(entries) > 0
+		if entries = slices.DeleteFunc(entries, func(entry *pb.Entry) bool { return entry.GetDecision() == nil }); len(entries) == 0 {
+			if s.active = (indexRange{}); hasRead {
+				s.startRepair()
+			}
+			return
+		}
+		outstandingCount := len(entries)
+		for _, entry := range entries {
+			s.config.RepairShard(entry, func(err error) {
+				if err != nil && (!s.isScrubbing || len(s.queue) == 0) {
+					s.AddRange(entry.GetIndex(), entry.GetIndex()+1)
+				}
+				if outstandingCount--; outstandingCount == 0 {
+					s.active = indexRange{}
+					s.startRepair()
+				}
+			})
+		}
+	})
+}

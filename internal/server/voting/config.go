@@ -1,0 +1,43 @@
+// Package voting turns evidence and judgments into this validator's statements, and chooses the panels of its attempts.
+package voting
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
+// The Voter applies the judge timeout and checks the justification.
+// After done without an error, the judge must not read the case, because its memory is reused.
+type JudgeFunc func(judged *justification.Case, done func(judge.Judgment, error))
+
+// Outbox sends this validator's ballots.
+type Outbox interface {
+	// RequestBallot makes sure that queued content is sent.
+	RequestBallot()
+	// IsSettled reports whether the ballot with this sequence was finalized or given up.
+	IsSettled(sequence uint64) bool
+}
+
+// Config holds the dependencies of a Voter.
+type Config struct {
+	*environment.Environment
+	Speculative *execution.SpeculativeLedger
+	Finalized   *execution.FinalizedLedger
+	Syncer      *environment.Syncer
+	Outbox      Outbox
+	// IsParticipating reports whether the replica may send ballots.
+	IsParticipating func() bool
+	// IsKeyUnused reports whether the signature cannot lead to a second entry for its idempotency key. It blocks, and runs outside the loop.
+	IsKeyUnused func(*pb.SignedProposal) bool
+	// RepairShards receives the ranges of entries that were decided without a local shard.
+	RepairShards func(firstIndex, endIndex uint64)
+	Judge        JudgeFunc
+	// CancelJudge, if not nil, is called when the result of a call of Judge is no longer needed.
+	CancelJudge func(judged *justification.Case)
+	// ObserveJudgment receives the result of each call of Judge that was not canceled.
+	ObserveJudgment func(judge.Judgment, error)
+}

@@ -1,0 +1,226 @@
+package voting
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxRationaleBytes is the length beyond which a judge's rationale is not stored.
+	maxRationaleBytes = 64 << 10
+	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
+	maxConfirmationsPerStatement = 64
+	// A case that the judge did not assess is offered again after a delay that doubles between these bounds.
+	minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
+)
+
+// judgment is the part of a task that concerns verdicts.
+type judgment struct {
+	// judged is nil until the bundle has arrived, and if the proposal takes no votes.
+	judged *justification.Case
+	// isBundleRead is set once the judge and the check of its vote have ended.
+	isBundleRead bool
+	// unpackBundle is set, and judged has no bundle, once that was recycled.
+	unpackBundle func() (*bundle.Bundle, error)
+	// isAuthentic is set once this validator has verified the attempt and the client's signature.
+	isAuthentic bool
+	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
+	predictedDraw *ledger.Draw
+	// retryDelay is the backoff after the last failed call, or 0.
+	retryDelay     time.Duration
+	isJudgeStarted bool
+	judgeStartedAt time.Duration
+	// judging is the argument of the judge call in progress.
+	judging *justification.Case
+	vote    *pb.Vote
+
+	confirmationRequestCount int
+	isConfirming             bool
+	// confirmations passed the check and wait for a ballot.
+	confirmations []ballot.Confirmation
+	// failedCitations did not pass, and are not checked again.
+	failedCitations map[citationKey]bool
+}
+
+type citationKey struct {
+	verdict          pb.Verdict
+	obligation, item uint32
+	location         string
+}
+
+func newCitationKey(confirmation ballot.Confirmation) citationKey {
+	citation := confirmation.Citation
+	return citationKey{confirmation.Verdict, citation.GetObligation(), citation.GetItem(), citation.GetLocation()}
+}
+
+func (v *Voter) needsJudgment(t *task) bool {
+	return t.admitted != nil && t.admitted.NeedsJudgmentOf(v.config.Self)
+}
+
+// startJudging obtains one judgment per attempt; only a call that fails is repeated.
+// The judge is not trusted: its justification is checked before signing.
+func (v *Voter) startJudging(t *task) {
+	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() {
+		return
+	}
+	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
+	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(*t.predictedDraw, v.config.GetElapsed())) {
+		return
+	}
+	t.isJudgeStarted, t.judgeStartedAt, t.judging = true, v.config.GetElapsed(), t.judged
+	v.judgeCallCount++
+	endWork := v.delay.beginWork()
+	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
+		t.judging = nil
+		v.delay.recordJudgeTime(v.config.GetElapsed() - t.judgeStartedAt)
+		if !t.isRemoved { // Otherwise the call was canceled.
+			v.config.ObserveJudgment(result, err)
+		}
+		switch {
+		case t.isRemoved:
+			endWork()
+		case err != nil:
+			v.retryJudging(t, err)
+			endWork()
+		default:
+			v.checkJudgment(t, result, endWork)
+		}
+	})
+}
+
+func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
+	judged := t.judged
+	var err error
+	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
+		t.isBundleRead = true
+		v.recycleBundle(t)
+		if err != nil {
+			v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
+		} else {
+			v.setVote(t, v.storeRationale(result))
+		}
+		done()
+	})
+}
+
+// retryJudging repeats a failed call until the proposal is decided. From the second failure on, a provisional abstention
+// lets the ledger ask further validators.
+func (v *Voter) retryJudging(t *task, err error) {
+	if t.vote == nil && t.retryDelay > 0 {
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
+	}
+	t.retryDelay = min(max(2*t.retryDelay, minJudgeRetryDelay), maxJudgeRetryDelay)
+	// The members of a lineage share a provider, and should not all return to it at once.
+	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.config.GetStaggerDelay(t.retryDelay/2)
+	v.config.Scheduler.RunAfter(delay, func() {
+		t.isJudgeStarted = false
+		v.startJudging(t)
+	})
+}
+
+// recycleBundle frees the decompressed evidence unless it is being read. A later confirmation unpacks it again.
+func (v *Voter) recycleBundle(t *task) {
+	if t.isBundleRead && !t.isConfirming && !t.isRemoved && t.unpackBundle == nil {
+		t.judged, t.unpackBundle = t.judged.WithBundle(nil), v.evidence.RecycleBundle(t.id)
+	}
+}
+
+func (v *Voter) cancelJudging(t *task) {
+	if t.judging != nil && v.config.CancelJudge != nil {
+		v.config.CancelJudge(t.judging)
+	}
+}
+
+// storeRationale returns the judgment's vote with the digest of its stored rationale.
+func (v *Voter) storeRationale(result judge.Judgment) *pb.Vote {
+	vote := &pb.Vote{
+		Verdict: result.Vote.GetVerdict(), Citations: result.Vote.GetCitations(),
+		AbstentionReason: result.Vote.GetAbstentionReason(), MissingObligation: result.Vote.GetMissingObligation(),
+	}
+	if result.Rationale != "" && len(result.Rationale) <= maxRationaleBytes {
+		digest := sha256.Sum256([]byte(result.Rationale))
+		v.config.Store.AppendRationale(digest, []byte(result.Rationale))
+		vote.RationaleDigest = digest[:]
+	}
+	return vote
+}
+
+func (v *Voter) setVote(t *task, vote *pb.Vote) {
+	t.vote = vote
+	v.markUnsent(t)
+}
+
+// checkJudgeTimeout abstains if the evidence or the judge is late. A later verdict replaces the abstention.
+func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
+	if t.vote != nil || !v.needsJudgment(t) {
+		return
+	}
+	timeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+	switch {
+	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
+	case t.signed == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
+	}
+}
+
+// startConfirming checks the citations of other validators that too few have made or confirmed.
+// The attempt's checkers answer the ledger's first request, and every validator answers later ones.
+func (v *Voter) startConfirming(t *task) {
+	t.confirmationRequestCount++
+	if t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 || t.confirmationRequestCount == 1 && !v.isChecker(t) {
+		return
+	}
+	candidates := slices.DeleteFunc(t.admitted.ListUnconfirmed(v.config.Self), func(candidate ballot.Confirmation) bool {
+		return t.failedCitations[newCitationKey(candidate)]
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	candidates = candidates[:min(len(candidates), maxConfirmationsPerStatement)]
+	t.isConfirming = true
+	judged, unpackBundle := t.judged, t.unpackBundle
+	var errs []error
+	v.checks.RunJob(func() { errs = checkCitations(judged, unpackBundle, candidates) }, func() {
+		t.isConfirming = false
+		v.recycleBundle(t)
+		if t.failedCitations == nil {
+			t.failedCitations = map[citationKey]bool{}
+		}
+		for index, candidate := range candidates {
+			if errs[index] == nil {
+				t.confirmations = append(t.confirmations, candidate)
+			} else {
+				t.failedCitations[newCitationKey(candidate)] = true
+			}
+		}
+		v.markUnsent(t)
+	})
+}
+
+// checkCitations returns the result of each check. unpackBundle is nil if judged has its bundle.
+func checkCitations(judged *justification.Case, unpackBundle func() (*bundle.Bundle, error), candidates []ballot.Confirmation) []error {
+	if unpackBundle != nil {
+		unpacked, err := unpackBundle()
+		if err != nil {
+			return slices.Repeat([]error{err}, len(candidates))
+		}
+		judged = judged.WithBundle(unpacked)
+	}
+	errs := make([]error, len(candidates))
+	for index, candidate := range candidates {
+		errs[index] = justification.CheckCitation(judged, candidate.Verdict, candidate.Citation)
+	}
+	return errs
+}
+
+// CountJudgeCalls returns the number of calls of the judge since the start.
+func (v *Voter) CountJudgeCalls() uint64 { return v.judgeCallCount }

@@ -1,0 +1,112 @@
+package voting
+
+import (
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// findPosition returns the position by which a statement can refer to the attempt.
+func (v *Voter) findPosition(t *task) (ballot.Position, bool) {
+	if t.admitted != nil {
+		return t.admitted.Position, true
+	}
+	return t.proposedAt, t.proposedAt.Height > v.config.Finalized.GetHeight()
+}
+
+// getGroupKey separates the statements whose positions may not resolve from all others.
+func (v *Voter) getGroupKey(t *task) signing.Digest {
+	switch {
+	case t.admitted == nil: // The block may be orphaned.
+		return t.proposedIn
+	case !v.config.Speculative.ResolvesBlock(t.admitted.Position.Height): // The attempt may close before the ballot is ordered.
+		return t.id
+	default:
+		return signing.Digest{}
+	}
+}
+
+// setProposingBlock records the block that gives a position to an attempt that was not yet admitted.
+// What was sent for its position in another block is sent again, because that block may be orphaned.
+func (t *task) setProposingBlock(blockID signing.Digest) {
+	if t.admitted == nil && t.proposedIn != blockID {
+		t.proposedIn, t.sent, t.sentSequence = blockID, ballot.Statement{}, 0
+	}
+}
+
+// markUnsent queues the task for the next ballot. A task without a position is queued when it gets one.
+func (v *Voter) markUnsent(t *task) {
+	if _, hasPosition := v.findPosition(t); hasPosition && !t.isUnsent && !t.isRemoved {
+		t.isUnsent = true
+		v.unsent = append(v.unsent, t)
+		v.config.Outbox.RequestBallot()
+	}
+}
+
+// HasUnsent reports whether a task may have a new statement.
+func (v *Voter) HasUnsent() bool { return len(v.unsent) > 0 }
+
+// TakeStatements returns what is new about the queued tasks, within maxBytes, for the ballot with this sequence.
+func (v *Voter) TakeStatements(sequence uint64, maxBytes int) []ballot.Statement {
+	statements := make([]ballot.Statement, 0, len(v.unsent))
+	remaining := v.unsent[:0]
+	for _, t := range v.unsent {
+		position, hasPosition := v.findPosition(t)
+		if t.isRemoved || !hasPosition {
+			t.isUnsent = false
+			continue
+		}
+		isShardDurable := t.shardSyncNumber != 0 && v.config.Syncer.IsSynced(t.shardSyncNumber)
+		statement := ballot.Statement{
+			Position: position, AttemptID: t.id, GroupKey: v.getGroupKey(t), Confirmations: t.confirmations,
+			Stored: isShardDurable && !t.sent.Stored, Checked: t.isChecked && !t.sent.Checked,
+		}
+		if t.vote != t.sent.Vote {
+			statement.Vote = t.vote
+		}
+		size := statement.GetMaxSize()
+		if size > maxBytes {
+			remaining = append(remaining, t)
+			continue
+		}
+		if statement.Stored || statement.Checked || statement.Vote != nil || len(statement.Confirmations) > 0 {
+			maxBytes -= size
+			statements = append(statements, statement)
+			t.sent = ballot.Statement{Stored: isShardDurable, Checked: t.isChecked, Vote: t.vote}
+			t.sentSequence, t.confirmations = sequence, nil
+		}
+		if t.isUnsent = t.shardSyncNumber != 0 && !isShardDurable; t.isUnsent {
+			remaining = append(remaining, t)
+		}
+	}
+	clear(v.unsent[len(remaining):])
+	v.unsent = remaining
+	return statements
+}
+
+// RequeueLost queues the statements whose ballots are settled but which the ledger does not show.
+func (v *Voter) RequeueLost() {
+	self := v.config.Self
+	for _, t := range v.orderedTasks {
+		if t.isRemoved || t.sentSequence == 0 || !v.config.Outbox.IsSettled(t.sentSequence) {
+			continue
+		}
+		var recorded ballot.Statement
+		if attempt := t.admitted; attempt != nil {
+			recorded.Stored = t.sent.Stored && attempt.StoredBy.Contains(self)
+			recorded.Checked = t.sent.Checked && attempt.CheckedBy.Contains(self)
+			if verdict := attempt.GetVerdict(self); isFinal(verdict) || verdict == t.sent.Vote.GetVerdict() || !attempt.NeedsVoteOf(self) {
+				recorded.Vote = t.sent.Vote
+			}
+		}
+		t.sentSequence = 0
+		if recorded.Stored != t.sent.Stored || recorded.Checked != t.sent.Checked || recorded.Vote != t.sent.Vote {
+			t.sent = recorded
+			v.markUnsent(t)
+		}
+	}
+}
+
+func isFinal(verdict pb.Verdict) bool {
+	return verdict == pb.Verdict_VERDICT_ENDORSE || verdict == pb.Verdict_VERDICT_REJECT
+}

@@ -1,0 +1,337 @@
+package voting
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
+	pullDelay = 400 * time.Millisecond
+	// checkWideningDelay is the time after which every reader of a bundle checks an attempt that lacks only checks.
+	checkWideningDelay = 300 * time.Millisecond
+	// outsideCheckDelay replaces it outside the panel. It is long because a check needs a pull there.
+	outsideCheckDelay = 2 * time.Second
+)
+
+// Voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
+//
+// The fast path issues statements as soon as an attempt is in a proposed block. Periodic reconciliation with
+// the ledger repairs whatever that path loses: orphaned blocks, dropped pushes and ballots, restarts.
+type Voter struct {
+	config   Config
+	evidence *evidence.Service
+	tasks    map[signing.Digest]*task
+	// orderedTasks lists the tasks by age, for deterministic iteration. It may contain removed ones.
+	orderedTasks []*task
+	// unsent lists the tasks that may have something new to state.
+	unsent         []*task
+	judgeCallCount uint64
+	// backlog is as of the last reconciliation.
+	backlog backlog
+	// participatedAt is the last time at which the replica was up to date.
+	participatedAt     time.Duration
+	checks, keyLookups *runloop.Batcher
+	unauthenticated    []unauthenticatedTask
+	draws              predictedDraws
+	delay              voteDelay
+}
+
+// task is this validator's work on one attempt.
+type task struct {
+	id        signing.Digest
+	createdAt time.Duration
+	// admitted is the ledger's record, once the attempt is in a finalized block.
+	admitted   *ledger.Attempt
+	admittedAt time.Duration
+	// proposedAt is the attempt's position in the block proposedIn, if its height is above the finalized height.
+	proposedAt ballot.Position
+	proposedIn signing.Digest
+
+	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
+	shardSyncNumber uint64
+	// signed and proposalID are set once the bundle has arrived.
+	signed     *pb.SignedProposal
+	proposalID signing.Digest
+	// earlyBundle arrived before the ledger had the attempt's configuration.
+	earlyBundle *bundle.Bundle
+	// isEvidenceChecked and an unused idempotency key together make isChecked.
+	isEvidenceChecked, isLookingUpKey, isChecked bool
+	judgment
+
+	// sent is the union of the statements sent; sentSequence is the latest ballot that had one.
+	sent         ballot.Statement
+	sentSequence uint64
+	isUnsent     bool
+	isRemoved    bool
+}
+
+// New returns a Voter, and starts the evidence service that it handles.
+func New(config Config) (*Voter, *evidence.Service) {
+	v := &Voter{
+		config: config, tasks: map[signing.Digest]*task{},
+		draws: predictedDraws{charges: map[signing.Digest]predictedDraw{}}, delay: voteDelay{scheduler: config.Scheduler},
+		checks: runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
+	}
+	v.evidence = evidence.NewService(evidence.Config{
+		Log: config.Log, Self: config.Self, Scheduler: config.Scheduler, Network: config.Network,
+		Store: config.Store, Handler: v, Logger: config.Logger, FindConfiguration: config.Finalized.FindConfiguration,
+	})
+	return v, v.evidence
+}
+
+// UpdateParticipation drops the bundles that are pushed to a replica that is far behind. Their proposals are
+// decided before it can judge them, and they would take its memory and the processor time that it needs to catch up.
+func (v *Voter) UpdateParticipation(now time.Duration) {
+	if v.config.IsParticipating() {
+		v.participatedAt = now
+	}
+	v.evidence.IgnorePushedBundles(now-v.participatedAt > v.config.GetLeaderTimeout())
+}
+
+func (v *Voter) ensureTask(id signing.Digest) *task {
+	t := v.tasks[id]
+	if t == nil {
+		t = &task{id: id, createdAt: v.config.GetElapsed()}
+		v.tasks[id] = t
+		v.orderedTasks = append(v.orderedTasks, t)
+	}
+	return t
+}
+
+func (v *Voter) removeTask(id signing.Digest) {
+	if t := v.tasks[id]; t != nil {
+		v.cancelJudging(t)
+		t.isRemoved, t.judged, t.earlyBundle, t.unpackBundle = true, nil, nil, nil
+		delete(v.tasks, id)
+	}
+}
+
+// HandleShard implements evidence.Handler.
+func (v *Voter) HandleShard(attemptID signing.Digest) {
+	t := v.ensureTask(attemptID)
+	t.shardSyncNumber = v.config.Syncer.GetNextSyncNumber()
+	v.markUnsent(t)
+}
+
+// HandleBundle implements evidence.Handler.
+func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
+	t := v.ensureTask(attemptID)
+	t.signed, t.proposalID = attempt.GetSignedProposal(), proposalID
+	v.prepareCase(t, attempt, received)
+}
+
+// prepareCase builds the judge's case under the configuration that the attempt names.
+func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle) {
+	log := v.config.Finalized.FindConfiguration(attempt.GetConfigurationSequence())
+	if log == nil {
+		t.earlyBundle = received
+		return
+	}
+	t.earlyBundle = nil
+	proposal := attempt.GetSignedProposal().GetProposal()
+	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
+	change, err := justification.ParseChange(proposal.GetChange())
+	if domain == nil || domain.Rule == nil || err != nil || log.Quarantined.Contains(v.config.Self) {
+		return // The ledger would ignore a vote.
+	}
+	t.judged = &justification.Case{
+		ProposalID: t.proposalID, Change: change, Bundle: received, Policy: domain.Policy,
+		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
+	}
+	v.queueAuthentication(unauthenticatedTask{task: t, attempt: attempt, log: log})
+}
+
+// HandleCheck implements evidence.Handler.
+func (v *Voter) HandleCheck(attemptID signing.Digest) {
+	t := v.ensureTask(attemptID)
+	t.isEvidenceChecked = true
+	v.markAuthentic(t)
+	v.completeCheck(t)
+}
+
+// completeCheck vouches for an attempt unless its idempotency key is decided. The ledger's duplicate window is
+// short, so without this lookup a faulty ingress could have a client's late retry decided a second time.
+func (v *Voter) completeCheck(t *task) {
+	if !t.isEvidenceChecked || t.isChecked || t.isLookingUpKey || t.signed == nil {
+		return
+	}
+	t.isLookingUpKey = true
+	signed, isUnused := t.signed, false
+	v.keyLookups.RunJob(func() { isUnused = v.config.IsKeyUnused(signed) }, func() {
+		t.isLookingUpKey, t.isChecked = false, isUnused
+		v.markUnsent(t)
+	})
+}
+
+// HandleExpiry implements evidence.Handler.
+func (v *Voter) HandleExpiry(attemptID signing.Digest) { v.removeTask(attemptID) }
+
+// HandleProposed checks the signatures of a proposed block while the replica waits for the disk and the next round,
+// and starts on the block's attempts.
+func (v *Voter) HandleProposed(block execution.ProposedBlock) {
+	log, done := v.config.Finalized.GetGovernance().Log, func() {}
+	if len(block.Batch.Attempts) > 0 {
+		endWork := v.delay.beginWork()
+		done = func() {
+			v.judgeProposed(block.Height, block.Batch)
+			endWork()
+		}
+	}
+	v.config.Scheduler.RunJob(runloop.PoolOrdering, func() { block.Batch.VerifySignatures(log) }, done)
+	for offset, attempt := range block.Batch.Attempts {
+		v.setProposedPosition(block.ID, attempt.ID, ballot.Position{Height: block.Height, Offset: uint32(offset)})
+	}
+}
+
+// RunAfterVerdicts runs callback once the verdicts on the proposed attempts are ready, or after maxVoteDelay.
+func (v *Voter) RunAfterVerdicts(callback func()) { v.delay.runAfterWork(callback) }
+
+func (v *Voter) setProposedPosition(blockID, attemptID signing.Digest, position ballot.Position) {
+	t := v.ensureTask(attemptID)
+	t.setProposingBlock(blockID)
+	t.proposedAt = position
+	v.markUnsent(t)
+}
+
+// EnterTerm discards what depends on the unfinalized blocks of earlier terms.
+func (v *Voter) EnterTerm() {
+	v.forgetProposedPositions()
+	v.draws.enterTerm(v.config.GetElapsed() - time.Duration(v.config.Log.Parameters.GetCooldownMs())*time.Millisecond)
+}
+
+// forgetProposedPositions is called when unfinalized blocks may be orphaned.
+func (v *Voter) forgetProposedPositions() {
+	for _, t := range v.orderedTasks {
+		t.proposedAt = ballot.Position{}
+	}
+}
+
+// HandleFinalized starts and ends the tasks of the attempts that a finalized block has admitted and closed.
+func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
+	for _, id := range result.Admitted {
+		if attempt := v.config.Speculative.FindAttempt(id); attempt != nil {
+			v.ensureTask(id).setProposingBlock(blockID)
+			v.adoptAttempt(attempt)
+		}
+	}
+	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
+	for _, id := range result.Closed {
+		if t := v.tasks[id]; t != nil && t.shardSyncNumber != 0 && t.admitted != nil {
+			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
+		}
+		v.removeTask(id)
+		v.evidence.Release(id)
+	}
+	for _, entry := range result.Entries {
+		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())] {
+			v.config.RepairShards(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
+		}
+	}
+}
+
+// AnswerRequests starts the judgments and confirmations that a block asks for. They do no harm if it is orphaned.
+func (v *Voter) AnswerRequests(result *ledger.Result) {
+	for _, id := range result.Available {
+		if t := v.tasks[id]; t != nil && v.config.Speculative.FindAttempt(id) != nil {
+			v.startJudging(t)
+		}
+	}
+	for _, id := range result.Widened {
+		if v.config.Speculative.FindAttempt(id) != nil {
+			v.handleWidened(id)
+		}
+	}
+	for _, id := range result.NeedConfirmation {
+		if t := v.tasks[id]; t != nil && v.config.Speculative.FindAttempt(id) != nil {
+			v.startConfirming(t)
+		}
+	}
+}
+
+func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
+	t := v.ensureTask(attempt.ID)
+	if t.admitted == nil {
+		t.admittedAt = v.config.GetElapsed()
+		v.evidence.Retain(attempt.ID)
+	} else if t.admitted != attempt {
+		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
+	}
+	t.admitted = attempt
+	if t.earlyBundle != nil {
+		v.prepareCase(t, attempt.Header, t.earlyBundle)
+	}
+	v.settleDraw(t)
+	v.startJudging(t)
+	if t.sentSequence == 0 {
+		v.markUnsent(t)
+	}
+}
+
+// AdoptLedger replaces all tasks by those of a restored ledger.
+func (v *Voter) AdoptLedger() {
+	for _, t := range v.orderedTasks {
+		if !t.isRemoved && t.admitted != nil && v.config.Speculative.FindAttempt(t.id) == nil {
+			v.removeTask(t.id)
+			v.evidence.Release(t.id)
+		}
+	}
+	v.forgetProposedPositions()
+	for attempt := range v.config.Speculative.ListAttempts() {
+		v.adoptAttempt(attempt)
+	}
+}
+
+// Reconcile fetches missing evidence, applies timeouts and queues again what did not reach the ledger.
+func (v *Voter) Reconcile() {
+	now := v.config.GetElapsed()
+	evidenceTimeout := time.Duration(v.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
+	isParticipating, backlogDelay := v.config.IsParticipating(), time.Duration(v.config.Speculative.GetBacklogDelayMs())*time.Millisecond
+	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
+	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
+	v.backlog = backlog{}
+	for _, t := range v.orderedTasks {
+		switch {
+		case t.admitted != nil && isParticipating:
+			if t.signed != nil && t.admitted.IsAvailable() {
+				v.backlog.addBundle(t.admitted.Header.GetEncoding().GetPackedSize(), t.vote != nil)
+			}
+			v.requireEvidence(t, now-t.admittedAt-backlogDelay)
+			v.completeCheck(t)
+			v.startJudging(t)
+			v.checkJudgeTimeout(t, now)
+		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.signed == nil:
+			// With evidence, the task ends through HandleExpiry.
+			v.removeTask(t.id)
+		case t.admitted == nil && t.judging != nil && now-t.judgeStartedAt > v.config.GetOrderingTimeout():
+			v.cancelJudging(t) // Its block may never be finalized.
+		}
+	}
+	v.RequeueLost()
+}
+
+func (v *Voter) requireEvidence(t *task, age time.Duration) {
+	attempt := t.admitted
+	isReader := t.signed != nil || v.isAsked(t)
+	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && (isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
+	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && (lacksOnlyChecks || v.isChecker(t))
+	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
+	if (lacksEvidence && age >= pullDelay) || (needsCheck && !lacksEvidence) {
+		v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck)
+	}
+}
+
+// isChecker reports whether this validator is a checker of an admitted attempt.
+func (v *Voter) isChecker(t *task) bool {
+	return evidence.IsChecker(v.config.Log, t.admitted.GetPanel(), t.admitted.Header, v.config.Self)
+}

@@ -1,0 +1,22 @@
+package voting
+
+import (
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// handleWidened starts the new stage without waiting for the next reconciliation.
+func (v *Voter) handleWidened(attemptID signing.Digest) {
+	t := v.tasks[attemptID]
+	if t == nil || !v.isAsked(t) || !v.config.IsParticipating() {
+		return
+	}
+	if t.signed == nil {
+		v.evidence.Require(t.id, t.admitted.Header, t.admitted.StoredBy, false)
+	}
+	v.startJudging(t)
+}
+
+// isAsked reports whether the ledger expects this validator to read the bundle.
+func (v *Voter) isAsked(t *task) bool {
+	return t.admitted != nil && t.admitted.IsAskedOf(v.config.Self)
+}
