@@ -157,6 +157,10 @@ func (l *Log) checkParameterChange(next *Log) error {
 	case next.GetIdempotencyWindowMs() < before.GetMaxProposalLifetimeMs():
 		return fmt.Errorf("parameter max_proposal_lifetime_ms is %d, expected at least the current %d, which exceeds archive.idempotency_window_ms: "+
 			"an earlier signature could be decided twice", after.GetMaxProposalLifetimeMs(), before.GetMaxProposalLifetimeMs())
+	// An upgrade may have to raise a lifetime of a few seconds. Restoring a lost disk then waits that long.
+	case next.GetIdempotencyWindowMs() > l.GetIdempotencyWindowMs() && !l.NeedsUpgrade():
+		return fmt.Errorf("parameter max_proposal_lifetime_ms is %d, expected at most the idempotency window %d: validators may have evicted older keys",
+			after.GetMaxProposalLifetimeMs(), l.GetIdempotencyWindowMs())
 	default:
 		return nil
 	}

@@ -52,6 +52,7 @@ func TestUnsafeParameterChangesAreRefused(t *testing.T) {
 		"responsive_window_ms is 3000":       {LeaderTimeoutMs: 1500},
 		"stored bundles would be unreadable": {MaxBundleBytes: 1 << 20},
 		"could be decided twice":             {MaxProposalLifetimeMs: 120_000},
+		"may have evicted older keys":        {MaxProposalLifetimeMs: 7_200_001},
 		"archive parameters cannot change":   {Archive: genesis.NewDefaultArchiveParameters()},
 	} {
 		_, err := state.ApplyOperations(newParameterChange(changes))

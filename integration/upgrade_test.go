@@ -74,8 +74,8 @@ func TestUpgrade(t *testing.T) {
 		c.runCommand("governance apply --upgrade" + operatorFlags)
 		c.requireCommit("after-upgrade")
 		c.requireFailure("governance apply --parameter leader_timeout_ms=1500"+operatorFlags, "responsive_window_ms is 3000, expected at least 6000")
-		c.runCommand("governance apply --parameter leader_timeout_ms=1500 --parameter responsive_window_ms=6s --parameter max_proposal_lifetime_ms=2m" + operatorFlags)
-		if status := c.runCommand("governance status" + clientFlags); !regexp.MustCompile(`(?s)judge_timeout_ms: +90000\n.*leader_timeout_ms: +1500\n`).MatchString(status) {
+		c.runCommand("governance apply --parameter leader_timeout_ms=750 --parameter cooldown_ms=2h" + operatorFlags)
+		if status := c.runCommand("governance status" + clientFlags); !regexp.MustCompile(`(?s)judge_timeout_ms: +90000\n.*leader_timeout_ms: +750\n`).MatchString(status) {
 			t.Errorf("status is\n%s\nexpected the default judge timeout and the new leader timeout", status)
 		}
 

@@ -36,3 +36,6 @@ signature scheme than the replay, and four come from tests that write to the led
 
 The first version passed a block to the frozen ledger before marking its valid ballots. The checkpoints were right, but the replica
 took the ballots for forgeries and blamed the leader. The logs of the test with real processes showed it.
+
+Governance could at first raise `max_proposal_lifetime_ms` above the idempotency window, which widens that window. A validator with an empty disk
+then waited for entries that all its peers had evicted. That change is now refused.
