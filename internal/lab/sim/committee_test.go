@@ -35,7 +35,7 @@ type committee struct {
 	retention time.Duration
 	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
 	hasLongSegments bool
-	// window, if not 0, replaces the cooldown and the maximum proposal lifetime.
+	// window, if not 0, replaces the cooldown, the maximum proposal lifetime and the execution window.
 	window time.Duration
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
@@ -66,6 +66,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
 			if c.window > 0 {
 				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
+				configuration.Parameters.ExecutionWindowMs = c.window.Milliseconds()
 			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)

@@ -100,7 +100,7 @@ func (l *Ledger) trackCommit(entry *pb.Entry) {
 		}
 	}
 	a.Groups[number].ConfigurationSequence, a.Groups[number].LastIndex = sequence, entry.GetIndex()
-	a.pages.setGroup(entry.GetIndex(), number, l.getMinTimeMs())
+	a.pages.setGroup(entry.GetIndex(), number, l.getMonotonicTimeMs())
 }
 
 func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
@@ -110,19 +110,19 @@ func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 			group.Domain, group.Attestors = domain.Name, listAcceptedAttestors(l.log, domain)
 		}
 	}
-	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMinTimeMs())
+	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
 	if l.resolutions.getCount(hashHarmfulKey(resolution.GetEscalationIndex())) > 0 {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
 	}
 }
 
-// pruneAuthorizations drops the full pages whose execution windows have passed.
-// The floor never decreases, so no error of the clocks can make a claimed authorization claimable again.
+// pruneAuthorizations drops the pages whose execution windows have passed on the steady clock.
+// FloorIndex never decreases, so no error of the clocks can make a claimed authorization claimable again.
 func (l *Ledger) pruneAuthorizations() {
 	a := &l.authorizations
 	previousFloor := a.FloorIndex
-	for len(a.pages) > 0 && a.pages[0].getEndIndex() <= l.frontier.End() && l.getMinTimeMs()-a.pages[0].records.usedAtMs > l.log.Parameters.GetExecutionWindowMs() {
-		a.FloorIndex = a.pages[0].getEndIndex()
+	for len(a.pages) > 0 && l.getMonotonicTimeMs()-a.pages[0].records.usedAtMs > l.log.Parameters.GetExecutionWindowMs() {
+		a.FloorIndex = min(a.pages[0].getEndIndex(), l.frontier.End())
 		a.pages = slices.Delete(a.pages, 0, 1)
 	}
 	if a.FloorIndex == previousFloor {

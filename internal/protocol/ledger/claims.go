@@ -125,7 +125,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 	record := l.decideClaim(claim)
 	if record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
 		for _, index := range claim.GetEntryIndexes() {
-			l.authorizations.pages.markClaimed(index, l.getMinTimeMs())
+			l.authorizations.pages.markClaimed(index, l.getMonotonicTimeMs())
 		}
 	}
 	id, keyID := signing.IdentifyClaimRecord(record)

@@ -232,7 +232,7 @@ func appendSyntheticCommits(l *Ledger, count int) {
 		}
 		l.appendLeaf(entry, []byte{0}, signing.Digest{}, signing.Digest{})
 	}
-	l.timeMs += int64(count / 2)
+	l.timeMs, l.steadyMs = l.timeMs+int64(count/2), l.steadyMs+int64(count/2)
 	l.trackAuthorizations()
 }
 
@@ -247,7 +247,7 @@ func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
 		if denial, _ := l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, oldest); denial != accepted {
 			t.Fatalf("entry %d is within its window, but has the denial %v", oldest, denial)
 		}
-		l.authorizations.pages.markClaimed(oldest+3, l.getMinTimeMs())
+		l.authorizations.pages.markClaimed(oldest+3, l.getMonotonicTimeMs())
 		l.withdrawLabelled(oldest+6, l.frontier.End())
 		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
 		require.NoError(t, err)
@@ -257,6 +257,17 @@ func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
 	if pageCount, groupCount := len(l.authorizations.pages), len(l.authorizations.Groups); pageCount > 3 || groupCount > 1030 {
 		t.Errorf("the state has %d pages and %d groups, expected at most 3 and 1030", pageCount, groupCount)
 	}
+
+	claimedIndex := l.frontier.End() - 3
+	l.authorizations.pages.markClaimed(claimedIndex, l.getMonotonicTimeMs())
+	l.timeMs, l.steadyMs = l.timeMs+windowMs+1, l.steadyMs+windowMs+1
+	appendSyntheticCommits(l, 0)
+	requireEqual(t, "pages of an idle log", len(l.authorizations.pages), 0)
+	appendSyntheticCommits(l, 1)
+	denial, _ = l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, claimedIndex)
+	requireEqual(t, "denial of a pruned claim in a recreated page", denial, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED)
+	denial, _ = l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, claimedIndex+3)
+	requireEqual(t, "denial of a new commit in a recreated page", denial, accepted)
 }
 
 // BenchmarkClaims measures one validator with the state of an hour at 2,000 commits/s. Claims are spread over that hour.

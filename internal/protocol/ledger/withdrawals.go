@@ -102,7 +102,7 @@ func (l *Ledger) withdrawLabelled(index, withdrawalIndex uint64) {
 		}
 	}
 	if number, _ := a.pages.findEntry(index); index >= a.FloorIndex && (number != untrackedGroup || index < a.FirstTrackedIndex) {
-		a.pages.setGroup(index, a.addGroup(&pb.AuthorizationGroup{LastIndex: index, Withdrawal: reason, WithdrawalIndex: &withdrawalIndex}), l.getMinTimeMs())
+		a.pages.setGroup(index, a.addGroup(&pb.AuthorizationGroup{LastIndex: index, Withdrawal: reason, WithdrawalIndex: &withdrawalIndex}), l.getMonotonicTimeMs())
 	}
 }
 
