@@ -190,6 +190,7 @@ func (r *request) sendAttempt() {
 		retryAfter(retryDelay)
 	}
 	message := r.buildMessage()
+	p.chargeWorkers(runloop.LaneBulk, submissionCost)
 	var submission *ingress.Submission
 	var err error
 	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {

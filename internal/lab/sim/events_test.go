@@ -3,6 +3,8 @@ package sim
 import (
 	"container/heap"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 )
 
 type event struct {
@@ -11,6 +13,7 @@ type event struct {
 	sequence uint64
 	// owner is nil for events of the simulator itself.
 	owner    *process
+	lane     runloop.Lane
 	callback func()
 }
 
@@ -35,8 +38,12 @@ func (q *eventQueue) Pop() any {
 const maxEventsPerInstant = 1_000_000
 
 func (s *simulation) scheduleEvent(delay time.Duration, owner *process, callback func()) {
+	s.scheduleInLane(delay, owner, runloop.LaneOrdering, callback)
+}
+
+func (s *simulation) scheduleInLane(delay time.Duration, owner *process, lane runloop.Lane, callback func()) {
 	s.eventCount++
-	heap.Push(&s.events, &event{at: s.now + max(delay, 0), sequence: s.eventCount, owner: owner, callback: callback})
+	heap.Push(&s.events, &event{at: s.now + max(delay, 0), sequence: s.eventCount, owner: owner, lane: lane, callback: callback})
 }
 
 func (s *simulation) runAfter(delay time.Duration, callback func()) {
@@ -56,7 +63,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		if next.owner == nil {
 			next.callback()
 		} else {
-			next.owner.runCallback(next.callback)
+			next.owner.postCallback(next.lane, next.callback)
 		}
 	}
 	s.now = end

@@ -65,6 +65,10 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	if receiver.dropsPullRequests && message.GetEvidence().GetPullRequest() != nil || conditions.dropsMessage != nil && conditions.dropsMessage(message) {
 		return
 	}
+	queueingDelay, isDropped := p.chargeTransmission(target, lane, message)
+	if isDropped {
+		return
+	}
 	if conditions.encodesMessages {
 		encoded := signing.Marshal(message)
 		if message = (&pb.PeerMessage{}); signing.Unmarshal(encoded, message) != nil {
@@ -75,9 +79,10 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 		if p.tracesMessages {
 			p.tracef("%v -> %v: %s", p, receiver, describeMessage(message))
 		}
+		target.chargeReception(lane, message)
 		target.handler.HandleMessage(p.self, message)
 	}
-	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
+	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
 	delay := route.lastArrivalAt[lane] - p.now
 	switch {
 	case message.GetEvidence() != nil:
@@ -92,9 +97,9 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	if p.drawChance(conditions.delayRate) {
 		delay += p.drawDuration(0, conditions.maxDelay)
 	}
-	p.scheduleEvent(delay, target, deliver)
+	p.scheduleInLane(delay, target, lane, deliver)
 	if p.drawChance(conditions.duplicationRate) {
-		p.scheduleEvent(delay+p.drawDuration(0, 2*time.Second), target, deliver)
+		p.scheduleInLane(delay+p.drawDuration(0, 2*time.Second), target, lane, deliver)
 	}
 }
 

@@ -53,6 +53,7 @@ type node struct {
 	// staysDown makes the heal cut the power of a Byzantine node instead of starting it.
 	staysDown bool
 
+	resources           resourceModel
 	hasWastedBlockSpace bool
 	clockOffset         time.Duration
 	judgeLatency        time.Duration
@@ -88,6 +89,7 @@ type process struct {
 	deferred             []func()
 	outstandingCallbacks int
 	observation          processObservation
+	usage                resourceUsage
 }
 
 func (s *simulation) addNode(validator int) *node {
@@ -234,7 +236,11 @@ func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 	if pool != runloop.PoolEvidence {
 		maxDelay = 2*time.Millisecond + p.diskLatency
 	}
-	p.RunAfter(p.drawDuration(0, maxDelay), func() {
+	lane := runloop.LaneBulk
+	if pool == runloop.PoolOrdering {
+		lane = runloop.LaneOrdering
+	}
+	p.RunAfter(p.chargeWorkers(lane, jobCost)+p.drawDuration(0, maxDelay), func() {
 		work()
 		p.RunAfter(p.drawDuration(0, maxDelay/4), done)
 	})
@@ -242,6 +248,7 @@ func (p *process) RunJob(pool runloop.Pool, work, done func()) {
 
 func (p *process) Sign(message signing.Digest) []byte {
 	p.checker.observeSignature(p, message)
+	p.chargeLoop(signingCost)
 	return signingtest.Signer(p.peers[p.self].GetPublicKey()).Sign(message)
 }
 
@@ -259,6 +266,7 @@ func (p *process) newJudgeFunc() voting.JudgeFunc {
 		if source != nil {
 			source.recordVerdict(p.validator, judgment.Vote.GetVerdict())
 		}
-		p.RunAfter(p.drawDuration(p.judgeLatency/2, p.judgeLatency+time.Millisecond), func() { done(judgment, nil) })
+		queueingDelay := p.chargeWorkers(runloop.LaneBulk, judgmentCost)
+		p.RunAfter(queueingDelay+p.drawDuration(p.judgeLatency/2, p.judgeLatency+time.Millisecond), func() { done(judgment, nil) })
 	}
 }

@@ -121,6 +121,12 @@ func (s *Store) readContent(target location, kind recordKind, digest signing.Dig
 	return cutKey(payload, digest[:])
 }
 
+// GetLogSize returns the number of finalized entries. It does not block.
+func (s *Store) GetLogSize() uint64 {
+	_, logSize := s.getProgress()
+	return logSize
+}
+
 func (s *Store) getProgress() (height, logSize uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
