@@ -33,7 +33,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			}
 			config.IsReadOnly = isReadOnly
 			runtime.GOMAXPROCS(coreCount)
-			go node.TuneGarbageCollector(command.Context())
+			config.OwnsProcess = true
 			return simnode.Run(command.Context(), config, vfs.Default, app.newLogger(logLevel))
 		},
 	}

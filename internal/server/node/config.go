@@ -28,6 +28,10 @@ type Config struct {
 	WatermarkDirectory string `toml:"watermark_directory,omitempty"`
 	// IsReadOnly serves a restored backup without signing anything. It is off because it decides nothing; see journal/lost-disks.md.
 	IsReadOnly bool `toml:"-"`
+	// MemoryBytes is the memory budget. 0 selects a share of the machine or cgroup, of at most 2 GiB.
+	MemoryBytes int64 `toml:"memory_bytes,omitempty"`
+	// OwnsProcess means that the heap is this validator's alone. Only then does the memory budget apply.
+	OwnsProcess bool `toml:"-"`
 	// NewSimulation is used only with a genesis that has simulation set.
 	NewSimulation SimulationFactory `toml:"-"`
 	// PeerListen and APIListen are the host:port addresses for validators and for clients.
@@ -83,6 +87,9 @@ func (c *Config) validate() error {
 		if required[key] == "" {
 			return fmt.Errorf("key %s is missing or empty", key)
 		}
+	}
+	if c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBudgetBytes {
+		return fmt.Errorf("memory_bytes is %d, expected at least %d", c.MemoryBytes, minMemoryBudgetBytes)
 	}
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed); err != nil {

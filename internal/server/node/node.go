@@ -50,6 +50,8 @@ type node struct {
 	// observers has nil fields while monitoring is off.
 	observers monitoring.Observers
 	results   health.ResultTracker
+	// memoryBudgetBytes is 0 unless the validator owns the process.
+	memoryBudgetBytes int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
 
@@ -90,7 +92,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
 	n.logger.Info("starting", "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
-		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen)
+		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen, "memory_bytes", n.memoryBudgetBytes)
 
 	// The servers outlive ctx by the time that the drain takes.
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -99,6 +101,9 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
 	if n.isPeer() {
 		group.Go(func() error { return n.superviseSessions(serveCtx) })
+	}
+	if n.config.OwnsProcess {
+		go tuneGarbageCollector(serveCtx, n.memoryBudgetBytes)
 	}
 	if n.config.PprofListen != "" {
 		group.Go(func() error { return serveProfiles(serveCtx, n.config.PprofListen) })
@@ -133,6 +138,11 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		}
 	}
 	n.logger = logger.With("validator", record.GetName())
+	if config.OwnsProcess {
+		if n.memoryBudgetBytes, err = n.selectMemoryBudget(); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.connectAgents(); err != nil {
 		return nil, err
 	}

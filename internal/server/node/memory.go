@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
+)
+
+const (
+	minMemoryBudgetBytes, maxDefaultMemoryBudgetBytes = 512 << 20, 2 << 30
+	// unmanagedBytes covers the program text and other memory outside the Go runtime.
+	unmanagedBytes      = 96 << 20
+	gcPercent           = 400
+	memoryLimitInterval = 250 * time.Millisecond
+)
+
+// selectMemoryBudget returns memory_bytes, or this validator's share of the memory of its cgroup or machine.
+func (n *node) selectMemoryBudget() (int64, error) {
+	if n.config.MemoryBytes != 0 {
+		return n.config.MemoryBytes, nil
+	}
+	totalBytes, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("memory_bytes is not set, and the machine's memory is unknown: %w", err)
+	}
+	shareBytes := totalBytes / uint64(countLocalValidators(n.peers, n.self))
+	if cgroupBytes, err := memlimit.FromCgroup(); err == nil {
+		shareBytes = min(shareBytes, cgroupBytes)
+	}
+	return computeMemoryBudget(int64(shareBytes)), nil
+}
+
+// computeMemoryBudget leaves a quarter of shareBytes to the page cache and other processes.
+func computeMemoryBudget(shareBytes int64) int64 {
+	return min(max(shareBytes/4*3, minMemoryBudgetBytes), maxDefaultMemoryBudgetBytes)
+}
+
+// countLocalValidators counts validator self, which may be -1, and the peers on its host or a loopback address.
+func countLocalValidators(peers []transport.Peer, self int) int {
+	getHost := func(index int) string {
+		host, _, _ := net.SplitHostPort(peers[index].Address) // A missing address has no host.
+		return host
+	}
+	count := 1
+	for index := range peers {
+		host := getHost(index)
+		if index != self && host != "" && (host == "localhost" || net.ParseIP(host).IsLoopback() || self >= 0 && host == getHost(self)) {
+			count++
+		}
+	}
+	return count
+}
+
+func readLiveHeapBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
+// getFreeMemoryBytes returns the growth of the live heap that admission may allow. The other half of the budget is for garbage.
+func (n *node) getFreeMemoryBytes() int64 { return n.memoryBudgetBytes/2 - readLiveHeapBytes() }
+
+// tuneGarbageCollector applies the budget until ctx ends. GOGC and GOMEMLIMIT take precedence.
+func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	for ticks, limit := time.Tick(memoryLimitInterval), int64(0); ; {
+		if next := computeMemoryLimit(budgetBytes, readLiveHeapBytes()); next != limit {
+			limit = next
+			debug.SetMemoryLimit(limit)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// computeMemoryLimit exceeds the budget rather than leave less than half of the live heap for garbage:
+// a collector that runs continuously delays the decisions that would free memory.
+func computeMemoryLimit(budgetBytes, liveHeapBytes int64) int64 {
+	return max(budgetBytes-unmanagedBytes, liveHeapBytes/2*3+unmanagedBytes)
+}
