@@ -152,6 +152,7 @@ type SubmitResponse struct {
 	ProposalId []byte                 `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	// Absent if the request was detached and the proposal is undecided.
 	Certificate   *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	IngressHint   *IngressHint `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *SubmitResponse) GetProposalId() []byte {
 func (x *SubmitResponse) GetCertificate() *Certificate {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetIngressHint() *IngressHint {
+	if x != nil {
+		return x.IngressHint
 	}
 	return nil
 }
@@ -482,7 +490,10 @@ type GetDecisionRequest struct {
 	// pending or not found, so a caller never misses an entry that it has seen.
 	KnownLogSize uint64 `protobuf:"varint,6,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
 	// Answer not_found at once, without confirming that the validator is up to date. It suits polling.
-	AllowStale    bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// With proposal_id: ask whether to upload the proposal. An unknown proposal then gives the state UNSPECIFIED,
+	// or unavailable if Submit would. The other options are ignored.
+	BeforeSubmit  bool `protobuf:"varint,21,opt,name=before_submit,json=beforeSubmit,proto3" json:"before_submit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +590,13 @@ func (x *GetDecisionRequest) GetAllowStale() bool {
 	return false
 }
 
+func (x *GetDecisionRequest) GetBeforeSubmit() bool {
+	if x != nil {
+		return x.BeforeSubmit
+	}
+	return false
+}
+
 type isGetDecisionRequest_Selector interface {
 	isGetDecisionRequest_Selector()
 }
@@ -607,7 +625,11 @@ type GetDecisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State ProposalState          `protobuf:"varint,1,opt,name=state,proto3,enum=declog.v1.ProposalState" json:"state,omitempty"`
 	// Present if the state is DECIDED.
-	Certificate   *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// With before_submit only.
+	IngressHint *IngressHint `protobuf:"bytes,3,opt,name=ingress_hint,json=ingressHint,proto3" json:"ingress_hint,omitempty"`
+	// With before_submit only. Unless it is 0, Submit would refuse this client for overload, and name this delay.
+	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +676,20 @@ func (x *GetDecisionResponse) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *GetDecisionResponse) GetIngressHint() *IngressHint {
+	if x != nil {
+		return x.IngressHint
+	}
+	return nil
+}
+
+func (x *GetDecisionResponse) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type ReadLogRequest struct {
@@ -2049,16 +2085,17 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12&\n" +
-	"\x0fundecided_at_ms\x18\x04 \x01(\x03R\rundecidedAtMs\"k\n" +
+	"\x0fundecided_at_ms\x18\x04 \x01(\x03R\rundecidedAtMs\"\xa6\x01\n" +
 	"\x0eSubmitResponse\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x128\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"S\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
+	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\"S\n" +
 	"\x13SubmitActionRequest\x12<\n" +
 	"\rsigned_action\x18\x01 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\"P\n" +
 	"\x14SubmitActionResponse\x128\n" +
@@ -2070,7 +2107,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
-	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xf6\x01\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\x9b\x02\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
@@ -2080,12 +2117,15 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12$\n" +
 	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSize\x12\x1f\n" +
 	"\vallow_stale\x18\x14 \x01(\bR\n" +
-	"allowStaleB\n" +
+	"allowStale\x12#\n" +
+	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmitB\n" +
 	"\n" +
-	"\bselector\"\x7f\n" +
+	"\bselector\"\xe0\x01\n" +
 	"\x13GetDecisionResponse\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x8d\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
+	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12$\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x8d\x01\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -2269,83 +2309,86 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*SignedProposal)(nil),           // 30: declog.v1.SignedProposal
 	(*Evidence)(nil),                 // 31: declog.v1.Evidence
 	(*Certificate)(nil),              // 32: declog.v1.Certificate
-	(*SignedAction)(nil),             // 33: declog.v1.SignedAction
-	(*SignedClaim)(nil),              // 34: declog.v1.SignedClaim
-	(*ConfigurationVersion)(nil),     // 35: declog.v1.ConfigurationVersion
-	(*SuspensionRecord)(nil),         // 36: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 37: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 38: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 39: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 40: declog.v1.Manifest
-	(*Change)(nil),                   // 41: declog.v1.Change
-	(*Policy)(nil),                   // 42: declog.v1.Policy
-	(*Vote)(nil),                     // 43: declog.v1.Vote
-	(*OutageStatus)(nil),             // 44: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 45: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 46: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 47: declog.v1.FailingDomain
-	(*EpochChain)(nil),               // 48: declog.v1.EpochChain
+	(*IngressHint)(nil),              // 33: declog.v1.IngressHint
+	(*SignedAction)(nil),             // 34: declog.v1.SignedAction
+	(*SignedClaim)(nil),              // 35: declog.v1.SignedClaim
+	(*ConfigurationVersion)(nil),     // 36: declog.v1.ConfigurationVersion
+	(*SuspensionRecord)(nil),         // 37: declog.v1.SuspensionRecord
+	(*QuorumCertificate)(nil),        // 38: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 39: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 40: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 41: declog.v1.Manifest
+	(*Change)(nil),                   // 42: declog.v1.Change
+	(*Policy)(nil),                   // 43: declog.v1.Policy
+	(*Vote)(nil),                     // 44: declog.v1.Vote
+	(*OutageStatus)(nil),             // 45: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 46: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 47: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 48: declog.v1.FailingDomain
+	(*EpochChain)(nil),               // 49: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
 	31, // 1: declog.v1.SubmitRequest.evidence:type_name -> declog.v1.Evidence
 	32, // 2: declog.v1.SubmitResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 3: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
-	32, // 4: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
-	34, // 5: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
-	32, // 6: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
-	35, // 7: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
-	36, // 8: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	0,  // 9: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	32, // 10: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	37, // 11: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	38, // 12: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	39, // 13: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	32, // 14: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	40, // 15: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	41, // 16: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	31, // 17: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	42, // 18: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	43, // 19: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	27, // 20: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	26, // 21: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	44, // 22: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	45, // 23: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	46, // 24: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	47, // 25: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	28, // 26: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 27: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 28: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 29: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 30: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 31: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	15, // 32: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 33: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 34: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 35: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 36: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 37: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 38: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 39: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 40: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 41: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 42: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 43: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 44: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	16, // 45: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 46: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 47: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 48: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 49: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 50: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 51: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	48, // 52: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 53: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	33, // 3: declog.v1.SubmitResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	34, // 4: declog.v1.SubmitActionRequest.signed_action:type_name -> declog.v1.SignedAction
+	32, // 5: declog.v1.SubmitActionResponse.certificate:type_name -> declog.v1.Certificate
+	35, // 6: declog.v1.SubmitClaimRequest.signed_claim:type_name -> declog.v1.SignedClaim
+	32, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
+	36, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
+	37, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
+	0,  // 10: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	32, // 11: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	33, // 12: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	38, // 13: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	39, // 14: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	40, // 15: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	32, // 16: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	41, // 17: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	42, // 18: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	31, // 19: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	43, // 20: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	44, // 21: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	27, // 22: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	26, // 23: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	45, // 24: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	46, // 25: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	47, // 26: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	48, // 27: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	28, // 28: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 29: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 30: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 31: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 32: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 33: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	15, // 34: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 35: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 36: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 37: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 38: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 39: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 40: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 41: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 42: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 43: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 44: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 45: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 46: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	16, // 47: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 48: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 49: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 50: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 51: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 52: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 53: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	49, // 54: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 55: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2359,6 +2402,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_health_proto_init()
+	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_init()

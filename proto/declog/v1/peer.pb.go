@@ -35,6 +35,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Archive
 	//	*PeerMessage_Probe
 	//	*PeerMessage_ProbeAnswer
+	//	*PeerMessage_LoadReport
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,6 +159,15 @@ func (x *PeerMessage) GetProbeAnswer() *ProbeAnswer {
 	return nil
 }
 
+func (x *PeerMessage) GetLoadReport() *LoadReport {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_LoadReport); ok {
+			return x.LoadReport
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -200,6 +210,10 @@ type PeerMessage_ProbeAnswer struct {
 	ProbeAnswer *ProbeAnswer `protobuf:"bytes,31,opt,name=probe_answer,json=probeAnswer,proto3,oneof"`
 }
 
+type PeerMessage_LoadReport struct {
+	LoadReport *LoadReport `protobuf:"bytes,50,opt,name=load_report,json=loadReport,proto3,oneof"`
+}
+
 func (*PeerMessage_Consensus) isPeerMessage_Body() {}
 
 func (*PeerMessage_Evidence) isPeerMessage_Body() {}
@@ -217,6 +231,8 @@ func (*PeerMessage_Archive) isPeerMessage_Body() {}
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
 
 func (*PeerMessage_ProbeAnswer) isPeerMessage_Body() {}
+
+func (*PeerMessage_LoadReport) isPeerMessage_Body() {}
 
 // SyncRequest asks for state that the sender lacks or found corrupt.
 type SyncRequest struct {
@@ -635,7 +651,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\"\x9c\x04\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\"\xd6\x04\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -646,7 +662,9 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\aarchive\x18\n" +
 	" \x01(\v2\x19.declog.v1.ArchiveMessageH\x00R\aarchive\x12(\n" +
 	"\x05probe\x18\x1e \x01(\v2\x10.declog.v1.ProbeH\x00R\x05probe\x12;\n" +
-	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswerB\x06\n" +
+	"\fprobe_answer\x18\x1f \x01(\v2\x16.declog.v1.ProbeAnswerH\x00R\vprobeAnswer\x128\n" +
+	"\vload_report\x182 \x01(\v2\x15.declog.v1.LoadReportH\x00R\n" +
+	"loadReportB\x06\n" +
 	"\x04body\"\xf0\x01\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
@@ -712,7 +730,8 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
 	(*Probe)(nil),                // 11: declog.v1.Probe
 	(*ProbeAnswer)(nil),          // 12: declog.v1.ProbeAnswer
-	(*Block)(nil),                // 13: declog.v1.Block
+	(*LoadReport)(nil),           // 13: declog.v1.LoadReport
+	(*Block)(nil),                // 14: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -724,16 +743,17 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
 	11, // 7: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
 	12, // 8: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	2,  // 9: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 10: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 11: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 12: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	13, // 13: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 9: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	2,  // 10: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 11: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 12: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 13: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	14, // 14: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -744,6 +764,7 @@ func file_declog_v1_peer_proto_init() {
 	file_declog_v1_archive_proto_init()
 	file_declog_v1_consensus_proto_init()
 	file_declog_v1_evidence_proto_init()
+	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
@@ -756,6 +777,7 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_Archive)(nil),
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_ProbeAnswer)(nil),
+		(*PeerMessage_LoadReport)(nil),
 	}
 	file_declog_v1_peer_proto_msgTypes[1].OneofWrappers = []any{
 		(*SyncRequest_SnapshotParts)(nil),
