@@ -42,12 +42,12 @@ var mutants = []mutant{
 	},
 	{
 		"finality needs two rounds of one term",
-		[]patch{{"internal/protocol/consensus/finality.go", " && node.parent.getView().term == node.getView().term", ""}},
+		[]patch{{"internal/protocol/consensus/finality.go", " && parent.getView().term == node.getView().term", ""}},
 		consensusPackage, "TestFinalityNeedsConsecutiveRoundsOfOneTerm", "certificates of two terms finalized",
 	},
 	{
 		"rollback of an orphaned block",
-		[]patch{{"internal/protocol/consensus/finality.go", "c.executor.speculated != nil && node != c.tree.root", "false && node != c.tree.root"}},
+		[]patch{{"internal/protocol/consensus/finality.go", "c.emitEffect(RollBack{})", ""}},
 		simPackage, "TestOrphanedDecisionLeavesNoTrace", "has not rejoined",
 	},
 	{

@@ -114,5 +114,5 @@ func (c *Core) startTerm() {
 	c.resetMonitor()
 	leader := c.getLeader(c.term)
 	c.config.Logger.Info("entered term", "term", c.term, "leader", leader, "certified_height", c.highest.getHeight())
-	c.host.EnterTerm(c.term, leader)
+	c.emitEffect(EnterTerm{c.term, leader})
 }

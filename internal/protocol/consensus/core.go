@@ -1,7 +1,7 @@
 // Package consensus orders opaque payloads with two-chain HotStuff under a stable leader.
 //
 // A Core is a single-threaded state machine without I/O, clock or unseeded randomness. Its Handle methods record
-// events, Tick takes every step that has become possible, and effects go to a Host. docs/protocol.md specifies the
+// events, Tick takes every step that has become possible, and the host applies TakeEffects. docs/protocol.md specifies the
 // protocol and argues its safety and liveness.
 package consensus
 
@@ -19,9 +19,13 @@ const caughtUpBlocks = 4
 type Core struct {
 	config    Config
 	committee *signing.Committee
-	host      Host
 	timers    timers
 
+	// effects[takenCount:] are pending.
+	effects    []Effect
+	takenCount int
+
+	hasWork  bool
 	now      time.Duration
 	nextTick time.Duration
 	// isStarted is set by the first Tick.
@@ -50,11 +54,10 @@ type Core struct {
 }
 
 // New returns a replica whose last executed block is base. Call Restore, if there is stored state, and then Tick.
-func New(config Config, host Host, base Base) *Core {
+func New(config Config, base Base) *Core {
 	c := &Core{
 		config:    config,
 		committee: config.Committee,
-		host:      host,
 		timers:    deriveTimers(config),
 		highest:   certifiedBlock{id: config.Committee.GetOriginID()},
 		peers:     newPeerTable(config),
@@ -64,9 +67,10 @@ func New(config Config, host Host, base Base) *Core {
 }
 
 // Tick takes every step that is possible at now, and returns the latest time for the next call.
-// The host also calls it after each other event, and when HasWork becomes true.
-func (c *Core) Tick(now time.Duration) (next time.Duration) {
-	c.now = now
+// The host also calls it after each other event, once it has applied the pending effects.
+// hasWork makes a leader propose at Config.BlockInterval instead of the idle interval.
+func (c *Core) Tick(now time.Duration, hasWork bool) (next time.Duration) {
+	c.now, c.hasWork = now, hasWork
 	if !c.isStarted {
 		c.isStarted = true
 		c.startTerm()
@@ -120,7 +124,7 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 	}
 }
 
-// HandlePersisted releases the vote or timeout that waited for Host.Persist with token or an earlier one.
+// HandlePersisted releases the vote or timeout that waited for Persist with token or an earlier one.
 func (c *Core) HandlePersisted(now time.Duration, token uint64) {
 	c.now = now
 	c.releaseVote(token)
@@ -151,12 +155,12 @@ func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 // persistState writes the safety state and returns the token of the write.
 func (c *Core) persistState() uint64 {
 	c.lastToken++
-	c.host.Persist(&pb.SafetyState{
+	c.emitEffect(Persist{&pb.SafetyState{
 		Version:      signing.FormatVersion,
 		Certificates: c.getCertificates(),
 		VotedView:    c.voter.votedView.encode(),
 		Epoch:        c.committee.Epoch,
-	}, c.lastToken)
+	}, c.lastToken})
 	return c.lastToken
 }
 

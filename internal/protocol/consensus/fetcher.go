@@ -62,7 +62,7 @@ func (c *Core) advanceFetch() {
 	f := &c.fetcher
 	if c.isBeforeOrigin() {
 		if c.checkPeriod(&f.snapshotAt, c.timers.retransmit) {
-			c.host.RequestSnapshot(cmp.Or(c.highest.certificate.GetHeader().GetCheckpoint(), c.committee.Origin))
+			c.emitEffect(RequestSnapshot{cmp.Or(c.highest.certificate.GetHeader().GetCheckpoint(), c.committee.Origin)})
 		}
 		return
 	}
@@ -76,7 +76,7 @@ func (c *Core) advanceFetch() {
 		return
 	}
 	c.requestSnapshot()
-	if len(c.peers.order) > 0 && !c.isFetchQueueFull() && c.checkDeadline(f.requestAt) {
+	if len(c.peers.order) > 0 && !c.executor.isExecuting() && !c.isFetchQueueFull() && c.checkDeadline(f.requestAt) {
 		c.requestBlocks()
 	}
 }
@@ -93,7 +93,7 @@ func (c *Core) isFetchQueueFull() bool {
 
 func (c *Core) requestSnapshot() {
 	certified := c.highest.certificate.GetHeader().GetCheckpoint()
-	snapshotHeight, finalizedHeight := certified.GetSnapshotHeight(), c.tree.root.getHeight()
+	snapshotHeight, finalizedHeight := certified.GetSnapshotHeight(), c.tree.final.getHeight()
 	if snapshotHeight <= finalizedHeight {
 		return
 	}
@@ -102,7 +102,7 @@ func (c *Core) requestSnapshot() {
 	entriesPerBlock := lagEntries / (max(certified.GetHeight(), snapshotHeight) - finalizedHeight)
 	isFarBehind := skippedBlocks >= snapshotLagIntervals*c.config.SnapshotInterval || skippedBlocks*entriesPerBlock >= snapshotLagEntries
 	if (isFarBehind || c.fetcher.unsuccessfulCount >= snapshotRequestCount) && c.checkPeriod(&c.fetcher.snapshotAt, c.timers.retransmit) {
-		c.host.RequestSnapshot(certified)
+		c.emitEffect(RequestSnapshot{certified})
 	}
 }
 
@@ -129,7 +129,7 @@ func (c *Core) requestBlocks() {
 	peer := c.selectFetchPeer()
 	targetID := c.highest.id
 	request := &pb.BlockRequest{FirstHeight: c.getFetchHeight(), TargetId: targetID[:]}
-	c.host.Send(peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockRequest{BlockRequest: request}})
+	c.emitEffect(Send{peer, &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockRequest{BlockRequest: request}}})
 
 	timeout := c.timers.leader
 	if c.isCaughtUp() {
@@ -198,7 +198,7 @@ func (c *Core) enqueueBlocks(peer int, response *pb.BlockResponse) bool {
 	}
 	f.queue[len(f.queue)-1].certificate = response.GetCertificate()
 	if !c.isCaughtUp() {
-		c.host.PrefetchBlocks(blocks)
+		c.emitEffect(PrefetchBlocks{blocks})
 	}
 	return true
 }
@@ -209,7 +209,7 @@ func (c *Core) storeFetchedBlocks() {
 	if f.hasStoredBatch {
 		f.hasStoredBatch, f.resumeAt = false, c.now+batchPause
 	}
-	if len(f.queue) == 0 || !c.checkDeadline(f.resumeAt) {
+	if len(f.queue) == 0 || c.executor.isBusy() || !c.checkDeadline(f.resumeAt) {
 		return
 	}
 	tip := c.tree.tip

@@ -15,16 +15,21 @@ const firstCheckpointRound = 3
 type executor struct {
 	// checkpoint is the result of the tree's root.
 	checkpoint *pb.Checkpoint
-	// speculated is the child of the root that the host has executed, if any, and speculatedCheckpoint its result.
+	// speculated is the child of the root that the host executes, if any. speculatedCheckpoint is nil until it has the result.
 	speculated           *blockNode
 	speculatedCheckpoint *pb.Checkpoint
-	// isRollingBack is set from Host.RollBack until Core.InstallSnapshot.
+	// isRollingBack is set from RollBack until Core.InstallSnapshot.
 	isRollingBack bool
-	// certifiedHeight is the checkpoint height of the last Host.Certify.
+	// certifiedHeight is the checkpoint height of the last Certify.
 	certifiedHeight uint64
 	// hasDiverged is set if a quorum certified a checkpoint that differs from the host's.
 	hasDiverged bool
 }
+
+// isBusy reports that the host has yet to complete an Execute or RollBack effect.
+func (e *executor) isBusy() bool { return e.isRollingBack || e.isExecuting() }
+
+func (e *executor) isExecuting() bool { return e.speculated != nil && e.speculatedCheckpoint == nil }
 
 // setBase replaces the tree with the block that the host executed last.
 func (c *Core) setBase(base Base) {
@@ -35,7 +40,7 @@ func (c *Core) setBase(base Base) {
 	if base.Header.GetEpoch() != c.committee.Epoch { // Views restart in each epoch.
 		root.block.Header = &pb.BlockHeader{Height: base.Header.GetHeight(), Checkpoint: base.Checkpoint}
 	}
-	c.tree = blockTree{root: root, tip: root}
+	c.tree = blockTree{root: root, final: root, tip: root}
 	c.executor = executor{checkpoint: base.Checkpoint, certifiedHeight: c.executor.certifiedHeight}
 }
 
@@ -51,7 +56,7 @@ func (c *Core) storeBlock(id signing.Digest, block *pb.Block, parent *blockNode)
 	if node := c.tree.find(id); node != nil {
 		return node
 	}
-	c.host.StoreBlock(id, block)
+	c.emitEffect(StoreBlock{id, block})
 	node := c.tree.insert(id, block, parent)
 	if id == c.highest.id {
 		c.certifyNode(c.highest)
@@ -68,26 +73,54 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 	}
 	node.certificate = certified.certificate
 	c.tree.updateTip(node)
-	if c.executor.speculated != nil && node != c.tree.root && node.listPath()[0] != c.executor.speculated {
-		c.config.Logger.Warn("rolling back a certified block that a later term does not extend", "height", c.executor.speculated.getHeight())
-		c.executor.speculated, c.executor.isRollingBack = nil, true
-		c.host.RollBack()
-	}
-	if c.executor.isRollingBack {
-		return
-	}
-	if node.parent != nil && node.parent != c.tree.root && node.parent.getView().term == node.getView().term {
-		root := c.tree.root
-		for _, final := range node.parent.listPath() {
-			if c.hasEpochEnded() {
-				break
-			}
-			c.executor.checkpoint, root = c.host.Finalize(final.id, final.block), final
-		}
-		c.executor.speculated = nil
-		c.tree.setRoot(root)
+	if parent := node.parent; parent != nil && parent.getView().term == node.getView().term && parent.getHeight() > c.tree.final.getHeight() {
+		c.tree.final = parent
 	}
 	c.publishCheckpoint(node.certificate)
+	c.advanceFinality()
+}
+
+// advanceFinality has the host execute and finalize the blocks up to tree.final, one at a time.
+func (c *Core) advanceFinality() {
+	for e := &c.executor; !e.isBusy() && !c.hasEpochEnded() && c.tree.tip != c.tree.root; {
+		target := c.tree.final
+		if target == c.tree.root {
+			target = c.tree.tip
+		}
+		switch next := target.listPath()[0]; {
+		case e.speculated != nil && e.speculated != next:
+			c.config.Logger.Warn("rolling back a certified block that a later term does not extend", "height", e.speculated.getHeight())
+			e.speculated, e.speculatedCheckpoint, e.isRollingBack = nil, nil, true
+			c.emitEffect(RollBack{})
+		case c.tree.final == c.tree.root:
+			return
+		case e.speculated == nil:
+			c.executeCertified(next)
+		default:
+			c.finalizeSpeculated()
+		}
+	}
+}
+
+func (c *Core) finalizeSpeculated() {
+	e := &c.executor
+	c.emitEffect(Finalize{e.speculated.id, e.speculated.block})
+	c.tree.setRoot(e.speculated)
+	e.checkpoint, e.speculated, e.speculatedCheckpoint = e.speculatedCheckpoint, nil, nil
+	for _, node := range c.tree.descendants {
+		if node.certificate.GetHeader().GetCheckpoint().GetHeight() == e.checkpoint.GetHeight() {
+			c.publishCheckpoint(node.certificate)
+		}
+	}
+}
+
+// HandleExecuted takes the result of the Execute effect for the block with id. It ignores one that a snapshot has made obsolete.
+func (c *Core) HandleExecuted(id signing.Digest, checkpoint *pb.Checkpoint) {
+	if e := &c.executor; e.speculated != nil && e.speculated.id == id {
+		e.speculatedCheckpoint = checkpoint
+		c.advanceFinality()
+		c.storeWaitingProposals()
+	}
 }
 
 // advanceExecutor executes the highest certified block ahead of the proposal that must carry its checkpoint.
@@ -110,11 +143,11 @@ func (c *Core) publishCheckpoint(certificate *pb.QuorumCertificate) {
 		return
 	}
 	c.executor.certifiedHeight = certified.GetHeight()
-	c.host.Certify(certificate)
+	c.emitEffect(Certify{certificate})
 }
 
 // findCheckpoint returns the checkpoint that a block in round with a certified parent must carry. It depends on the
-// chain alone, so the leader has no choice. The result is nil if the replica cannot execute parent.
+// chain alone, so the leader has no choice. The result is nil until the replica has executed parent.
 func (c *Core) findCheckpoint(parent *blockNode, round uint64) *pb.Checkpoint {
 	repeated := parent.block.GetHeader().GetCheckpoint()
 	switch {
@@ -131,14 +164,15 @@ func (c *Core) findCheckpoint(parent *blockNode, round uint64) *pb.Checkpoint {
 	return checkpoint
 }
 
-// executeCertified returns the result of a certified block, or nil unless it is the root or a child of the root.
+// executeCertified returns the result of a certified block, or nil if that is unknown. It starts the execution of a child of the root.
 func (c *Core) executeCertified(node *blockNode) *pb.Checkpoint {
 	e := &c.executor
 	if node == c.tree.root {
 		return e.checkpoint
 	}
 	if node.parent == c.tree.root && e.speculated == nil && !e.isRollingBack {
-		e.speculated, e.speculatedCheckpoint = node, c.host.Speculate(node.id, node.block)
+		e.speculated = node
+		c.emitEffect(Execute{node.id, node.block})
 	}
 	if node != e.speculated {
 		return nil

@@ -88,7 +88,7 @@ func TestFetchStoresOnlyCertifiedBlocks(t *testing.T) {
 	r.completeRecovery(&pb.CertificateSet{HighestCertificate: r.certifyBlock(chain[39])})
 	answerRequest := func(response *pb.ConsensusMessage) {
 		r.now += testLeaderTimeout
-		r.core.Tick(r.now)
+		r.runTick()
 		r.deliver(r.core.peers.order[r.core.fetcher.cursor], response)
 	}
 	answerRequest(wrapBlockResponse(r.certifyBlock(chain[0]), conflicting))
@@ -101,7 +101,7 @@ func TestFetchStoresOnlyCertifiedBlocks(t *testing.T) {
 		t.Fatalf("stored %d blocks before the first pause, expected %d", len(r.stored), maxBlocksPerTick)
 	}
 	for range len(chain) {
-		r.now = r.core.Tick(r.now)
+		r.now = r.runTick()
 	}
 	if len(r.finalized) != 39 {
 		t.Errorf("finalized %d blocks, expected 39", len(r.finalized))
@@ -176,6 +176,7 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		restarted := newScriptedReplica(t)
 		restarted.core.Restore(replica.stored, replica.state)
+		restarted.applyEffects()
 		if len(restarted.finalized) > len(replica.finalized) {
 			t.Fatalf("finalized %d blocks after a restart, and %d before", len(restarted.finalized), len(replica.finalized))
 		}

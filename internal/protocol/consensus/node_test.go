@@ -28,7 +28,7 @@ func (d simulatedDisk) copySynced() simulatedDisk {
 	return simulatedDisk{base: d.base, records: slices.Clone(d.records[:d.syncedCount]), syncedCount: d.syncedCount}
 }
 
-// simulatedNode is one process. It implements Host and signing.Signer.
+// simulatedNode is one process. It hosts a Core, and implements signing.Signer.
 type simulatedNode struct {
 	cluster   *cluster
 	validator int
@@ -43,7 +43,7 @@ type simulatedNode struct {
 	tickAt     time.Duration
 	// pausedUntil defers all events.
 	pausedUntil time.Duration
-	// executionTime pauses the node for each executed block.
+	// executionTime is the time from an Execute effect to its result.
 	executionTime time.Duration
 
 	executed Base
@@ -85,8 +85,9 @@ func (n *simulatedNode) start() {
 		}
 	}
 	n.startCount++
-	n.core = New(config, n, n.executed)
+	n.core = New(config, n.executed)
 	n.core.Restore(blocks, state)
+	n.applyEffects()
 	n.runAt(c.now, func() {})
 }
 
@@ -125,7 +126,10 @@ func (n *simulatedNode) runEvent(handle func()) {
 		return
 	}
 	handle()
-	if next := n.core.Tick(c.now); next < n.tickAt || n.tickAt <= c.now {
+	n.applyEffects()
+	next := n.core.Tick(c.now, c.hasWork)
+	n.applyEffects()
+	if next < n.tickAt || n.tickAt <= c.now {
 		n.tickAt = max(next, c.now+time.Microsecond)
 		tickAt := n.tickAt
 		c.schedule(tickAt, func() {
@@ -133,6 +137,37 @@ func (n *simulatedNode) runEvent(handle func()) {
 				n.runEvent(func() {})
 			}
 		})
+	}
+}
+
+func (n *simulatedNode) applyEffects() {
+	for effect := range n.core.TakeEffects() {
+		switch effect := effect.(type) {
+		case Send:
+			n.Send(effect.Peer, effect.Message)
+		case Broadcast:
+			n.Broadcast(effect.Message)
+		case SendBlocks:
+			n.sendBlocks(effect.Peer, effect.Request)
+		case StoreBlock:
+			n.storeBlock(effect.ID, effect.Block)
+		case Persist:
+			n.persistState(effect.State, effect.Token)
+		case BuildPayload:
+			n.core.Propose(n.buildPayload())
+		case Execute:
+			n.startExecution(effect.ID, effect.Block)
+		case Finalize:
+			n.finalizeBlock(effect.ID, effect.Block)
+		case RollBack:
+			n.rollBack()
+		case Certify:
+			n.recordCertificate(effect.Certificate)
+		case EnterTerm:
+			n.enterTerm(effect.Term, effect.Leader)
+		case RequestSnapshot:
+			n.requestSnapshot(effect.Checkpoint)
+		}
 	}
 }
 
@@ -168,26 +203,26 @@ func (n *simulatedNode) Broadcast(message *pb.ConsensusMessage) {
 	}
 }
 
-func (n *simulatedNode) SendBlocks(peer int, firstHeight uint64, build func([]*pb.Block) *pb.ConsensusMessage) {
+func (n *simulatedNode) sendBlocks(peer int, request *pb.BlockRequest) {
 	const maxRunLength = 32
 	var blocks []*pb.Block
 	runBytes := 0
-	for height := firstHeight; height >= max(n.firstServedHeight, 1) && height <= n.executed.Checkpoint.GetHeight(); height++ {
+	for height := request.GetFirstHeight(); height >= max(n.firstServedHeight, 1) && height <= n.executed.Checkpoint.GetHeight(); height++ {
 		block := n.cluster.checker.finalized[height-1].block
 		if runBytes += len(block.GetPayload()); len(blocks) == maxRunLength || runBytes > MaxPayloadBytes {
 			break
 		}
 		blocks = append(blocks, block)
 	}
-	n.runAt(n.cluster.now+time.Millisecond, func() { n.Send(peer, build(blocks)) })
+	n.runAt(n.cluster.now+time.Millisecond, func() { n.Send(peer, n.core.BuildBlockResponse(request, blocks)) })
 }
 
-func (n *simulatedNode) StoreBlock(id signing.Digest, block *pb.Block) {
+func (n *simulatedNode) storeBlock(id signing.Digest, block *pb.Block) {
 	n.cluster.checker.recordBlock(id, block)
 	n.disk.records = append(n.disk.records, diskRecord{block: block})
 }
 
-func (n *simulatedNode) Persist(state *pb.SafetyState, token uint64) {
+func (n *simulatedNode) persistState(state *pb.SafetyState, token uint64) {
 	c := n.cluster
 	n.disk.records = append(n.disk.records, diskRecord{state: state})
 	recordCount := len(n.disk.records)
@@ -198,9 +233,7 @@ func (n *simulatedNode) Persist(state *pb.SafetyState, token uint64) {
 	})
 }
 
-func (n *simulatedNode) HasWork() bool { return n.cluster.hasWork }
-
-func (n *simulatedNode) BuildPayload() []byte {
+func (n *simulatedNode) buildPayload() []byte {
 	payload := binary.BigEndian.AppendUint64(nil, n.cluster.random.Uint64())
 	return append(payload, bytes.Repeat([]byte{0}, n.cluster.payloadBytes)...)
 }
@@ -211,16 +244,17 @@ func executeBlock(previous *pb.Checkpoint, id signing.Digest) *pb.Checkpoint {
 	return &pb.Checkpoint{Height: height, LogRoot: root[:], SnapshotHeight: height - height%testSnapshotInterval}
 }
 
-func (n *simulatedNode) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+// startExecution answers in a later event, so other events can come first.
+func (n *simulatedNode) startExecution(id signing.Digest, block *pb.Block) {
 	if height, expected := block.GetHeader().GetHeight(), n.executed.Checkpoint.GetHeight()+1; n.speculatedID != nil || height != expected {
 		n.cluster.t.Fatalf("validator %d executed height %d after the unfinalized block %v, expected height %d and none", n.validator, height, n.speculatedID, expected)
 	}
 	n.speculatedID = &id
-	n.pausedUntil = max(n.pausedUntil, n.cluster.now) + n.executionTime
-	return executeBlock(n.executed.Checkpoint, id)
+	checkpoint := executeBlock(n.executed.Checkpoint, id)
+	n.runAt(n.cluster.now+n.executionTime, func() { n.core.HandleExecuted(id, checkpoint) })
 }
 
-func (n *simulatedNode) RollBack() {
+func (n *simulatedNode) rollBack() {
 	orphanID := n.speculatedID
 	n.runAt(n.cluster.now+n.cluster.drawDuration(testLeaderTimeout), func() {
 		if n.speculatedID == orphanID {
@@ -230,11 +264,9 @@ func (n *simulatedNode) RollBack() {
 	})
 }
 
-func (n *simulatedNode) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
-	if n.speculatedID == nil {
-		n.pausedUntil = max(n.pausedUntil, n.cluster.now) + n.executionTime
-	} else if *n.speculatedID != id {
-		n.cluster.t.Fatalf("validator %d finalized %s on top of the orphan %s", n.validator, id, n.speculatedID)
+func (n *simulatedNode) finalizeBlock(id signing.Digest, block *pb.Block) {
+	if n.speculatedID == nil || *n.speculatedID != id {
+		n.cluster.t.Fatalf("validator %d finalized %s after it executed %v", n.validator, id, n.speculatedID)
 	}
 	n.speculatedID = nil
 	n.cluster.checker.checkFinalized(n, id, block)
@@ -242,25 +274,22 @@ func (n *simulatedNode) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpo
 	if n.executed.Checkpoint.GetHeight()%testSnapshotInterval == 0 {
 		n.disk.base = n.executed
 	}
-	return n.executed.Checkpoint
 }
 
-func (n *simulatedNode) Certify(certificate *pb.QuorumCertificate) {
+func (n *simulatedNode) recordCertificate(certificate *pb.QuorumCertificate) {
 	n.cluster.checker.checkCertified(n, certificate)
 	if n.certifiedHeight = certificate.GetHeader().GetCheckpoint().GetHeight(); n.certifiedHeight > 0 {
 		n.certifiedProposalAt = n.cluster.checker.finalized[n.certifiedHeight-1].proposedAt
 	}
 }
 
-func (n *simulatedNode) EnterTerm(term uint64, leader int) {
+func (n *simulatedNode) enterTerm(term uint64, leader int) {
 	if expected := n.cluster.leaders[term%uint64(len(n.cluster.leaders))]; leader != expected {
 		n.cluster.t.Fatalf("leader of term %d is %d, expected %d", term, leader, expected)
 	}
 }
 
-func (n *simulatedNode) PrefetchBlocks([]*pb.Block) {}
-
-func (n *simulatedNode) RequestSnapshot(checkpoint *pb.Checkpoint) {
+func (n *simulatedNode) requestSnapshot(checkpoint *pb.Checkpoint) {
 	if n.isInstalling {
 		return
 	}

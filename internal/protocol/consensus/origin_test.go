@@ -15,7 +15,7 @@ func newReplicaAtOrigin(t *testing.T) (*scriptedReplica, *pb.Block) {
 	r.checkpoint = r.results[originID]
 	r.committee.Epoch++
 	r.committee.Origin = &pb.Checkpoint{Height: origin.GetHeader().GetHeight(), EpochEnd: &pb.EpochEnd{BlockId: originID[:]}}
-	r.core = New(r.core.config, r, Base{Header: origin.GetHeader(), Checkpoint: r.checkpoint})
+	r.core = New(r.core.config, Base{Header: origin.GetHeader(), Checkpoint: r.checkpoint})
 	r.completeRecovery(nil)
 	return r, origin
 }

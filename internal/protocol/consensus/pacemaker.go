@@ -39,7 +39,7 @@ func (c *Core) broadcastComplaint() {
 	if p.complaint == nil {
 		p.complaint = SignComplaint(c.committee, c.config.Signer, c.term)
 	}
-	c.host.Broadcast(p.complaint)
+	c.emitEffect(Broadcast{p.complaint})
 	c.handleComplaint(c.config.Self, p.complaint.GetComplaint())
 }
 
@@ -82,11 +82,11 @@ func (c *Core) advancePacemaker() {
 	if c.recovery.isComplete && !p.timeouts.signers.Contains(c.config.Self) && p.announced.Count() >= c.committee.GetQuorumSize() {
 		p.timeout = SignTimeout(c.committee, c.config.Signer, c.complaintCertificate, c.highest.certificate)
 		p.retransmitAt = c.now + c.timers.retransmit
-		c.host.Broadcast(p.timeout)
+		c.emitEffect(Broadcast{p.timeout})
 		c.collectTimeout(c.config.Self, p.timeout.GetTimeout())
 		c.nextTick = c.now // The term may have changed.
 	} else if c.checkPeriod(&p.retransmitAt, c.timers.retransmit) {
-		c.host.Broadcast(p.timeout)
+		c.emitEffect(Broadcast{p.timeout})
 	}
 }
 

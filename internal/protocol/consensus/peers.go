@@ -25,7 +25,7 @@ type peerState struct {
 	avoidedUntil time.Duration
 	// nextUpdateAt limits the rate of certificate updates to the peer.
 	nextUpdateAt time.Duration
-	// nextResponseAt limits the rate of block responses that bypass Host.SendBlocks.
+	// nextResponseAt limits the rate of block responses that bypass SendBlocks.
 	nextResponseAt time.Duration
 }
 
@@ -69,7 +69,7 @@ func (c *Core) penalizePeer(peer int, cause error) {
 func (c *Core) sendToOthers(excluded validatorset.Set, message *pb.ConsensusMessage) {
 	for _, peer := range c.peers.order {
 		if !excluded.Contains(peer) {
-			c.host.Send(peer, message)
+			c.emitEffect(Send{peer, message})
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (c *Core) advanceGossip() {
 	}
 	p.gossipCursor = (p.gossipCursor + 1) % len(p.order)
 	report := &pb.ProgressReport{Term: c.term, CertifiedView: c.highest.getView().encode()}
-	c.host.Send(p.order[p.gossipCursor], &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Progress{Progress: report}})
+	c.emitEffect(Send{p.order[p.gossipCursor], &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Progress{Progress: report}}})
 }
 
 // handleProgressReport helps a peer that is behind. A peer that claims to be ahead changes nothing: only certificates do.
@@ -103,5 +103,5 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 	state.nextUpdateAt = c.now + c.config.BlockInterval
 	message := wrapCertificates(c.getCertificates(), nonce)
 	message.GetUpdate().IsRecovered = c.recovery.isComplete
-	c.host.Send(peer, message)
+	c.emitEffect(Send{peer, message})
 }

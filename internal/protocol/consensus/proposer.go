@@ -51,8 +51,8 @@ func (c *Core) advanceProposer() {
 	if c.proposer.node != nil && (!c.checkDeadline(c.proposer.proposedAt+c.getProposalInterval(parent)) || c.isAwaitingStragglers()) {
 		return
 	}
-	if checkpoint := c.findCheckpoint(parent, nextView.round); checkpoint != nil {
-		c.proposeBlock(nextView, parent, checkpoint)
+	if c.findCheckpoint(parent, nextView.round) != nil && !c.executor.isExecuting() {
+		c.emitEffect(BuildPayload{nextView.round})
 	}
 }
 
@@ -73,16 +73,17 @@ func (c *Core) getProposalInterval(parent *blockNode) time.Duration {
 	getLogSize := func(header *pb.BlockHeader) uint64 { return header.GetCheckpoint().GetLogSize() }
 	// Followers can serve entries only once a proposal has brought them a certificate that covers those.
 	publishedLogSize := getLogSize(parent.block.GetParentCertificate().GetHeader())
-	if parent.getView().round <= firstCheckpointRound || c.executor.checkpoint.GetLogSize() > publishedLogSize || c.host.HasWork() {
+	if parent.getView().round <= firstCheckpointRound || c.executor.checkpoint.GetLogSize() > publishedLogSize || c.hasWork {
 		return c.config.BlockInterval
 	}
 	return c.timers.idle
 }
 
-// proposeBlock broadcasts before the block is durable. That cannot cause equivocation,
+// Propose answers a BuildPayload effect. It broadcasts before the block is durable. That cannot cause equivocation,
 // because start-up recovery skips the view whatever the disk holds.
-func (c *Core) proposeBlock(proposedView view, parent *blockNode, checkpoint *pb.Checkpoint) {
-	payload := c.host.BuildPayload()
+func (c *Core) Propose(payload []byte) {
+	proposedView, parent := c.getNextView(), c.tree.tip
+	checkpoint := c.findCheckpoint(parent, proposedView.round)
 	payloadDigest, parentID := signing.HashPayload(payload), parent.id
 	header := &pb.BlockHeader{
 		Version:       signing.ProtocolVersion,
@@ -98,7 +99,7 @@ func (c *Core) proposeBlock(proposedView view, parent *blockNode, checkpoint *pb
 	block := &pb.Block{Header: header, ParentCertificate: c.highest.certificate, Payload: payload}
 	proposal := &pb.BlockProposal{Block: block, TimeoutCertificate: c.timeoutCertificate}
 	message := &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Proposal{Proposal: proposal}}
-	c.host.Broadcast(message)
+	c.emitEffect(Broadcast{message})
 
 	c.proposer = proposer{
 		node:         c.storeBlock(id, block, parent),
@@ -131,7 +132,7 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
 		// With the certificate ahead of the next proposal, the followers execute its block while the leader does.
 		if !c.config.HasSingleCore && len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes {
-			c.host.Broadcast(wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil))
+			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}

@@ -84,7 +84,7 @@ func (c *Core) restoreBlock(block *pb.Block) {
 }
 
 // InstallSnapshot continues from base, after the host has replaced its state with a certified snapshot,
-// or has completed Host.RollBack.
+// or has completed RollBack.
 func (c *Core) InstallSnapshot(now time.Duration, base Base) {
 	c.now = now
 	stored := c.tree.descendants

@@ -105,7 +105,8 @@ func TestVoteWaitsForItsOwnWrite(t *testing.T) {
 	block := r.buildBlock(chain[0], 1, "")
 	r.requireVote(false, block, nil)
 	r.requireVote(false, block, nil)
-	if r.core.HandlePersisted(r.now, r.token-1); hasVote(r.sent, block) {
+	r.core.HandlePersisted(r.now, r.token-1)
+	if r.applyEffects(); hasVote(r.sent, block) {
 		t.Fatal("an earlier write released the vote")
 	}
 	if r.completeSync(); !hasVote(r.sent, block) {
@@ -203,6 +204,7 @@ func TestRecoverySkipsTwoRoundsAboveTheCertifiedOne(t *testing.T) {
 	r := newScriptedReplica(t)
 	chain := r.buildChain(5)
 	r.core.Restore(chain[:2], nil)
+	r.applyEffects()
 	r.completeRecovery(&pb.CertificateSet{HighestCertificate: r.certifyBlock(chain[1])})
 	r.requireVote(false, chain[2], nil)
 	r.requireVote(false, chain[3], nil)
@@ -221,6 +223,7 @@ func TestRestoreToleratesOrphansDuplicatesAndHoles(t *testing.T) {
 	r := newScriptedReplica(t)
 	chain := r.buildChain(7)
 	r.core.Restore([]*pb.Block{chain[0], r.buildBlock(chain[0], 1, "orphan"), chain[1], chain[1], chain[2], chain[3], chain[5], chain[6]}, nil)
+	r.applyEffects()
 	if !slices.Equal(r.finalized, chain[:2]) || len(r.stored) != 0 {
 		t.Errorf("finalized %d blocks and stored %d, expected 2 and 0", len(r.finalized), len(r.stored))
 	}
@@ -262,11 +265,12 @@ func TestOrphanedExecutionIsRolledBack(t *testing.T) {
 		t.Fatalf("%d rollbacks, %d finalized blocks and status %+v, expected 1, 2 and not caught up", r.rollbackCount, len(r.finalized), r.core.GetStatus())
 	}
 	r.core.InstallSnapshot(r.now, Base{Header: chain[1].GetHeader(), Checkpoint: r.checkpoint})
+	r.applyEffects()
 	if len(r.finalized) != 3 || !proto.Equal(r.finalized[2], first) {
 		t.Fatalf("finalized %d blocks after the rollback, expected 3 that end with the first of term 2", len(r.finalized))
 	}
 	r.sent = nil
-	r.core.Tick(r.now)
+	r.runTick()
 	if r.completeSync(); !hasVote(r.sent, third) {
 		t.Error("no vote for the proposal that arrived during the rollback")
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// scriptedReplica is validator 0 of 4, with a Host that records effects. The test plays the other three.
+// scriptedReplica is validator 0 of 4, with a host that records effects. The test plays the other three.
 type scriptedReplica struct {
 	t         testing.TB
 	core      *Core
@@ -34,37 +34,37 @@ type scriptedReplica struct {
 	results map[signing.Digest]*pb.Checkpoint
 }
 
-func (r *scriptedReplica) Send(_ int, message *pb.ConsensusMessage) { r.sent = append(r.sent, message) }
-func (r *scriptedReplica) Broadcast(message *pb.ConsensusMessage)   { r.sent = append(r.sent, message) }
-func (r *scriptedReplica) SendBlocks(peer int, _ uint64, build func([]*pb.Block) *pb.ConsensusMessage) {
-	r.Send(peer, build(nil))
+func (r *scriptedReplica) applyEffects() {
+	for effect := range r.core.TakeEffects() {
+		switch effect := effect.(type) {
+		case Send:
+			r.sent = append(r.sent, effect.Message)
+		case Broadcast:
+			r.sent = append(r.sent, effect.Message)
+		case SendBlocks:
+			r.sent = append(r.sent, r.core.BuildBlockResponse(effect.Request, nil))
+		case StoreBlock:
+			r.stored = append(r.stored, effect.Block)
+		case Persist:
+			r.state, r.token = effect.State, effect.Token
+		case BuildPayload:
+			r.core.Propose(nil)
+		case Execute:
+			r.core.HandleExecuted(effect.ID, executeBlock(r.checkpoint, effect.ID))
+		case Finalize:
+			r.finalized, r.checkpoint = append(r.finalized, effect.Block), executeBlock(r.checkpoint, effect.ID)
+		case RollBack:
+			r.rollbackCount++
+		case Certify:
+			r.certified = append(r.certified, effect.Certificate)
+		}
+	}
 }
 
-func (r *scriptedReplica) StoreBlock(_ signing.Digest, block *pb.Block) {
-	r.stored = append(r.stored, block)
-}
-func (r *scriptedReplica) Persist(state *pb.SafetyState, token uint64) {
-	r.state, r.token = state, token
-}
-func (r *scriptedReplica) HasWork() bool                  { return true }
-func (r *scriptedReplica) BuildPayload() []byte           { return nil }
-func (r *scriptedReplica) EnterTerm(uint64, int)          {}
-func (r *scriptedReplica) RequestSnapshot(*pb.Checkpoint) {}
-
-func (r *scriptedReplica) PrefetchBlocks([]*pb.Block) {}
-func (r *scriptedReplica) Certify(certificate *pb.QuorumCertificate) {
-	r.certified = append(r.certified, certificate)
-}
-
-func (r *scriptedReplica) RollBack() { r.rollbackCount++ }
-
-func (r *scriptedReplica) Speculate(id signing.Digest, _ *pb.Block) *pb.Checkpoint {
-	return executeBlock(r.checkpoint, id)
-}
-
-func (r *scriptedReplica) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
-	r.finalized, r.checkpoint = append(r.finalized, block), executeBlock(r.checkpoint, id)
-	return r.checkpoint
+func (r *scriptedReplica) runTick() (next time.Duration) {
+	r.applyEffects()
+	defer r.applyEffects()
+	return r.core.Tick(r.now, true)
 }
 
 // newScriptedReplica returns a replica with an empty disk that has not recovered.
@@ -76,7 +76,7 @@ func newScriptedReplica(t testing.TB) *scriptedReplica {
 	r.core = New(Config{
 		Committee: r.committee, Signer: r.signers[0], Leaders: leaders, Nonce: [32]byte{1}, Logger: slog.New(slog.DiscardHandler),
 		BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout, SnapshotInterval: testSnapshotInterval,
-	}, r, Base{Checkpoint: r.checkpoint})
+	}, Base{Checkpoint: r.checkpoint})
 	return r
 }
 
@@ -95,7 +95,7 @@ func newVotingReplica(t testing.TB, roundCount int) (*scriptedReplica, []*pb.Blo
 func (r *scriptedReplica) deliver(peer int, message *pb.ConsensusMessage) []*pb.ConsensusMessage {
 	r.sent = nil
 	r.core.HandleMessage(r.now, peer, message)
-	r.core.Tick(r.now)
+	r.runTick()
 	if !r.defersSync {
 		r.completeSync()
 	}
@@ -104,7 +104,7 @@ func (r *scriptedReplica) deliver(peer int, message *pb.ConsensusMessage) []*pb.
 
 func (r *scriptedReplica) completeSync() {
 	r.core.HandlePersisted(r.now, r.token)
-	r.core.Tick(r.now)
+	r.runTick()
 }
 
 func wrapUpdate(certificates *pb.CertificateSet, nonce []byte) *pb.ConsensusMessage {

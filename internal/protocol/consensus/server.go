@@ -13,23 +13,19 @@ import (
 const maxResponseBlocks = 256
 
 func (c *Core) handleBlockRequest(peer int, request *pb.BlockRequest) {
-	firstHeight := request.GetFirstHeight()
-	targetID, _ := signing.DecodeDigest(request.GetTargetId()) // The zero digest names no block.
-	build := func(finalized []*pb.Block) *pb.ConsensusMessage {
-		response := c.buildBlockResponse(firstHeight, targetID, finalized)
-		return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockResponse{BlockResponse: response}}
-	}
 	// Recent blocks skip the disk and the bulk lane, at a bounded rate.
-	if state := &c.peers.states[peer]; firstHeight > c.tree.root.getHeight() && c.now >= state.nextResponseAt {
+	if state := &c.peers.states[peer]; request.GetFirstHeight() > c.tree.root.getHeight() && c.now >= state.nextResponseAt {
 		state.nextResponseAt = c.now + c.config.BlockInterval
-		c.host.Send(peer, build(nil))
+		c.emitEffect(Send{peer, c.BuildBlockResponse(request, nil)})
 	} else {
-		c.host.SendBlocks(peer, firstHeight, build)
+		c.emitEffect(SendBlocks{peer, request})
 	}
 }
 
-// buildBlockResponse extends the finalized blocks, which start at firstHeight, with those of the tree that follow them.
-func (c *Core) buildBlockResponse(firstHeight uint64, targetID signing.Digest, finalized []*pb.Block) *pb.BlockResponse {
+// BuildBlockResponse extends the finalized blocks, which start at the request's first height, with the unfinalized ones that follow them.
+func (c *Core) BuildBlockResponse(request *pb.BlockRequest, finalized []*pb.Block) *pb.ConsensusMessage {
+	firstHeight := request.GetFirstHeight()
+	targetID, _ := signing.DecodeDigest(request.GetTargetId()) // The zero digest names no block.
 	response := &pb.BlockResponse{Blocks: slices.Clip(finalized[:min(len(finalized), maxResponseBlocks)])}
 	responseBytes := 0
 	for _, block := range response.Blocks {
@@ -49,5 +45,5 @@ func (c *Core) buildBlockResponse(firstHeight uint64, targetID signing.Digest, f
 		}
 		response.Blocks, response.Certificate = append(response.Blocks, node.block), node.certificate
 	}
-	return response
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_BlockResponse{BlockResponse: response}}
 }

@@ -35,6 +35,8 @@ func (n *blockNode) listPath() []*blockNode {
 type blockTree struct {
 	// root is the last finalized block.
 	root *blockNode
+	// final is the highest node that the finality rule covers. It is above the root until the host has executed it.
+	final *blockNode
 	// tip is the certified node with the highest view, or else the root.
 	tip *blockNode
 	// descendants lists the other nodes, each after its parent.
@@ -68,13 +70,18 @@ func (t *blockTree) updateTip(node *blockNode) {
 
 // setRoot discards every node that does not descend from root.
 func (t *blockTree) setRoot(root *blockNode) {
-	candidates := t.descendants
+	candidates, final := t.descendants, t.final
 	root.parent = nil
-	*t = blockTree{root: root, tip: root}
+	*t = blockTree{root: root, final: root, tip: root}
 	for _, node := range candidates {
-		if node.parent != nil && t.find(node.parent.id) != nil {
-			t.descendants = append(t.descendants, node)
-			t.updateTip(node)
+		if node.parent == nil || node.parent != root && node.parent.parent == nil {
+			node.parent = nil // Marks the node as discarded for its children.
+			continue
+		}
+		t.descendants = append(t.descendants, node)
+		t.updateTip(node)
+		if node == final {
+			t.final = final
 		}
 	}
 }

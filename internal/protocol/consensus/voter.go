@@ -48,7 +48,7 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 		return nil
 	case !proposedView.isAfter(c.voter.proposedView):
 		if proposedView == c.voter.votedView && c.voter.vote != nil && !c.isTermAbandoned() {
-			c.host.Send(peer, c.voter.vote)
+			c.emitEffect(Send{peer, c.voter.vote})
 		}
 		return nil
 	}
@@ -108,7 +108,7 @@ func (c *Core) storeWaitingProposals() {
 		}
 		c.certifyNode(proposal.parent)
 		expected := c.findCheckpoint(parent, header.GetRound())
-		if expected == nil && c.executor.isRollingBack {
+		if expected == nil && c.executor.isBusy() {
 			return false
 		}
 		if expected != nil && proto.Equal(header.GetCheckpoint(), expected) {
@@ -145,6 +145,6 @@ func (c *Core) releaseVote(durableToken uint64) {
 	if c.isLeader() {
 		c.handleVote(c.config.Self, c.voter.vote.GetVote())
 	} else {
-		c.host.Send(c.getLeader(c.term), c.voter.vote)
+		c.emitEffect(Send{c.getLeader(c.term), c.voter.vote})
 	}
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // This file connects the consensus core to the other parts.
@@ -14,9 +16,12 @@ func wrapConsensusMessage(message *pb.ConsensusMessage) *pb.PeerMessage {
 
 // Tick lets the consensus core act on its timers and on new work, and schedules its next tick.
 func (r *Replica) Tick() {
-	r.publishView() // Clients need not wait while Tick executes the next block.
-	now := r.environment.GetElapsed()
-	next := r.core.Tick(now)
+	r.applyEffects()
+	var now, next time.Duration
+	for isDue := true; isDue; isDue = r.applyEffects() {
+		now = r.environment.GetElapsed()
+		next = r.core.Tick(now, r.hasWork())
+	}
 	r.voter.UpdateParticipation(now)
 	r.publishView()
 	if r.tickAt != 0 && r.tickAt <= next {
@@ -45,34 +50,53 @@ func (r *Replica) HasUnfinalizedContent() bool {
 	return r.executor.GetContentHeight() > r.finalized.GetHeight()
 }
 
-// Send implements consensus.Host.
-func (r *Replica) Send(peer int, message *pb.ConsensusMessage) {
-	r.config.Network.Send(peer, runloop.LaneOrdering, wrapConsensusMessage(message))
+// applyEffects reports whether it has executed a block, which can make further steps of the core possible.
+func (r *Replica) applyEffects() (hasExecuted bool) {
+	for effect := range r.core.TakeEffects() {
+		switch effect := effect.(type) {
+		case consensus.Send:
+			r.config.Network.Send(effect.Peer, runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
+		case consensus.Broadcast:
+			r.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(effect.Message))
+		case consensus.SendBlocks:
+			r.sendBlocks(effect.Peer, effect.Request)
+		case consensus.StoreBlock:
+			r.config.Store.AppendBlock(effect.ID, effect.Block)
+			r.executor.AddProposed(effect.ID, effect.Block)
+		case consensus.Persist:
+			r.persistState(effect.State, effect.Token)
+		case consensus.BuildPayload:
+			r.core.Propose(r.mempool.BuildPayload())
+		case consensus.Execute:
+			if r.GetView() != nil {
+				r.publishView() // Clients need not wait for the execution of the next block.
+			}
+			r.core.HandleExecuted(effect.ID, r.executeBlock(effect.ID, effect.Block))
+			hasExecuted = true
+		case consensus.Finalize:
+			r.finalizeBlock(effect.ID, effect.Block)
+		case consensus.RollBack:
+			r.executor.RollBack(r.snapshots.GetLatest, r.replaceLedger)
+		case consensus.Certify:
+			r.setCertificate(effect.Certificate)
+		case consensus.EnterTerm:
+			r.enterTerm(effect.Term, effect.Leader)
+		case consensus.PrefetchBlocks:
+			r.executor.PrefetchBlocks(effect.Blocks)
+		case consensus.RequestSnapshot:
+			r.snapshots.DownloadSnapshot(effect.Checkpoint)
+		}
+	}
+	return hasExecuted
 }
 
-// Broadcast implements consensus.Host.
-func (r *Replica) Broadcast(message *pb.ConsensusMessage) {
-	r.config.Network.Broadcast(runloop.LaneOrdering, wrapConsensusMessage(message))
-}
-
-// SendBlocks implements consensus.Host.
-func (r *Replica) SendBlocks(peer int, firstHeight uint64, build func([]*pb.Block) *pb.ConsensusMessage) {
-	r.transfer.ReadBlocks(peer, firstHeight, func(blocks []*pb.Block) {
-		r.config.Network.Send(peer, runloop.LaneBulk, wrapConsensusMessage(build(blocks)))
+func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
+	r.transfer.ReadBlocks(peer, request.GetFirstHeight(), func(blocks []*pb.Block) {
+		r.config.Network.Send(peer, runloop.LaneBulk, wrapConsensusMessage(r.core.BuildBlockResponse(request, blocks)))
 	})
 }
 
-// StoreBlock implements consensus.Host.
-func (r *Replica) StoreBlock(id signing.Digest, block *pb.Block) {
-	r.config.Store.AppendBlock(id, block)
-	r.executor.AddProposed(id, block)
-}
-
-// PrefetchBlocks implements consensus.Host.
-func (r *Replica) PrefetchBlocks(blocks []*pb.Block) { r.executor.PrefetchBlocks(blocks) }
-
-// Persist implements consensus.Host.
-func (r *Replica) Persist(state *pb.SafetyState, token uint64) {
+func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
 	r.config.Store.AppendSafety(state)
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {
@@ -92,32 +116,22 @@ func (r *Replica) Persist(state *pb.SafetyState, token uint64) {
 	}
 }
 
-// HasWork implements consensus.Host. It includes content in the last finalized block, because followers learn of its
+// hasWork includes content in the last finalized block, because followers learn of its
 // finality from the next proposal.
-func (r *Replica) HasWork() bool {
+func (r *Replica) hasWork() bool {
 	return r.speculative.IsEpochEnding() || r.mempool.HasContent() || r.executor.GetContentHeight() >= r.finalized.GetHeight()
 }
 
-// BuildPayload implements consensus.Host.
-func (r *Replica) BuildPayload() []byte { return r.mempool.BuildPayload() }
-
-// Certify implements consensus.Host.
-func (r *Replica) Certify(certificate *pb.QuorumCertificate) {
+func (r *Replica) setCertificate(certificate *pb.QuorumCertificate) {
 	if certificate.GetHeader().GetCheckpoint().GetEpochEnd() != nil && r.finalized.GetCertificate().GetHeader().GetCheckpoint().GetEpochEnd() == nil {
 		r.endEpoch(certificate)
 	}
 	r.executor.SetCertificate(certificate)
 }
 
-// EnterTerm implements consensus.Host.
-func (r *Replica) EnterTerm(term uint64, leader int) {
+func (r *Replica) enterTerm(term uint64, leader int) {
 	r.leader = leader
 	r.executor.DropUndecoded()
 	r.voter.EnterTerm()
 	r.mempool.EnterTerm(term)
-}
-
-// RequestSnapshot implements consensus.Host.
-func (r *Replica) RequestSnapshot(checkpoint *pb.Checkpoint) {
-	r.snapshots.DownloadSnapshot(checkpoint)
 }

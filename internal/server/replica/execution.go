@@ -7,19 +7,16 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// Speculate executes a certified block, and starts only work that does no harm if the block is orphaned.
-func (r *Replica) Speculate(id signing.Digest, block *pb.Block) *pb.Checkpoint {
+// executeBlock executes a certified block, and starts only work that does no harm if the block is orphaned.
+func (r *Replica) executeBlock(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	r.mempool.PrepareBlock(block.GetHeader())
 	result := r.executor.Speculate(id, block).Result
 	r.voter.AnswerRequests(result)
 	return result.Checkpoint
 }
 
-// Finalize executes a finalized block unless Speculate has, and applies its effects to all parts.
-func (r *Replica) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
-	if r.executor.GetSpeculated() == nil {
-		r.Speculate(id, block)
-	}
+// finalizeBlock applies the effects of the executed block to all parts.
+func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	executed := r.executor.Finalize(id, block)
 	result := executed.Result
 	r.archiver.publishCatalog()
@@ -37,11 +34,7 @@ func (r *Replica) Finalize(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	if result.Snapshot != nil {
 		r.snapshots.AddSnapshot(result.Snapshot)
 	}
-	return result.Checkpoint
 }
-
-// RollBack discards the speculated block.
-func (r *Replica) RollBack() { r.executor.RollBack(r.snapshots.GetLatest, r.replaceLedger) }
 
 // installLedger continues from a downloaded snapshot.
 func (r *Replica) installLedger(restored *ledger.Ledger) {

@@ -116,7 +116,7 @@ func Start(config Config) (*Replica, error) {
 		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders,
 		BlockInterval: r.environment.GetBlockInterval(), LeaderTimeout: r.environment.GetLeaderTimeout(), HasSingleCore: config.HasSingleCore,
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
-	}, r, r.finalized.GetBase())
+	}, r.finalized.GetBase())
 	r.loadWatermark()
 	r.executor.PrefetchBlocks(config.Recovered.Blocks)
 	r.core.Restore(config.Recovered.Blocks, config.Recovered.Safety)

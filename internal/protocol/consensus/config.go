@@ -1,0 +1,51 @@
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// MaxPayloadBytes bounds the payload of a block.
+const MaxPayloadBytes = 4 << 20
+
+// Config holds the parameters of a Core. All but Self, Signer, HasSingleCore, Nonce and Logger are equal on all replicas.
+type Config struct {
+	Self      int
+	Committee *signing.Committee
+	Signer    signing.Signer
+	// Leaders[term%len(Leaders)] leads a term.
+	Leaders []int
+	// BlockInterval is the shortest time between two proposals.
+	BlockInterval time.Duration
+	// LeaderTimeout is the time without a new certificate after which a replica complains. Other timers derive from it.
+	LeaderTimeout time.Duration
+	// SnapshotInterval is the number of blocks between two snapshots.
+	SnapshotInterval uint64
+	// HasSingleCore makes a leader omit the broadcast of a certificate ahead of the next proposal,
+	// because it cannot execute the block while it sends. See journal/rounds.md.
+	HasSingleCore bool
+	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
+	Nonce  [32]byte
+	Logger *slog.Logger
+}
+
+// Base is the last block that the host has finalized. If it is below the committee's origin, the Core asks for a snapshot.
+type Base struct {
+	// Header is nil at genesis.
+	Header     *pb.BlockHeader
+	Checkpoint *pb.Checkpoint
+}
+
+// Status describes a replica's progress.
+type Status struct {
+	Term            uint64
+	Leader          int
+	FinalizedHeight uint64
+	// IsRecovered reports that start-up recovery is complete and the replica has caught up once since.
+	IsRecovered bool
+	// IsCaughtUp reports that the replica is within a few blocks of the highest certificate that it knows.
+	IsCaughtUp bool
+}
