@@ -63,6 +63,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
 	set.IntVar(&flags.options.GeneratorCount, "generators", 1, "`NUMBER` of processes that share the load; they need the same --seed and --start-at")
 	set.IntVar(&flags.options.GeneratorIndex, "generator", 0, "`INDEX` of this process among them; 0 applies the scenario")
+	set.BoolVar(&flags.options.HasController, "controller", false, "generator 0 sends no load, so that it applies each step on time")
 	set.TimeVar(&flags.options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 `TIME`")
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
@@ -94,6 +95,8 @@ func (f *benchFlags) resolve() (err error) {
 		return fmt.Errorf("--generator is %d, expected at least 0 and less than --generators, which is %d", f.options.GeneratorIndex, f.options.GeneratorCount)
 	case f.options.GeneratorCount > 1 && (f.options.Seed == 0 || f.options.StartTime.IsZero() || f.configPath == "" || f.tracePath != ""):
 		return errors.New("--generators needs --config, --seed and --start-at, and no --trace")
+	case f.options.HasController && f.options.GeneratorCount < 2:
+		return errors.New("--controller needs at least 2 --generators")
 	case !f.options.StartTime.IsZero() && f.options.StartTime.Before(time.Now()):
 		return fmt.Errorf("--start-at is %s, which has passed", f.options.StartTime.Format(time.RFC3339))
 	case f.window.From < 0 || f.window.To != 0 && f.window.To <= f.window.From:

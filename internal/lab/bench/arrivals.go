@@ -54,6 +54,9 @@ type Load struct {
 	// GeneratorCount processes with the same Seed divide the clients among them. 0 means 1.
 	// The first applies the scenario's steps and sums the validators' counters.
 	GeneratorIndex, GeneratorCount int
+	// HasController gives the first generator no clients, so that their retries cannot delay a step. It is off
+	// because it needs a further process. Turn it on for faults at a high rate; see journal/fault-table.md.
+	HasController bool
 }
 
 // GenerateArrivals returns this generator's part of the reference load, which docs/benchmarks.md describes.
@@ -74,7 +77,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 	}
 	return func(yield func(Arrival) bool) {
 		random := rand.New(rand.NewPCG(load.Seed, 0))
-		generators := assignGenerators(len(keys.Clients), max(load.GeneratorCount, 1))
+		generators := assignGenerators(len(keys.Clients), max(load.GeneratorCount, 1), load.HasController)
 		minQuietRank := len(keys.Clients) / 2
 		if floods := load.listFloods(); len(floods) > 0 {
 			minQuietRank = floods[0].clientCount

@@ -67,8 +67,11 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 }
 
 // assignGenerators returns the generator of each client, such that all generators have about the same rate.
-func assignGenerators(clientCount, generatorCount int) []int {
+func assignGenerators(clientCount, generatorCount int, hasController bool) []int {
 	generators, rates := make([]int, clientCount), make([]float64, generatorCount)
+	if hasController {
+		rates[0] = math.Inf(1)
+	}
 	for rank := range generators {
 		generators[rank] = slices.Index(rates, slices.Min(rates))
 		rates[generators[rank]] += math.Pow(float64(rank+1), -clientSkew)

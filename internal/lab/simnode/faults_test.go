@@ -64,3 +64,37 @@ func TestInvalidFaultsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// orderRecorder keeps the messages that a faultyNetwork delivers.
+type orderRecorder struct {
+	*recorder
+	messages []*pb.PeerMessage
+	times    []time.Duration
+}
+
+func (r *orderRecorder) HandleMessage(_ int, message *pb.PeerMessage) {
+	r.messages, r.times = append(r.messages, message), append(r.times, r.loop.GetElapsed())
+}
+
+func TestLossDelaysMessagesInOrderAndIgnoredPeersStillReceive(t *testing.T) {
+	injected := require.Value(parseFaults(&pb.Faults{IgnoredPeers: []uint32{1}, NetworkDelayMs: 50, LossRate: 0.5}, 2))
+	synctest.Test(t, func(t *testing.T) {
+		r := &orderRecorder{recorder: &recorder{loop: runloop.Start()}}
+		network := newFaultyNetwork(r, r.loop, 2, func() *faults { return injected })
+		network.handler = r
+		sent := make([]*pb.PeerMessage, 100)
+		r.loop.Post(runloop.LaneOrdering, func() {
+			network.Send(1, runloop.LaneOrdering, &pb.PeerMessage{})
+			network.HandleMessage(1, &pb.PeerMessage{})
+			for index := range sent {
+				sent[index] = &pb.PeerMessage{}
+				network.HandleMessage(0, sent[index])
+			}
+			r.loop.RunAfter(time.Minute, r.loop.Stop)
+		})
+		r.loop.Wait()
+		if !slices.Equal(r.messages, sent) || r.times[0] < 50*time.Millisecond || r.times[99] < 150*time.Millisecond || len(r.events) != 1 {
+			t.Errorf("messages arrived at %v and sends are %q, expected 100 in order, a retransmission and one send", r.times, r.events)
+		}
+	})
+}
