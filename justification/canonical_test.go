@@ -1,27 +1,28 @@
 package justification
 
-import "testing"
+import (
+	"testing"
 
-const plainContent = `{"a":[],"b":{"c":[0,10,999999999999999,true,false,null,{}]},"reason":"CHG-1 <&> ~/"}`
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
 
-func TestUsualContentIsPlain(t *testing.T) {
-	if !isPlainCanonicalObject(plainContent) {
-		t.Fatalf("%s is not recognized", plainContent)
+const canonicalContent = `{"a":[],"b":{"c":[0,10,999999999999999,true,false,null,{}]},"reason":"CHG-1 <&> ~/"}`
+
+func TestParseChangeAcceptsOnlyCanonicalObjects(t *testing.T) {
+	for _, content := range []string{
+		canonicalContent, ``, `[]`, `{"a":01}`, `{"a":1.0}`, `{"a":1e+21}`, `{"a":9007199254740993}`, `{"b":1,"a":2}`, `{"a":1,"a":1}`,
+		`{"a":1,}`, `{"a":[1,]}`, `{"a":[1}}`, `{"a":"\u0062"}`, `{"a":truex}`, `{}{}`, `{"a" :1}`, "{\"a\":\"\n\"}",
+	} {
+		if _, err := ParseChange(&pb.Change{Content: content}); (err == nil) != (content == canonicalContent) {
+			t.Errorf("ParseChange(%q) returned error %v", content, err)
+		}
 	}
 }
 
-func FuzzPlainObjectsAreCanonical(f *testing.F) {
-	for _, content := range []string{
-		plainContent, ``, `[]`, `{"a":01}`, `{"a":1.0}`, `{"a":9007199254740993}`, `{"b":1,"a":2}`, `{"a":1,"a":1}`,
-		`{"a":1,}`, `{"a":[1,]}`, `{"a":[1}}`, `{"a":"\u0062"}`, `{"a":truex}`, `{}{}`, `{"a" :1}`, "{\"a\":\"\n\"}",
-	} {
-		f.Add(content)
-	}
-	f.Fuzz(func(t *testing.T, content string) {
-		if isPlainCanonicalObject(content) {
-			if err := checkCanonicalObject(content); err != nil {
-				t.Fatalf("%q is recognized as plain, but: %v", content, err)
-			}
+func BenchmarkParseChange(b *testing.B) {
+	for b.Loop() {
+		if _, err := ParseChange(&pb.Change{Content: canonicalContent}); err != nil {
+			b.Fatal(err)
 		}
-	})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -41,10 +42,8 @@ func ParseChange(change *pb.Change) (*Change, error) {
 	if err := checkContentLimits(content); err != nil {
 		return nil, err
 	}
-	if !isPlainCanonicalObject(content) {
-		if err := checkCanonicalObject(content); err != nil {
-			return nil, err
-		}
+	if err := checkCanonicalObject(content); err != nil {
+		return nil, err
 	}
 	return &Change{Change: change, content: jsonObject{text: content}}, nil
 }
@@ -57,7 +56,24 @@ func checkCanonicalObject(content string) error {
 	if string(canonical) != content {
 		return fmt.Errorf("change content is not in RFC 8785 canonical form, expected %.200s", canonical)
 	}
+	if !mayHaveLargeNumber(content) {
+		return nil
+	}
 	return checkNumberRange(canonical)
+}
+
+// mayHaveLargeNumber saves every validator a second pass over most changes. In canonical form, a number above 2^53-1
+// has at least 16 digits or a positive exponent.
+func mayHaveLargeNumber(canonical string) bool {
+	digitCount := 0
+	for _, character := range []byte(canonical) {
+		if digitCount++; character < '0' || character > '9' {
+			digitCount = 0
+		} else if digitCount == 16 {
+			return true
+		}
+	}
+	return strings.Contains(canonical, "e+")
 }
 
 // CanonicalizeContent converts a JSON object, as a user saved it, to the form that ParseChange accepts.
