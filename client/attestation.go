@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -68,12 +70,10 @@ func ReadAttestationFile(evidencePath string) (*AttestationFile, error) {
 
 func parseAttestationFile(text []byte) (*AttestationFile, error) {
 	file := &AttestationFile{}
-	return file, parseJSON(text, func(parser *jsonParser) error {
-		return parser.parseObject("", fieldParsers{
-			"attestor": &file.Attestor, "kind": &file.Kind, "resource": &file.Resource,
-			"digest": &file.Digest, "issued_at_ms": &file.IssuedAtMs, "signature": &file.Signature,
-		}, "attestor", "kind", "digest", "issued_at_ms", "signature")
-	})
+	if err := parseJSON(text, file); err != nil {
+		return nil, err
+	}
+	return file, requireFields(text, "", gjson.ParseBytes(text), "attestor", "kind", "digest", "issued_at_ms", "signature")
 }
 
 // bindToItem returns the attestation if it was made for an item with the given kind and digest.

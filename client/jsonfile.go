@@ -2,30 +2,25 @@ package client
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
-	"unicode/utf8"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 // maxJSONFileBytes bounds a proposal file or an attestation file, neither of which contains evidence.
 const maxJSONFileBytes = 1 << 20
-
-// jsonParser is strict where encoding/json is lenient: it refuses duplicate, unknown and differently capitalized
-// fields, any of which would make the signed proposal differ from what a reader of the file sees.
-type jsonParser struct {
-	decoder *json.Decoder
-}
-
-// fieldParsers maps the name of a field to a *string, an *int64 or a func(path string) error.
-type fieldParsers map[string]any
 
 // readJSONFile returns a file's text in UTF-8 without a byte order mark.
 func readJSONFile(path string) ([]byte, error) {
@@ -41,85 +36,68 @@ func readJSONFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// parseJSON calls parse on a syntactically valid document, and adds the line number to any error.
-func parseJSON(text []byte, parse func(*jsonParser) error) error {
-	addLine := func(offset int64, err error) error {
-		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:offset], []byte("\n")), err)
+// parseJSON refuses duplicate, unknown and differently capitalized fields, any of which would make the signed proposal
+// differ from what a reader of the file sees. Its errors name the line and the field instead of Go types.
+func parseJSON(text []byte, target any) error {
+	err := json.Unmarshal(text, target, json.RejectUnknownMembers(true))
+	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
+		if errors.Is(err, jsontext.ErrDuplicateName) {
+			return newLineError(text, syntactic.ByteOffset, "%s appears twice", describeField(syntactic.JSONPointer))
+		}
+		return newLineError(text, syntactic.ByteOffset, "invalid JSON: %w", syntactic.Err)
 	}
-	if !utf8.Valid(text) {
-		return errors.New("text is not valid UTF-8")
+	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
+	if !isSemantic {
+		return err
 	}
-	if syntaxError, isInvalid := errors.AsType[*json.SyntaxError](json.Unmarshal(text, new(json.RawMessage))); isInvalid {
-		return addLine(max(syntaxError.Offset-1, 0), fmt.Errorf("invalid JSON: %w", syntaxError))
+	field, expected := describeField(semantic.JSONPointer), expectedJSONTypes[semantic.GoType.Kind()]
+	if errors.Is(err, json.ErrUnknownName) {
+		var names []string
+		for known := range semantic.GoType.Fields() {
+			name, _, _ := strings.Cut(known.Tag.Get("json"), ",")
+			names = append(names, name)
+		}
+		slices.Sort(names)
+		return newLineError(text, semantic.ByteOffset, "unknown %s, expected one of %s", field, strings.Join(names, ", "))
 	}
-	parser := &jsonParser{decoder: json.NewDecoder(bytes.NewReader(text))}
-	if err := parse(parser); err != nil {
-		return addLine(parser.decoder.InputOffset(), err)
+	if semantic.GoType == reflect.TypeFor[time.Time]() {
+		expected = "an RFC 3339 time"
 	}
-	return nil
+	return newLineError(text, semantic.ByteOffset, "%s must be %s", field, expected)
 }
 
-// parseObject reads the object at path, which is empty at the top level.
-func (p *jsonParser) parseObject(path string, fields fieldParsers, required ...string) error {
-	if token, _ := p.decoder.Token(); token != json.Delim('{') {
-		if path == "" {
-			return errors.New("document must be an object")
-		}
-		return fmt.Errorf("field %q must be an object", path)
-	}
-	joinPath := func(name string) string { return strings.TrimPrefix(path+"."+name, ".") }
-	var seen []string
-	for p.decoder.More() {
-		token, _ := p.decoder.Token() // The syntax is valid, so this is a field name.
-		name, _ := token.(string)
-		if fields[name] == nil {
-			return fmt.Errorf("unknown field %q, expected one of %s", joinPath(name), strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
-		}
-		if slices.Contains(seen, name) {
-			return fmt.Errorf("field %q appears twice", joinPath(name))
-		}
-		seen = append(seen, name)
-		if err := p.parseValue(joinPath(name), fields[name]); err != nil {
-			return err
-		}
-	}
-	_, _ = p.decoder.Token()
-	for _, name := range required {
-		if !slices.Contains(seen, name) {
-			return fmt.Errorf("field %q is missing", joinPath(name))
+var expectedJSONTypes = map[reflect.Kind]string{reflect.String: "a string", reflect.Int64: "an integer", reflect.Slice: "an array", reflect.Struct: "an object"}
+
+// requireFields checks the object at pointer in text. A field that is null counts as missing.
+func requireFields(text []byte, pointer jsontext.Pointer, object gjson.Result, names ...string) error {
+	for _, name := range names {
+		if object.Get(name).Type == gjson.Null {
+			return newLineError(text, int64(object.Index), "%s is missing", describeField(pointer.AppendToken(name)))
 		}
 	}
 	return nil
 }
 
-func (p *jsonParser) parseArray(path string, parseElement func(path string) error) error {
-	if token, _ := p.decoder.Token(); token != json.Delim('[') {
-		return fmt.Errorf("field %q must be an array", path)
-	}
-	for index := 0; p.decoder.More(); index++ {
-		if err := parseElement(fmt.Sprintf("%s[%d]", path, index)); err != nil {
-			return err
-		}
-	}
-	_, _ = p.decoder.Token()
-	return nil
+func newLineError(text []byte, offset int64, format string, arguments ...any) error {
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:offset], []byte("\n")), fmt.Errorf(format, arguments...))
 }
 
-func (p *jsonParser) parseValue(path string, target any) error {
-	if parse, isFunction := target.(func(string) error); isFunction {
-		return parse(path)
+func describeField(pointer jsontext.Pointer) string {
+	if pointer == "" {
+		return "document"
 	}
-	if typeError, isWrongType := errors.AsType[*json.UnmarshalTypeError](p.decoder.Decode(target)); isWrongType {
-		return fmt.Errorf("field %q has type %s, expected %s", path, typeError.Value, typeError.Type)
+	var path string
+	for token := range pointer.Tokens() {
+		if _, err := strconv.Atoi(token); err == nil {
+			path += "[" + token + "]"
+		} else {
+			path += "." + token
+		}
 	}
-	return nil
+	return fmt.Sprintf("field %.200q", strings.TrimPrefix(path, "."))
 }
 
 func formatJSON(value any) ([]byte, error) {
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	encoder.SetIndent("", "  ")
-	err := encoder.Encode(value)
-	return text.Bytes(), err
+	text, err := json.Marshal(value, jsontext.WithIndent("  "))
+	return append(text, '\n'), err
 }

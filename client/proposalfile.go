@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,9 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -26,9 +28,9 @@ type proposalFile struct {
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
 	CreatedAt      time.Time `json:"created_at,omitzero"`
 	Change         struct {
-		Action   string          `json:"action"`
-		Resource string          `json:"resource"`
-		Content  json.RawMessage `json:"content"`
+		Action   string         `json:"action"`
+		Resource string         `json:"resource"`
+		Content  jsontext.Value `json:"content"`
 	} `json:"change"`
 	Evidence []evidenceReference `json:"evidence"`
 }
@@ -77,47 +79,25 @@ func (f *proposalFile) getChange() *pb.Change {
 
 // parseProposalFile also makes the change's content canonical.
 func parseProposalFile(text []byte) (*proposalFile, error) {
-	file := &proposalFile{}
-	return file, parseJSON(text, func(parser *jsonParser) error {
-		parseContent := func(path string) error {
-			if err := parser.parseValue(path, &file.Change.Content); err != nil {
-				return err
-			}
-			canonical, err := justification.CanonicalizeContent(file.Change.Content)
-			if err != nil {
-				return fmt.Errorf("field %q: %w", path, err)
-			}
-			file.Change.Content = json.RawMessage(canonical)
-			return nil
+	file, document := &proposalFile{}, gjson.ParseBytes(text)
+	if err := parseJSON(text, file); err != nil {
+		return nil, err
+	}
+	err := cmp.Or(requireFields(text, "", document, "change", "evidence"), requireFields(text, "/change", document.Get("change"), "action", "resource", "content"))
+	for index, reference := range document.Get("evidence").ForEach {
+		if err == nil {
+			err = requireFields(text, jsontext.Pointer("/evidence").AppendToken(index.String()), reference, "file", "kind")
 		}
-		parseChange := func(path string) error {
-			fields := fieldParsers{"action": &file.Change.Action, "resource": &file.Change.Resource, "content": parseContent}
-			return parser.parseObject(path, fields, "action", "resource", "content")
-		}
-		parseReference := func(path string) error {
-			var item evidenceReference
-			fields := fieldParsers{"file": &item.File, "kind": &item.Kind, "name": &item.Name, "digest": &item.Digest}
-			err := parser.parseObject(path, fields, "file", "kind")
-			file.Evidence = append(file.Evidence, item)
-			return err
-		}
-		parseCreatedAt := func(path string) error {
-			var text string
-			if err := parser.parseValue(path, &text); err != nil {
-				return err
-			}
-			if file.CreatedAt.UnmarshalText([]byte(text)) != nil {
-				return fmt.Errorf("field %q is %.40q, expected an RFC 3339 time", path, text)
-			}
-			return nil
-		}
-		return parser.parseObject("", fieldParsers{
-			"idempotency_key": &file.IdempotencyKey,
-			"created_at":      parseCreatedAt,
-			"change":          parseChange,
-			"evidence":        func(path string) error { return parser.parseArray(path, parseReference) },
-		}, "change", "evidence")
-	})
+	}
+	if err != nil {
+		return nil, err
+	}
+	canonical, err := justification.CanonicalizeContent(file.Change.Content)
+	if err != nil {
+		return nil, newLineError(text, int64(document.Get("change.content").Index), `field "change.content": %w`, err)
+	}
+	file.Change.Content = jsontext.Value(canonical)
+	return file, nil
 }
 
 func readBundle(proposalPath string, references []evidenceReference, maxBytes uint64) (*bundle.Bundle, error) {
@@ -212,7 +192,7 @@ func WriteProposalFile(path string, request Request) error {
 	}
 	file := proposalFile{IdempotencyKey: request.IdempotencyKey, CreatedAt: request.CreatedAt, Evidence: make([]evidenceReference, len(fileNames))}
 	file.Change.Action, file.Change.Resource = request.Change.GetAction(), request.Change.GetResource()
-	file.Change.Content = json.RawMessage(request.Change.GetContent())
+	file.Change.Content = jsontext.Value(request.Change.GetContent())
 	for index, item := range request.Bundle.Manifest.GetItems() {
 		file.Evidence[index] = evidenceReference{File: directoryName + "/" + fileNames[index], Kind: item.GetKind()}
 		if fileNames[index] != item.GetName() {
