@@ -9,7 +9,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -35,7 +34,7 @@ func (v *Verifier) verifyFull(certificate *pb.Certificate, decision *Decision) e
 	if err != nil {
 		return err
 	}
-	if err := evidence.Inspect(decision.Configuration, opened); err != nil {
+	if err := decision.Configuration.InspectBundle(opened, decision.Configuration.Committee.Verifier); err != nil {
 		return err
 	}
 	backing, err := matchBallots(certificate, decision)

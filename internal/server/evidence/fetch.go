@@ -58,7 +58,7 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 }
 
 // cancelFetch ends the record's active pull, which frees its slot for another fetch.
-func (s *Service) cancelFetch(r *record) { s.abortPull(r.fetch.requestID) }
+func (s *Service) cancelFetch(r *record) { s.pulls.EndRequest(r.fetch.requestID) }
 
 // fetchRound is one pass over all sources of a record's data. Each step leads to exactly one call of next.
 type fetchRound struct {

@@ -2,41 +2,16 @@ package evidence
 
 import (
 	"errors"
-	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/genesis"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const cachedSignatureCount = 4096
 
 var errInvalidClientSignature = errors.New("proposal's signature does not verify under its client's key")
-
-// Inspect checks what the manifest digest does not show: that every attestation is signed by a registered attestor,
-// and that error-injection items occur only in a simulation log.
-func Inspect(log *genesis.Log, b *bundle.Bundle) error {
-	return inspectWithVerifier(log, log.Committee.Verifier, b)
-}
-
-func inspectWithVerifier(log *genesis.Log, verifier signing.Verifier, b *bundle.Bundle) error {
-	if err := checkItemKinds(log, b.Manifest); err != nil {
-		return err
-	}
-	return b.VerifyAttestations(log.ID, verifier, log.FindAttestorKey)
-}
-
-func checkItemKinds(log *genesis.Log, manifest *pb.Manifest) error {
-	for _, item := range manifest.GetItems() {
-		if item.GetKind() == bundle.KindErrorInjection && !log.Genesis.GetSimulation() {
-			return fmt.Errorf("evidence item %q has kind %q, which only a simulation log admits", item.GetName(), item.GetKind())
-		}
-	}
-	return nil
-}
 
 // completeChecks inspects the attempts and bundles of the verifications that need a check and have confirmed
 // their shard root, with one batch of signatures. It runs outside the loop.
@@ -73,7 +48,7 @@ func (s *Service) completeChecks(verifications []*verification) {
 func (v *verification) appendClaims(claims []signing.Claim) ([]signing.Claim, error) {
 	verified := v.result.verified
 	clientClaim, err := v.log.InspectAttempt(v.attempt)
-	if err := errors.Join(err, checkItemKinds(v.log, verified.manifest)); err != nil {
+	if err := errors.Join(err, v.log.CheckItemKinds(verified.manifest)); err != nil {
 		return claims, err
 	}
 	return bundle.AppendAttestationClaims(append(claims, clientClaim), verified.manifest, v.log.ID, v.log.FindAttestorKey)

@@ -61,12 +61,11 @@ func (s *Service) pullFromPredecessor(encoding codedBundle, done func(*pb.Shard)
 		return
 	}
 	var ownShard *pb.Shard
-	p := s.newShardPull(encoding, sources, func(shard *pb.Shard) bool {
+	p := &pull{Sources: sources, MissingCount: 1, Timeout: bundlePullTimeout, Done: func(bool) { done(ownShard) }}
+	s.startShardPull(p, encoding, func(shard *pb.Shard) bool {
 		if int(shard.GetIndex()) == encoding.ownIndex {
 			ownShard = shard
 		}
 		return ownShard != nil
 	})
-	p.missingCount, p.timeout, p.done = 1, bundlePullTimeout, func(bool) { done(ownShard) }
-	s.startPull(p)
 }

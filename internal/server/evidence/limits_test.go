@@ -148,8 +148,8 @@ func TestNonexistentEvidenceDoesNotDelayOtherFetches(t *testing.T) {
 	}
 	c.requireFor(2*requireInterval, s, validatorset.NewRange(6), false, target)
 	target.expectComplete(s)
-	if len(target.pulls) > maxActiveFetches || len(target.speculativeFetches.waiting) > maxWaitingPulls {
-		t.Fatalf("node has %d pulls and %d waiting fetches", len(target.pulls), len(target.speculativeFetches.waiting))
+	if target.pulls.CountActive() > maxActiveFetches || len(target.speculativeFetches.waiting) > maxWaitingPulls {
+		t.Fatalf("node has %d pulls and %d waiting fetches", target.pulls.CountActive(), len(target.speculativeFetches.waiting))
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	if err := bundle.ValidateManifest(b.Manifest, s.codec.maxBundleBytes); err != nil {
 		return nil, err
 	}
-	if err := inspectWithVerifier(log, s.verifier, b); err != nil {
+	if err := log.InspectBundle(b, s.verifier); err != nil {
 		return nil, err
 	}
 	verified, pushed := s.codec.packBundle(b)

@@ -233,7 +233,7 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	forged.Manifest.Items[0].Attestation.Signature[0] ^= 1
 	for expectedText, b := range map[string]*bundle.Bundle{"only a simulation log": injected, "invalid signature": forged} {
 		_, encodeErr := c.nodes[0].Encode(c.fixture.Log, b)
-		for _, err := range []error{encodeErr, Inspect(fixture.Log, b)} {
+		for _, err := range []error{encodeErr, fixture.Log.InspectBundle(b, fixture.Log.Committee.Verifier)} {
 			if err == nil || !strings.Contains(err.Error(), expectedText) {
 				t.Errorf("error is %v, expected it to contain %q", err, expectedText)
 			}

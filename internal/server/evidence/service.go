@@ -19,6 +19,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -90,7 +91,7 @@ type Service struct {
 	// so that attempts whose evidence does not exist cannot delay the others.
 	fetches, speculativeFetches, retrievals limiter
 
-	pulls         map[uint64]*pull
+	pulls         *hedge.Table[*pb.PullResponse]
 	lastRequestID uint64
 	// slowPeers missed a hedge delay and have sent nothing since. They are asked last.
 	slowPeers validatorset.Set
@@ -134,7 +135,7 @@ func NewService(config Config) *Service {
 		fetches:            limiter{maxActiveCount: maxActiveFetches},
 		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
 		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
-		pulls:              make(map[uint64]*pull),
+		pulls:              hedge.NewTable[*pb.PullResponse](config.Scheduler),
 	}
 	for peer := peerCount; peer < accountCount-1; peer++ {
 		s.departed = append(s.departed, peer)
@@ -158,7 +159,7 @@ func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 	case *pb.EvidenceMessage_PullRequest:
 		s.handlePullRequest(peer, body.PullRequest)
 	case *pb.EvidenceMessage_PullResponse:
-		s.handlePullResponse(peer, body.PullResponse)
+		s.pulls.HandleResponse(body.PullResponse.GetRequestId(), peer, body.PullResponse)
 	}
 }
 

@@ -1,31 +1,24 @@
 package statesync
 
 import (
-	"time"
-
+	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-const (
-	// clusterReadRate is the rate, in bytes per second, at which one validator can read history from all others
-	// together. It asks them in turn, so each grants an equal share.
-	clusterReadRate = 256 << 20
-	// readBurstTime is the time for which a peer can save up its share.
-	readBurstTime = 2 * time.Second
-)
-
-// readPacer runs one disk read per peer at a time, at a bounded rate, so that a faulty peer's requests
-// take neither the disk nor the network from the others.
+// readPacer runs one disk read per peer at a time, within the peer's quota.
 type readPacer struct {
 	scheduler runloop.Scheduler
 	busyPeers validatorset.Set
-	// paidUntil holds, by peer, the time by which its share covers all earlier reads.
-	paidUntil []time.Duration
+	quotas    []readquota.Quota
 }
 
-func newReadPacer(config Config) *readPacer {
-	return &readPacer{scheduler: config.Scheduler, paidUntil: make([]time.Duration, config.Log.Committee.GetSize())}
+func newReadPacer(scheduler runloop.Scheduler, validatorCount int) *readPacer {
+	p := &readPacer{scheduler: scheduler}
+	for range validatorCount {
+		p.quotas = append(p.quotas, readquota.New(validatorCount-1))
+	}
+	return p
 }
 
 // startRead runs read outside the loop as soon as the peer's share allows, then done. read returns the size of
@@ -35,11 +28,10 @@ func (p *readPacer) startRead(peer int, read func() (sizeBytes int), done func()
 		return false
 	}
 	p.busyPeers.Add(peer)
-	p.scheduler.RunAfter(max(p.paidUntil[peer]-readBurstTime-p.scheduler.GetElapsed(), 0), func() {
+	p.scheduler.RunAfter(p.quotas[peer].GetDelay(p.scheduler.GetElapsed()), func() {
 		var sizeBytes int
 		p.scheduler.RunJob(runloop.PoolDisk, func() { sizeBytes = read() }, func() {
-			cost := time.Duration(sizeBytes) * time.Second / clusterReadRate * time.Duration(len(p.paidUntil)-1)
-			p.paidUntil[peer] = max(p.paidUntil[peer], p.scheduler.GetElapsed()) + cost
+			p.quotas[peer].ChargeBytes(p.scheduler.GetElapsed(), sizeBytes)
 			p.busyPeers.Remove(peer)
 			done()
 		})

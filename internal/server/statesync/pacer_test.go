@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 )
 
@@ -12,7 +13,7 @@ func TestReadsArePacedPerPeer(t *testing.T) {
 	const peerCount, duration, readBytes = 65, 10 * time.Second, 1 << 20
 	synctest.Test(t, func(t *testing.T) {
 		loop := runloop.Start()
-		pacer := &readPacer{scheduler: loop, paidUntil: make([]time.Duration, peerCount)}
+		pacer := newReadPacer(loop, peerCount)
 		read := func() int { return readBytes }
 		floodBytes := 0
 		var requestAgain func()
@@ -30,7 +31,7 @@ func TestReadsArePacedPerPeer(t *testing.T) {
 			loop.RunAfter(duration, func() { pacer.startRead(2, read, loop.Stop) })
 		})
 		loop.Wait()
-		expectedBytes := clusterReadRate / (peerCount - 1) * int((duration + readBurstTime).Seconds())
+		expectedBytes := readquota.ClusterRate / (peerCount - 1) * int((duration + readquota.BurstTime).Seconds())
 		if floodBytes < expectedBytes || floodBytes > expectedBytes+readBytes || loop.GetElapsed() != duration {
 			t.Errorf("the flood read %d bytes, expected %d; the other peer's read ended at %v, expected %v",
 				floodBytes, expectedBytes, loop.GetElapsed(), duration)

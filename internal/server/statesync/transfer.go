@@ -42,7 +42,7 @@ type sentRequest struct {
 
 // NewTransfer returns a Transfer without connected peers.
 func NewTransfer(config Config) *Transfer {
-	return &Transfer{config: config, requests: map[uint64]sentRequest{}, nextPeer: config.Self, reads: newReadPacer(config), blockReads: newReadPacer(config)}
+	return &Transfer{config: config, requests: map[uint64]sentRequest{}, nextPeer: config.Self, reads: newReadPacer(config.Scheduler, config.Log.Committee.GetSize()), blockReads: newReadPacer(config.Scheduler, config.Log.Committee.GetSize())}
 }
 
 // AddPeer records that a message of peer has arrived.
