@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -44,7 +45,7 @@ func TestOneOfTwentyGatesPassesAcrossALeaderCrash(t *testing.T) {
 		gates.Go(func() {
 			if output, exitCode := runGate(number, "2m"); exitCode == 0 {
 				passed <- number
-			} else if exitCode != exitFailure || !strings.Contains(output, verify.ErrClaimed.Error()) {
+			} else if exitCode != console.ExitFailure || !strings.Contains(output, verify.ErrClaimed.Error()) {
 				t.Errorf("gate %d exits with %d: %s", number, exitCode, output)
 			}
 		})
@@ -59,7 +60,7 @@ func TestOneOfTwentyGatesPassesAcrossALeaderCrash(t *testing.T) {
 		t.Errorf("the holder's retry exits with %d: %s", exitCode, output)
 	}
 	require.NoError(t, cluster.Kill((leader+1)%4))
-	if output, exitCode := runGate(holder, "2s"); exitCode != exitFailure || !strings.Contains(output, "no quorum") {
+	if output, exitCode := runGate(holder, "2s"); exitCode != console.ExitFailure || !strings.Contains(output, "no quorum") {
 		t.Errorf("without a quorum, the holder's retry exits with %d: %s", exitCode, output)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (
@@ -55,11 +54,11 @@ func (w *Writer) Close() error {
 	return cmp.Or(w.err, w.buffer.Flush(), w.file.Close())
 }
 
-// ReadFiles returns the union of several history files.
-func ReadFiles(paths ...string) (*History, error) {
+// ReadFiles returns the union of several history files, which it opens with openFile.
+func ReadFiles[File io.ReadCloser](openFile func(path string) (File, error), paths ...string) (*History, error) {
 	h := &History{}
 	for _, path := range paths {
-		file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
+		file, err := openFile(path)
 		if err != nil {
 			return nil, err
 		}

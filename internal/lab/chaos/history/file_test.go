@@ -23,7 +23,7 @@ func TestFilesAreMerged(t *testing.T) {
 		t.Errorf("Create on an existing file returned %v", err)
 	}
 	require.NoError(t, os.WriteFile(editedPath, []byte(byteOrderMark+faultLine+"\r\n\r\n"), 0o600))
-	actual, err := ReadFiles(recordedPath, editedPath)
+	actual, err := ReadFiles(os.Open, recordedPath, editedPath)
 	expected := &History{Submissions: []*Submission{submission}, Faults: []*Fault{{Name: "partition", StartMs: 1, HealMs: 2}}}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ReadFiles returned %+v and %v, expected %+v", actual, err, expected)

@@ -1,0 +1,162 @@
+package changecmd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+type gateCommand struct {
+	*console.Application
+	cluster                   console.ClusterFlags
+	genesisPath, proposalPath string
+	isOffline                 bool
+	plan                      planFlags
+	options                   verify.GateOptions
+
+	// These have one element per change. A decision is nil if its certificate is invalid.
+	reports   []changeReport
+	decisions []*verify.Decision
+	failures  []error
+}
+
+func NewGateCommand(app *console.Application) *cobra.Command {
+	g := &gateCommand{Application: app}
+	command := &cobra.Command{
+		Use:   "gate (CERTIFICATE --proposal FILE | --terraform-plan FILE) (--config C [--claim-id ID] | --offline --genesis G)",
+		Short: "Claim the authorization of a change or a whole plan, and exit 0 only for the first claimant",
+		Long: `Run this immediately before applying. It needs a valid certificate of this log that commits exactly this change and
+whose execute-by time has not passed; a plan needs one for each change. It then claims them all in the log, and passes only if
+nobody else has, and no suspension, revocation or harmful label has withdrawn any. Without a quorum of validators it fails.
+
+Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another reason; a resolution as for verify.`,
+		Example: `  declog gate --terraform-plan plan.json --config client.toml --claim-id "$RUN_ID" && terraform apply plan`,
+		RunE:    g.runGate,
+	}
+	g.plan.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&g.cluster.ConfigPath, "config", "", "client configuration `FILE` of the proposer or of an executor")
+	flags.DurationVar(&g.cluster.Timeout, "timeout", console.DefaultReadTimeout, "how long to retry and wait")
+	flags.StringVar(&g.options.ClaimID, "claim-id", "", "`ID` of this pipeline run, with which its retry passes again (default: a random one)")
+	flags.BoolVar(&g.isOffline, "offline", false, "contact no validator: a certificate then passes any number of times, also after its withdrawal")
+	flags.StringVar(&g.genesisPath, "genesis", "", "genesis `FILE` of the log, for --offline")
+	flags.StringVar(&g.proposalPath, "proposal", "", "proposal `FILE` with the change to be applied; its evidence is not read")
+	flags.BoolVar(&g.options.AcceptResolution, "accept-resolution", false, "also pass an escalation that the operators approved")
+	flags.BoolVar(&g.options.AllowSimulation, "allow-simulation", false, "accept a log with simulated judges, such as that of 'declog dev'")
+	command.MarkFlagsOneRequired("proposal", "terraform-plan")
+	command.MarkFlagsMutuallyExclusive("proposal", "terraform-plan")
+	command.MarkFlagsMutuallyExclusive("offline", "config")
+	command.MarkFlagsMutuallyExclusive("offline", "claim-id")
+	return command
+}
+
+func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error {
+	var err error
+	switch {
+	case command.Flags().Changed("claim-id") && g.options.ClaimID == "":
+		return console.NewUsageError("--claim-id is empty")
+	case g.isOffline && g.genesisPath != "":
+		err = g.RunWithVerifier(g.genesisPath, func(verifier *verify.Verifier) error { return g.checkCertificates(verifier, arguments) })
+	case g.cluster.ConfigPath != "":
+		err = g.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
+			return g.claimChanges(ctx, cluster, arguments)
+		})
+	default:
+		return console.NewUsageError("expected --config, which claims the authorization once, or --offline with --genesis, which sees no claim or withdrawal")
+	}
+	if err != nil {
+		return err
+	}
+	return finishReport(g.Application, g.reports, g.failures, "passed")
+}
+
+// claimChanges claims nothing unless every certificate passes the offline checks.
+func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, arguments []string) error {
+	if g.genesisPath != "" {
+		pinned, _, err := genesis.ReadLatestEpoch(g.genesisPath)
+		if err != nil {
+			return err
+		}
+		if pinned.ID != cluster.GetLog().ID {
+			return fmt.Errorf("--config is for log %s, but --genesis is that of log %s", cluster.GetLog().ID, pinned.ID)
+		}
+	}
+	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || len(g.reports) == 0 || errors.Join(g.failures...) != nil {
+		return err
+	}
+	granted, err := cluster.ClaimChanges(ctx, g.options, g.decisions...)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no quorum of validators answered within %s: %w", g.cluster.Timeout, err)
+	}
+	for index := range g.reports {
+		report := &g.reports[index]
+		if g.failures[index] = err; err != nil {
+			report.Status, report.Reason, report.ExecuteBy = "blocked", err.Error(), ""
+		} else {
+			report.ClaimID, report.ClaimIndex = granted.GetClaim().GetClaimId(), &granted.Index
+		}
+	}
+	return nil
+}
+
+func (g *gateCommand) checkCertificates(verifier *verify.Verifier, arguments []string) error {
+	if g.plan.path == "" {
+		change, err := client.ReadProposalChange(g.proposalPath)
+		if err != nil {
+			return err
+		}
+		g.reports = []changeReport{{Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent())}}
+		g.failures = []error{g.checkChange(verifier, arguments[0], change, &g.reports[0])}
+		return nil
+	}
+	workspace, err := g.plan.loadWorkspace(terraform.OpenWorkspace)
+	if err != nil {
+		return err
+	}
+	g.reports = listChangeReports(workspace)
+	for index, change := range workspace.Changes {
+		g.failures = append(g.failures, g.checkChange(verifier, workspace.GetCertificatePath(change), change.Change, &g.reports[index]))
+	}
+	return nil
+}
+
+// checkChange completes report, and returns nil if the certificate at path authorizes change.
+func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change *pb.Change, report *changeReport) error {
+	var decision *verify.Decision
+	certificate, err := verify.ReadCertificateFile(path)
+	if err == nil {
+		decision, err = verifier.AuthorizeChange(certificate, change, g.options, time.Now())
+	}
+	if errors.Is(err, verify.ErrRetiredEpoch) && !g.isOffline { // ClaimChanges fetches the certificate again.
+		err = decision.CheckExecutable(g.options, time.Now())
+	}
+	if g.decisions = append(g.decisions, decision); decision != nil {
+		report.Index = &decision.Index
+	}
+	if err == nil {
+		report.Status, report.Reason, report.ExecuteBy = "passed", decision.Describe(), decision.GetExecuteBy().Format(time.RFC3339)
+		return nil
+	}
+	report.Status, report.Reason = "blocked", err.Error()
+	switch {
+	case errors.Is(err, verify.ErrSimulation):
+		report.Reason += "; --allow-simulation accepts it"
+	case errors.Is(err, verify.ErrResolution):
+		report.Reason += "; --accept-resolution accepts that"
+		fallthrough
+	case errors.Is(err, verify.ErrNotCommitted):
+		return console.ConvertOutcome(decision.Outcome)
+	}
+	return err
+}

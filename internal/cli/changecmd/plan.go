@@ -1,0 +1,114 @@
+package changecmd
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+// planFlags name a Terraform plan and its workspace.
+type planFlags struct {
+	path, directory, account string
+}
+
+func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.directory, "workspace", "", "`DIRECTORY` of the plan's evidence and certificates (default NAME.declog for NAME.json)")
+	command.Flags().StringVar(&f.account, "account", "", "bind the plan's changes to the account `ID` of the credentials in use; pass it to plan, submit and gate")
+}
+
+// addFlags is for a command that takes either one argument or a plan.
+func (f *planFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.path, "terraform-plan", "", "use every change of `FILE`, the output of 'terraform show -json'")
+	f.addWorkspaceFlags(command)
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		switch {
+		case f.path != "" && len(arguments) > 0:
+			return fmt.Errorf("--terraform-plan excludes the argument %q", arguments[0])
+		case f.path != "":
+			return nil
+		case f.account != "":
+			return fmt.Errorf("--account %s requires --terraform-plan", f.account)
+		case f.directory != "":
+			return fmt.Errorf("--workspace %s requires --terraform-plan", f.directory)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+}
+
+// loadWorkspace reads the plan and passes it to terraform.CreateWorkspace or terraform.OpenWorkspace.
+func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
+	plan, err := terraform.ReadPlanFile(f.path)
+	if err != nil {
+		return nil, err
+	}
+	plan.Account = f.account
+	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
+}
+
+func NewPlanCommand(app *console.Application) *cobra.Command {
+	var plan planFlags
+	var devDirectory string
+	command := &cobra.Command{
+		Use:   "plan FILE",
+		Short: "List the changes of a Terraform or OpenTofu plan and create a directory for the evidence of each",
+		Long: `Map the output of 'terraform show -json' to changes, and create the plan's workspace. It contacts no validator.
+Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.`,
+		Example: "  declog plan plan.json --simulate-evidence D",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			plan.path = arguments[0]
+			workspace, err := plan.loadWorkspace(terraform.CreateWorkspace)
+			if err != nil {
+				return err
+			}
+			if devDirectory != "" {
+				if err := simulateEvidence(workspace, devDirectory); err != nil {
+					return fmt.Errorf("--simulate-evidence: %w", err)
+				}
+			}
+			unmappedCount := 0
+			for _, change := range workspace.Changes {
+				if change.GetAction() == terraform.ActionUnmapped {
+					unmappedCount++
+				}
+			}
+			return printChangeList(app, changeList{
+				Summary: fmt.Sprintf("%d of %d changes are mapped to a domain", len(workspace.Changes)-unmappedCount, len(workspace.Changes)),
+				Changes: listChangeReports(workspace),
+			})
+		},
+	}
+	plan.addWorkspaceFlags(command)
+	command.Flags().StringVar(&devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")
+	return command
+}
+
+func simulateEvidence(workspace *terraform.Workspace, devDirectory string) error {
+	deployment, err := devnet.Load(devDirectory)
+	if err != nil {
+		return err
+	}
+	if !deployment.Log.Genesis.GetSimulation() {
+		return fmt.Errorf("the log in %s is not a simulation", devDirectory)
+	}
+	generator, err := deployment.NewGenerator()
+	if err != nil {
+		return err
+	}
+	for _, change := range workspace.Changes {
+		evidence, err := generator.FabricateEvidence(change.Change)
+		if err != nil {
+			return fmt.Errorf("resource %s: %w", change.Address, err)
+		}
+		if _, err := client.WriteEvidenceFiles(workspace.GetEvidenceDirectory(change), evidence); err != nil {
+			return err
+		}
+	}
+	return nil
+}

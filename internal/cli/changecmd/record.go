@@ -1,0 +1,81 @@
+package changecmd
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+type recordCommand struct {
+	cluster       console.ClusterFlags
+	plan          planFlags
+	claimID, note string
+	isApplied     bool
+	isFailed      bool
+}
+
+func NewRecordCommand(app *console.Application) *cobra.Command {
+	var record recordCommand
+	command := &cobra.Command{
+		Use:   "record (CERTIFICATE | --terraform-plan FILE) (--applied | --failed) --claim-id ID --config C",
+		Short: "Record whether the changes that a gate passed were applied",
+		Long: `Run this after applying, with the client, the claim ID and the certificate or plan of the gate.
+After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.`,
+		Example: `  declog record --terraform-plan plan.json --applied --claim-id "$RUN_ID" --config client.toml`,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if record.isApplied == record.isFailed {
+				return console.NewUsageError("expected exactly one of --applied and --failed")
+			}
+			return record.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				return record.recordResult(ctx, app, cluster, arguments)
+			})
+		},
+	}
+	record.cluster.AddFlags(command, console.DefaultReadTimeout)
+	record.plan.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&record.claimID, "claim-id", "", "the `ID` with which the gate passed")
+	flags.StringVar(&record.note, "note", "", "`TEXT` for auditors, which stays in the log")
+	flags.BoolVar(&record.isApplied, "applied", false, "all changes were applied")
+	flags.BoolVar(&record.isFailed, "failed", false, "applying failed, possibly after some of the changes")
+	cobra.CheckErr(command.MarkFlagRequired("claim-id"))
+	return command
+}
+
+func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
+	if r.plan.path != "" {
+		workspace, err := r.plan.loadWorkspace(terraform.OpenWorkspace)
+		if err != nil {
+			return err
+		}
+		for _, change := range workspace.Changes {
+			certificatePaths = append(certificatePaths, workspace.GetCertificatePath(change))
+		}
+	}
+	var indexes []uint64
+	for _, path := range certificatePaths {
+		certificate, err := verify.ReadCertificateFile(path)
+		if err != nil {
+			return err
+		}
+		decision, err := cluster.GetVerifier().VerifyCertificate(certificate)
+		if err != nil {
+			return fmt.Errorf("certificate %s is invalid: %w", path, err)
+		}
+		indexes = append(indexes, decision.Index)
+	}
+	if len(indexes) == 0 {
+		return finishReport(app, []changeReport{}, nil, "recorded")
+	}
+	recorded, err := cluster.RecordResult(ctx, r.claimID, r.isApplied, r.note, indexes...)
+	if err != nil {
+		return err
+	}
+	return app.PrintDecision(recorded)
+}

@@ -1,0 +1,122 @@
+package changecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+type submitCommand struct {
+	cluster        console.ClusterFlags
+	certificate    console.CertificateFlags
+	plan           planFlags
+	idempotencyKey string
+	detach         bool
+	printRequest   bool
+}
+
+func NewSubmitCommand(app *console.Application) *cobra.Command {
+	var submit submitCommand
+	command := &cobra.Command{
+		Use:   "submit (FILE | --terraform-plan FILE) --config C",
+		Short: "Submit a proposal and wait for its verified decision",
+		Long: `Submit the change and the evidence that a proposal file names, wait for the decision and verify its certificate.
+Repeating the command is safe: it returns the first decision.
+With --terraform-plan, submit each change of the plan with the evidence in its workspace, and store the certificates
+there. The exit code is 0 only if all changes commit.
+
+Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error, 2 usage.`,
+		Example: "  declog submit D/examples/commit.json --config D/client.toml --certificate receipt.json",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("idempotency-key") && submit.idempotencyKey == "" {
+				return console.NewUsageError("--idempotency-key is empty")
+			}
+			return submit.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
+				if submit.plan.path != "" {
+					return submit.runPlan(ctx, app, cluster)
+				}
+				return submit.run(ctx, app, cluster, arguments[0])
+			})
+		},
+	}
+	submit.cluster.AddFlags(command, console.DefaultDecisionTimeout)
+	submit.certificate.AddFlags(command)
+	submit.plan.addFlags(command)
+	command.Flags().StringVar(&submit.idempotencyKey, "idempotency-key", "", "use `KEY` instead of the file's key or the digest of the proposal")
+	command.Flags().BoolVar(&submit.detach, "detach", false, "print the proposal ID once a quorum has stored the evidence; exit 0 then does not mean committed")
+	command.Flags().BoolVar(&submit.printRequest, "print-request", false, "print the signed JSON body of a Submit call instead of sending it")
+	for _, certificateFlag := range []string{"certificate", "full"} {
+		command.MarkFlagsMutuallyExclusive("detach", certificateFlag)
+		command.MarkFlagsMutuallyExclusive("print-request", certificateFlag)
+	}
+	for _, proposalFlag := range []string{"certificate", "detach", "idempotency-key", "print-request"} {
+		command.MarkFlagsMutuallyExclusive("terraform-plan", proposalFlag)
+	}
+	return command
+}
+
+func (s *submitCommand) run(ctx context.Context, app *console.Application, cluster *client.Client, path string) error {
+	if err := s.certificate.CheckOutputPath(); err != nil {
+		return err
+	}
+	request, err := client.ReadProposalFileWithLimit(path, cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes())
+	if err != nil {
+		return err
+	}
+	if s.idempotencyKey != "" {
+		request.IdempotencyKey = s.idempotencyKey
+	}
+	if err := request.CheckSecrets(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	message, err := cluster.SignRequest(request, s.detach)
+	if err != nil {
+		return err
+	}
+	proposalID := signing.HashProposal(message.GetSignedProposal().GetProposal())
+	if s.printRequest {
+		if earlier, err := cluster.FindEarlierDecision(ctx, request); err != nil {
+			return fmt.Errorf("search for an earlier decision: %w", err)
+		} else if earlier != nil {
+			return fmt.Errorf("proposal %s was decided at index %d, and validators may have forgotten its key; use 'declog get'", proposalID, earlier.Index)
+		}
+		return app.PrintJSON(message)
+	}
+	if s.detach {
+		if _, err := cluster.SubmitDetached(ctx, request); err != nil {
+			return s.explainFailure(proposalID, err)
+		}
+		if app.JSONOutput {
+			return app.PrintJSON(map[string]string{"proposal_id": proposalID.String()})
+		}
+		_, err := fmt.Fprintln(app.Stdout, proposalID)
+		return err
+	}
+	decision, err := cluster.Submit(ctx, request)
+	if err != nil {
+		return s.explainFailure(proposalID, err)
+	}
+	s.certificate.Evidence = request.Bundle
+	if err := s.certificate.DeliverDecision(ctx, app, cluster, decision); err != nil {
+		return err
+	}
+	return console.ConvertOutcome(decision.Outcome)
+}
+
+func (s *submitCommand) explainFailure(proposalID signing.Digest, err error) error {
+	const advice = "proposal %s may still be decided: submit it again or use 'declog get'"
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return &console.ExitError{Code: console.ExitNoDecision, Err: fmt.Errorf("no decision within %s: %w\n"+advice, s.cluster.Timeout, err, proposalID)}
+	case errors.Is(err, context.Canceled):
+		return fmt.Errorf("interrupted; "+advice, proposalID)
+	default:
+		return err
+	}
+}

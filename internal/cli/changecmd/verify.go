@@ -1,0 +1,85 @@
+package changecmd
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func NewVerifyCommand(app *console.Application) *cobra.Command {
+	var genesisPath, proposalPath string
+	command := &cobra.Command{
+		Use:   "verify CERTIFICATE --genesis G",
+		Short: "Verify a certificate offline",
+		Long: `Verify a receipt or a full certificate against genesis, without contacting any validator.
+Without --proposal, the certificate of any committed change exits 0. Before applying a change, use 'declog gate'.
+
+Exit codes: 0 committed, 3 refused, 4 escalated, 1 invalid or error, 2 usage.
+For entries that operators signed: 6 escalation approved, 7 escalation denied, 8 other governance action.`,
+		Example: "  declog verify receipt.json --genesis D/genesis.json --proposal D/examples/commit.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			// An unset shell variable must not silently skip the comparison.
+			if command.Flags().Changed("proposal") && proposalPath == "" {
+				return console.NewUsageError("--proposal is empty")
+			}
+			console.ReduceGarbageCollection()
+			return app.RunWithVerifier(genesisPath, func(verifier *verify.Verifier) error {
+				return verifyCertificateFile(app, verifier, arguments[0], proposalPath)
+			})
+		},
+	}
+	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the log")
+	command.Flags().StringVar(&proposalPath, "proposal", "", "require that the certificate is for the change and evidence of this proposal `FILE`")
+	cobra.CheckErr(command.MarkFlagRequired("genesis"))
+	return command
+}
+
+func verifyCertificateFile(app *console.Application, verifier *verify.Verifier, certificatePath, proposalPath string) error {
+	certificate, err := verify.ReadCertificateFile(certificatePath)
+	if err != nil {
+		return err
+	}
+	decision, err := verifier.VerifyCertificate(certificate)
+	if err != nil {
+		return fmt.Errorf("certificate %s is invalid: %w", certificatePath, err)
+	}
+	if proposalPath != "" {
+		if err := checkProposalFile(decision, proposalPath); err != nil {
+			return err
+		}
+	}
+	if err := verifier.CheckCommittee(certificate); err != nil {
+		fmt.Fprintln(app.Stderr, "declog: warning:", err)
+	}
+	if err := app.PrintDecision(decision); err != nil {
+		return err
+	}
+	return console.ConvertOutcome(decision.Outcome)
+}
+
+// checkProposalFile takes the client's name from the certificate, and the idempotency key unless the file has one.
+func checkProposalFile(decision *verify.Decision, path string) error {
+	request, err := client.ReadProposalFileWithLimit(path, decision.Configuration.Parameters.GetMaxBundleBytes())
+	if err != nil {
+		return err
+	}
+	certified := decision.GetProposal()
+	if certified == nil {
+		return fmt.Errorf("certificate does not match %s: entry %d is a governance action that concerns no change", path, decision.Index)
+	}
+	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, certified.GetIdempotencyKey())
+	proposal, err := request.BuildProposal(certified.GetClient())
+	if err != nil {
+		return err
+	}
+	if err := decision.CheckProposal(proposal); err != nil {
+		return fmt.Errorf("certificate does not match %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/readcmd"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/governcmd"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/nodecmd"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/labcmd"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/changecmd"
+)
+
+func newRootCommand(app *console.Application) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "declog",
+		Short:         "A replicated decision log for infrastructure changes that AI validators approve",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().BoolVar(&app.JSONOutput, "json", false, "print JSON")
+	addHelpGroup(root, "Try it locally:",
+		labcmd.NewDemoCommand(app), labcmd.NewDevCommand(app))
+	addHelpGroup(root, "Submit and apply changes:",
+		changecmd.NewPlanCommand(app), changecmd.NewAttestCommand(app), changecmd.NewSubmitCommand(app), changecmd.NewVerifyCommand(app), changecmd.NewGateCommand(app), changecmd.NewRecordCommand(app))
+	addHelpGroup(root, "Read the log:",
+		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),
+		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewUICommand(app))
+	addHelpGroup(root, "Govern a log:",
+		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
+		governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRedactCommand(app))
+	addHelpGroup(root, "Run validators:",
+		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),
+		nodecmd.NewStatusCommand(app), nodecmd.NewCapacityCommand(app))
+	addHelpGroup(root, "Measure and test:",
+		labcmd.NewBenchCommand(app), labcmd.NewChaosCommand(app), labcmd.NewEvaluateCommand(app))
+	root.AddCommand(newVersionCommand(app))
+	return root
+}
+
+// addHelpGroup adds commands that the help lists under title.
+func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}

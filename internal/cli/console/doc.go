@@ -1,0 +1,2 @@
+// Package console holds the flags, exit codes and output that several groups of commands share.
+package console

@@ -1,0 +1,83 @@
+package console
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// PrintJSON writes value to standard output as one line. A protobuf message uses its canonical JSON mapping.
+func (app *Application) PrintJSON(value any) error { return WriteJSON(app.Stdout, value) }
+
+// PrintError writes err to standard error, as one JSON object if --json is set.
+func (app *Application) PrintError(err error, exitCode int) {
+	if app.JSONOutput {
+		_ = WriteJSON(app.Stderr, map[string]any{"error": err.Error(), "exit_code": exitCode})
+		return
+	}
+	fmt.Fprint(app.Stderr, "declog: ", strings.TrimPrefix(EscapeLines(err.Error(), "  "), "  "))
+}
+
+func WriteJSON(writer io.Writer, value any) error {
+	if message, isMessage := value.(proto.Message); isMessage {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+		if err != nil {
+			return err
+		}
+		value = json.RawMessage(encoded) // The encoder removes protojson's unstable whitespace.
+	}
+	encoder := json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// EscapeLines is escapeText for text of several lines, each of which it indents and terminates.
+func EscapeLines(text, indent string) string {
+	var escaped strings.Builder
+	for line := range strings.Lines(text) {
+		escaped.WriteString(indent + EscapeText(strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "    ")) + "\n")
+	}
+	return escaped.String()
+}
+
+// EscapeText makes untrusted text safe for a terminal: control and formatting characters become escape sequences.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// PrintText writes a line to standard output unless --json is set.
+func (app *Application) PrintText(format string, arguments ...any) {
+	if !app.JSONOutput {
+		fmt.Fprintf(app.Stdout, format+"\n", arguments...)
+	}
+}
+
+func WriteIndented(output io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintf(output, "  %s\n", EscapeText(line))
+	}
+}
+
+// NewLogger returns a logger that writes to standard error, in JSON if --json is set.
+func (app *Application) NewLogger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if app.JSONOutput {
+		return slog.New(slog.NewJSONHandler(app.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(app.Stderr, options))
+}

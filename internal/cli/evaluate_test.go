@@ -1,0 +1,31 @@
+//go:build integration
+
+package cli
+
+import (
+	"encoding/json"
+	"os/exec"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/evaluation"
+)
+
+// TestEvaluateOnClusters takes over a minute, because one scenario waits for the decision deadline.
+func TestEvaluateOnClusters(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "declog", "evaluate", "--json",
+		"--validators", "8", "--harmful", "10", "--drift-trials", "1", "--live", "200", "--rate", "100").Output()
+	var report evaluation.Report
+	if err != nil || json.Unmarshal(output, &report) != nil || len(report.Live) != len(report.Scenarios) || len(report.LiveDrifts) == 0 {
+		t.Fatalf("declog evaluate printed %s with error %v", output, err)
+	}
+	for _, result := range report.Live {
+		if result.Harmful["committed"] > 0 || result.Valid["throttled"] > 0 || (result.Harmful["throttled"] > 0) != (result.Name == "resubmission") {
+			t.Errorf("%+v: expected no harmful commit, and only the resubmitting client throttled", result)
+		}
+	}
+	for _, drift := range report.LiveDrifts {
+		if !drift.IsSuspended {
+			t.Errorf("%+v: canaries did not suspend the domain", drift)
+		}
+	}
+}

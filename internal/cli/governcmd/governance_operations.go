@@ -1,0 +1,121 @@
+package governcmd
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// operationFlag is a repeatable flag of which each value makes one operation.
+type operationFlag struct {
+	name, usage string
+	parse       func(f *changeFlags, state governance.State, value string) (*pb.Operation, error)
+}
+
+// operationFlags is in the order in which the operations apply.
+var operationFlags = []operationFlag{
+	{"revoke-attestor", "revoke the attestor `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RevokeAttestor{RevokeAttestor: name}}, nil
+	}},
+	{"register-attestor", "add an attestor or replace its key: `NAME=KEY`, with the key as keygen prints it", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		name, key, err := console.ParseNamedKey(value)
+		return &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: &pb.Attestor{Name: name, PublicKey: key}}}, err
+	}},
+	{"revoke-client", "revoke the client `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: name}}, nil
+	}},
+	{"register-client", "add a client or replace its key: `NAME=KEY`", (*changeFlags).parseClient},
+	{"policy", "add or replace a domain's policy, from a `FILE` in JSON or, named *.txtpb, in protobuf text format", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
+		source := &pb.Policy{}
+		return &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}}, textfile.ReadMessage(path, source)
+	}},
+	{"release", "end the quarantine of the validator or lineage `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_Release{Release: name}}, nil
+	}},
+	{"quarantine", "ignore the votes of the validator or lineage `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_Quarantine{Quarantine: name}}, nil
+	}},
+	{"judge-version", "switch a lineage's judges: `LINEAGE=VERSION`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		lineage, version, err := console.SplitAssignment(value)
+		return &pb.Operation{Body: &pb.Operation_SetJudgeVersion{SetJudgeVersion: &pb.JudgeVersion{Lineage: lineage, Version: version}}}, err
+	}},
+	{"release-hold", "end the legal hold `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
+		return &pb.Operation{Body: &pb.Operation_ReleaseHold{ReleaseHold: name}}, nil
+	}},
+	{"place-hold", "keep an entry and all later ones beyond the retention period: `NAME=INDEX`", func(_ *changeFlags, _ governance.State, value string) (*pb.Operation, error) {
+		name, digits, _ := strings.Cut(value, "=")
+		index, err := strconv.ParseUint(digits, 10, 64)
+		if err != nil {
+			return nil, console.NewUsageError("--place-hold is %q, expected NAME=INDEX", value)
+		}
+		return &pb.Operation{Body: &pb.Operation_PlaceHold{PlaceHold: &pb.LegalHold{Name: name, FirstIndex: index}}}, nil
+	}},
+	{"resume", "end the suspension of `DOMAIN`", func(_ *changeFlags, state governance.State, domain string) (*pb.Operation, error) {
+		if record := state.FindSuspension(domain); record != nil {
+			return &pb.Operation{Body: &pb.Operation_Resume{Resume: record}}, nil
+		}
+		return nil, fmt.Errorf("domain %q is not suspended", domain)
+	}},
+}
+
+// listOperations returns every operation except those that install profiles.
+func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, error) {
+	if f.Changed("roles") && !f.Changed("register-client") {
+		return nil, console.NewUsageError("--roles requires --register-client")
+	}
+	operations, err := f.members.listOperations(f.FlagSet, state.Log)
+	if err != nil {
+		return nil, err
+	}
+	for _, flag := range operationFlags {
+		for _, value := range f.listValues(flag.name) {
+			operation, err := flag.parse(f, state, value)
+			if err != nil {
+				return nil, fmt.Errorf("--%s: %w", flag.name, err)
+			}
+			operations = append(operations, operation)
+		}
+	}
+	scopes := map[string]*pb.ClientScope{}
+	for _, value := range f.listValues("scope") {
+		name, pattern, err := console.SplitAssignment(value)
+		if err != nil {
+			return nil, err
+		}
+		if scopes[name] == nil {
+			scopes[name] = &pb.ClientScope{Client: name}
+			operations = append(operations, &pb.Operation{Body: &pb.Operation_ScopeClient{ScopeClient: scopes[name]}})
+		}
+		scopes[name].Resources = append(scopes[name].Resources, pattern)
+	}
+	replacement, err := f.operators.listOperations(f.FlagSet, state.Log)
+	return append(operations, replacement...), err
+}
+
+// parseClient keeps the scope of an existing client, so that a key rotation widens nothing.
+func (f *changeFlags) parseClient(state governance.State, value string) (*pb.Operation, error) {
+	name, key, err := console.ParseNamedKey(value)
+	if err != nil {
+		return nil, err
+	}
+	registered := &pb.Client{Name: name, PublicKey: key, Roles: []pb.Role{pb.Role_ROLE_PROPOSER}}
+	if existing := state.Log.FindClient(name); existing != nil {
+		registered.Roles, registered.Resources = existing.Roles, existing.Resources
+	}
+	if f.Changed("roles") {
+		registered.Roles = nil
+	}
+	for _, role := range f.roles {
+		number := pb.Role_value["ROLE_"+strings.ToUpper(role)]
+		if number == 0 {
+			return nil, console.NewUsageError("--roles has %q, expected proposer, reader, executor, operator or canary", role)
+		}
+		registered.Roles = append(registered.Roles, pb.Role(number))
+	}
+	return &pb.Operation{Body: &pb.Operation_RegisterClient{RegisterClient: registered}}, nil
+}

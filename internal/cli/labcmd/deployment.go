@@ -1,0 +1,52 @@
+package labcmd
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+)
+
+// getDefaultValidatorCount returns two validators for each core, as a multiple of the 8 lineages, up to 64.
+func getDefaultValidatorCount() int { return min(max(2*runtime.GOMAXPROCS(0)/8*8, 8), 64) }
+
+// scenarioFlags select the scenario of a new cluster.
+type scenarioFlags struct {
+	name        string
+	hasNoPanels bool
+}
+
+func (f *scenarioFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.name, "scenario", scenario.DefaultName, "a scenario file, or one of "+strings.Join(scenario.ListNames(), ", "))
+	flags.BoolVar(&f.hasNoPanels, "no-panels", false, console.NoPanelsUsage)
+}
+
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	loaded, err := scenario.Load(f.name)
+	if err == nil && f.hasNoPanels {
+		loaded.Cluster.HasPanels = false
+	}
+	return loaded, err
+}
+
+// addDeploymentFlags defines the flags that dev and init share.
+func addDeploymentFlags(flags *pflag.FlagSet, options *devnet.Options, selection *scenarioFlags) {
+	flags.StringVar(&options.Directory, "dir", "", "directory for keys and configuration")
+	flags.IntVar(&options.LoadClientCount, "load-clients", devnet.DefaultLoadClientCount, "number of client keys for bench")
+	selection.addFlags(flags)
+}
+
+// startCluster runs the validators of deployment with this executable.
+func startCluster(ctx context.Context, deployment *devnet.Deployment) (*devnet.Cluster, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return devnet.Start(ctx, deployment, executable)
+}

@@ -1,0 +1,2 @@
+// Package nodecmd has the commands that set up, run and inspect validators.
+package nodecmd

@@ -1,0 +1,197 @@
+package readcmd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+const (
+	maxAuditParallelism = 1024
+	auditSaveInterval   = time.Second
+)
+
+type auditCommand struct {
+	*console.Application
+	cluster               console.ClusterFlags
+	firstIndex, lastIndex uint64
+	parallelism           int
+	statePath             string
+	receiptPaths          []string
+}
+
+func NewAuditCommand(app *console.Application) *cobra.Command {
+	a := &auditCommand{Application: app}
+	command := &cobra.Command{
+		Use:   "audit --config C [--from N] [--to N] [--state FILE] [--receipt FILE]...",
+		Short: "Verify the full certificate of every entry in a range",
+		Long: `Check that the entries form one gap-free log, and for each that its ballots' signatures, its evidence and every
+justification verify from genesis. Exit 0 only if all do. With --state, a second run tries the failures again and continues.`,
+		Example: "  declog audit --config D/client.toml --state audit.json",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return a.runAudit(command) },
+	}
+	a.cluster.AddFlags(command, console.DefaultDecisionTimeout)
+	flags := command.Flags()
+	flags.Uint64Var(&a.firstIndex, "from", 0, "first `INDEX` (default: the first retained entry)")
+	flags.Uint64Var(&a.lastIndex, "to", 0, "last `INDEX` (default: the end of the log)")
+	flags.IntVar(&a.parallelism, "parallel", 8, "`NUMBER` of certificates in flight")
+	flags.StringArrayVar(&a.receiptPaths, "receipt", nil, "first check that the log continues the history of the saved certificate in `FILE`")
+	flags.StringVar(&a.statePath, "state", "", "keep the progress in `FILE`, and resume from it")
+	return command
+}
+
+func (a *auditCommand) runAudit(command *cobra.Command) error {
+	endIndex, hasEnd := uint64(math.MaxUint64), command.Flags().Changed("to")
+	if hasEnd {
+		if a.lastIndex < a.firstIndex || a.lastIndex == math.MaxUint64 {
+			return console.NewUsageError("--to is %d, expected an index from --from, which is %d", a.lastIndex, a.firstIndex)
+		}
+		endIndex = a.lastIndex + 1
+	}
+	if a.parallelism < 1 || a.parallelism > maxAuditParallelism {
+		return console.NewUsageError("--parallel is %d, expected 1 to %d", a.parallelism, maxAuditParallelism)
+	}
+	cluster, err := a.cluster.OpenClient()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	for _, path := range a.receiptPaths {
+		if err := a.checkReceipt(command.Context(), cluster, path); err != nil {
+			return fmt.Errorf("--receipt %s: %w", path, err)
+		}
+	}
+	if !command.Flags().Changed("from") {
+		a.firstIndex = a.SkipPrunedEntries(command.Context(), cluster, 0)
+	}
+	progress, err := a.loadProgress(cluster.GetLog().ID.String(), command.Flags().Changed("from"))
+	if err != nil {
+		return err
+	}
+	if err := a.sweepRange(command.Context(), cluster, progress, endIndex); err != nil {
+		return fmt.Errorf("audit stopped at index %d: %w", progress.NextIndex, err)
+	}
+	if err := a.printProgress(progress); err != nil {
+		return err
+	}
+	switch {
+	case len(progress.Failures) > 0:
+		return fmt.Errorf("%d entries did not verify", len(progress.Failures))
+	case hasEnd && progress.NextIndex < endIndex, progress.NextIndex == progress.FirstIndex && progress.FirstIndex > 0:
+		return fmt.Errorf("the log has no entry with index %d", progress.NextIndex)
+	}
+	return nil
+}
+
+func (a *auditCommand) checkReceipt(ctx context.Context, cluster *client.Client, path string) error {
+	receipt, err := verify.ReadCertificateFile(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.cluster.Timeout)
+	defer cancel()
+	if err := cluster.CheckHistory(ctx, receipt); err != nil {
+		return err
+	}
+	if !a.JSONOutput {
+		a.PrintText("the log continues the %d entries that %s covers", receipt.GetCheckpoint().GetHeader().GetCheckpoint().GetLogSize(), console.EscapeText(path))
+	}
+	return nil
+}
+
+func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, endIndex uint64) error {
+	// The validators' claims only scale the bar.
+	logSize := progress.NextIndex
+	for _, status := range cluster.SurveyValidators(ctx).Statuses {
+		logSize = max(logSize, status.GetLogSize())
+	}
+	bar := a.NewProgressBar("entries")
+	defer bar.Clear()
+	total, resumedIndex, savedAt := max(min(logSize, endIndex), progress.NextIndex)-progress.NextIndex, progress.NextIndex, time.Time{}
+	sweep := audit.Sweep{
+		Source: cluster, EndIndex: endIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
+		Observe: func(progress *audit.Progress) error {
+			if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
+				return nil
+			}
+			savedAt = time.Now()
+			return a.saveProgress(progress)
+		},
+	}
+	return errors.Join(sweep.Run(ctx, progress), a.saveProgress(progress))
+}
+
+func (a *auditCommand) loadProgress(logID string, hasFirstIndex bool) (*audit.Progress, error) {
+	progress := &audit.Progress{LogID: logID, FirstIndex: a.firstIndex, NextIndex: a.firstIndex, Outcomes: map[string]uint64{}, Failures: []audit.Failure{}}
+	if a.statePath == "" {
+		return progress, nil
+	}
+	content, err := textfile.ReadFile(a.statePath, textfile.MaxMessageBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return progress, a.saveProgress(progress)
+	}
+	progress = &audit.Progress{}
+	if err == nil {
+		err = json.Unmarshal(content, progress)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("--state %s: %w", a.statePath, err)
+	case progress.LogID != logID || progress.NextIndex < progress.FirstIndex:
+		return nil, fmt.Errorf("--state %s is not the state of an audit of log %s", a.statePath, logID)
+	case hasFirstIndex && progress.FirstIndex != a.firstIndex:
+		return nil, console.NewUsageError("--from is %d, but the audit in %s began at %d", a.firstIndex, a.statePath, progress.FirstIndex)
+	}
+	return progress, nil
+}
+
+// saveProgress replaces the file by a rename, so that an interruption leaves the previous state.
+func (a *auditCommand) saveProgress(progress *audit.Progress) error {
+	if a.statePath == "" {
+		return nil
+	}
+	content, err := json.MarshalIndent(progress, "", "  ")
+	if err == nil {
+		err = durable.WriteFile(a.statePath, append(content, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("--state: %w", err)
+	}
+	return nil
+}
+
+func (a *auditCommand) printProgress(progress *audit.Progress) error {
+	if a.JSONOutput {
+		return a.PrintJSON(progress)
+	}
+	count := progress.NextIndex - progress.FirstIndex
+	a.PrintText("%d of %d entries from index %d verified in full, with %d signed ballots and %s of evidence",
+		count-uint64(len(progress.Failures)+len(progress.Redacted)), count, progress.FirstIndex, progress.BallotCount, humanize.Bytes(progress.EvidenceBytes))
+	for _, outcome := range slices.Sorted(maps.Keys(progress.Outcomes)) {
+		a.PrintText("  %s: %d", console.EscapeText(outcome), progress.Outcomes[outcome])
+	}
+	for _, index := range progress.Redacted {
+		a.PrintText("entry %d is redacted: its receipt and the redaction verify, but its justifications cannot be checked", index)
+	}
+	for _, failure := range progress.Failures {
+		a.PrintText("entry %d failed: %s", failure.Index, console.EscapeText(failure.Error))
+	}
+	return nil
+}

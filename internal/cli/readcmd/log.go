@@ -1,0 +1,128 @@
+package readcmd
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+type LogCommand struct {
+	Cluster    console.ClusterFlags
+	FirstIndex uint64
+	count      uint64
+	follow     bool
+}
+
+func NewLogCommand(app *console.Application) *cobra.Command {
+	var reader LogCommand
+	command := &cobra.Command{
+		Use:   "log --config C",
+		Short: "Print the log, one verified entry per line",
+		Long: `Print the log in order and without gaps. Each entry is verified against a quorum-signed checkpoint and the commit rule.
+The timeout applies to each entry, and not at all with --follow.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := reader.Cluster.OpenClient()
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			reader.SelectFirstIndex(command, app, cluster)
+			output := bufio.NewWriter(app.Stdout)
+			return errors.Join(reader.printEntries(command.Context(), cluster, output, app.JSONOutput), output.Flush())
+		},
+	}
+	reader.addFlags(command)
+	command.Flags().BoolVar(&reader.follow, "follow", false, "wait for new entries until interrupted")
+	return command
+}
+
+func (l *LogCommand) addFlags(command *cobra.Command) {
+	l.Cluster.AddFlags(command, console.DefaultReadTimeout)
+	command.Flags().Uint64Var(&l.FirstIndex, "from", 0, "start at index `N` (default: the first retained entry)")
+	command.Flags().Uint64Var(&l.count, "count", 0, "stop after `N` entries; 0 means no limit")
+}
+
+// SelectFirstIndex starts at the first retained entry unless --from is given.
+func (l *LogCommand) SelectFirstIndex(command *cobra.Command, app *console.Application, cluster *client.Client) {
+	if command.Flags().Changed("from") {
+		return
+	}
+	// One request is cheaper than a survey of all validators. Reading the log reports any other error.
+	ctx, cancel := context.WithTimeout(command.Context(), console.DefaultStatusTimeout)
+	defer cancel()
+	if _, err := cluster.GetByIndex(ctx, 0); errors.Is(err, client.ErrNotFound) {
+		l.FirstIndex = app.SkipPrunedEntries(command.Context(), cluster, 0)
+	}
+}
+
+func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, output *bufio.Writer, asJSON bool) error {
+	return l.ReadEntries(ctx, cluster, func(decision *verify.Decision) error {
+		if err := writeLogLine(output, decision, asJSON); err != nil || !l.follow {
+			return err
+		}
+		return output.Flush()
+	})
+}
+
+// ReadEntries calls handleEntry for each entry of the selected range.
+func (l *LogCommand) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(l.Cluster.Timeout, func() { cancel(context.DeadlineExceeded) })
+	defer stallTimer.Stop()
+	entries := cluster.ReadLog(ctx, l.FirstIndex)
+	if l.follow {
+		stallTimer.Stop()
+		entries = cluster.FollowLog(ctx, l.FirstIndex)
+	}
+	for decision, err := range entries {
+		switch {
+		case errors.Is(context.Cause(ctx), context.DeadlineExceeded):
+			return errors.Join(fmt.Errorf("no answer within %s", l.Cluster.Timeout), err)
+		case l.follow && ctx.Err() != nil:
+			return nil
+		case err != nil:
+			return err
+		}
+		stallTimer.Stop() // A slow consumer of the output is not a stalled cluster.
+		if err := handleEntry(decision); err != nil {
+			return err
+		}
+		if decision.Index-l.FirstIndex+1 == l.count {
+			break
+		}
+		if !l.follow {
+			stallTimer.Reset(l.Cluster.Timeout)
+		}
+	}
+	return nil
+}
+
+func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {
+	summary := audit.SummarizeDecision(decision)
+	if asJSON {
+		return console.WriteJSON(output, summary)
+	}
+	if summary.Governance != nil || summary.Claim != nil {
+		_, err := fmt.Fprintf(output, "%d  %s  %-9s  %s\n", summary.Index, summary.Time, summary.Outcome, console.EscapeText(summary.Reason))
+		return err
+	}
+	outcome := summary.Outcome
+	if summary.EscalationReason != "" {
+		outcome += " (" + summary.EscalationReason + ")"
+	}
+	_, err := fmt.Fprintf(output, "%d  %s  %-9s  %s %s  by %s\n", summary.Index, summary.Time, outcome,
+		console.EscapeText(summary.Change.Action), console.EscapeText(summary.Change.Resource), console.EscapeText(summary.Client))
+	return err
+}

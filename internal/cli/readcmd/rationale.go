@@ -1,0 +1,86 @@
+package readcmd
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+)
+
+// rationaleTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.
+const rationaleTimeout = 5 * time.Second
+
+type rationaleReport struct {
+	Validator string `json:"validator"`
+	Lineage   string `json:"lineage"`
+	Verdict   string `json:"verdict"`
+	Text      string `json:"text,omitempty"`
+	Error     string `json:"error,omitempty"`
+}
+
+func NewRationaleCommand(app *console.Application) *cobra.Command {
+	var flags console.ClusterFlags
+	command := &cobra.Command{
+		Use:   "rationale INDEX|ID --config C",
+		Short: "Print the free text that judges gave with their votes",
+		Long:  "Print the free text that judges gave with their votes. It is verified against the signed ballots, but never decides anything.",
+		Args:  cobra.ExactArgs(1),
+		RunE: flags.NewEntryRunner(func(ctx context.Context, cluster *client.Client, selector console.EntrySelector) error {
+			return printRationales(ctx, app, cluster, selector)
+		}),
+	}
+	flags.AddFlags(command, console.DefaultReadTimeout)
+	return command
+}
+
+func printRationales(ctx context.Context, app *console.Application, cluster *client.Client, selector console.EntrySelector) error {
+	decision, err := selector.FetchDecision(ctx, cluster, false)
+	if err != nil {
+		return err
+	}
+	references, err := cluster.ListRationales(ctx, decision)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
+	defer cancel()
+	reports := make([]rationaleReport, len(references))
+	var group sync.WaitGroup
+	for index, reference := range references {
+		group.Go(func() {
+			validator := decision.Configuration.Validators[reference.Validator]
+			text, err := cluster.GetRationale(ctx, reference)
+			reports[index] = rationaleReport{
+				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict), Text: string(text),
+			}
+			if err != nil {
+				reports[index].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+
+	if app.JSONOutput {
+		return app.PrintJSON(map[string]any{"index": decision.Index, "rationales": reports})
+	}
+	var text strings.Builder
+	if len(reports) == 0 {
+		fmt.Fprintf(&text, "No vote of entry %d has a rationale.\n", decision.Index)
+	}
+	for _, report := range reports {
+		fmt.Fprintf(&text, "%s (%s): %s\n", console.EscapeText(report.Validator), console.EscapeText(report.Lineage), report.Verdict)
+		if report.Error != "" {
+			report.Text = "unavailable: " + report.Error
+		}
+		text.WriteString(console.EscapeLines(report.Text, "  "))
+	}
+	_, err = fmt.Fprint(app.Stdout, text.String())
+	return err
+}

@@ -1,0 +1,57 @@
+// Package cli is the command line. Its subpackages hold the flags and output of one group of commands each.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pilgrim-cloud/declog/internal/cli/console"
+)
+
+// run executes one command line and returns its exit code. ctx is cancelled by SIGINT and SIGTERM.
+func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	app := &console.Application{Stdout: stdout, Stderr: stderr}
+	root := newRootCommand(app)
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+
+	// Every error before a command's RunE is a usage error. Cobra validates flags only after this hook.
+	exitCode := console.ExitUsage
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups()); err != nil {
+			return err
+		}
+		exitCode = console.ExitFailure
+		return nil
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return console.ExitSuccess
+	}
+	if exit, hasCode := errors.AsType[*console.ExitError](err); hasCode {
+		exitCode, err = exit.Code, exit.Err
+	}
+	if err != nil {
+		app.PrintError(err, exitCode)
+	}
+	if exitCode == console.ExitUsage && !app.JSONOutput {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return exitCode
+}
+
+// Main runs the command line of the process and exits.
+func Main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	exitCode := run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stop()
+	os.Exit(exitCode)
+}
