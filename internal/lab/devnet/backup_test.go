@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func TestBackupAndRestore(t *testing.T) {
 		for validator := range validatorCount {
 			require.NoError(t, change(cluster.GetDataDirectory(validator)))
 			argv := cluster.nodes[validator].Argv
-			cluster.nodes[validator].Argv = append(argv[:len(argv):len(argv)], flags...)
+			cluster.nodes[validator].Argv = slices.Concat(argv, flags)
 			require.NoError(t, cluster.Restart(validator))
 			cluster.nodes[validator].Argv = argv
 		}

@@ -79,13 +79,14 @@ func (s *sample) buildEstimate() *Estimate {
 		scale = float64(s.BundleBytes) / s.evidence.contentBytes
 	}
 	dataShardCount := float64(genesis.NewShardLayout(s.ValidatorCount).DataCount)
-	shardBytes := scale * s.evidence.packedBytes / dataShardCount
-	pushBytes := s.evidence.pushHeaderBytes + scale*s.evidence.pushDataBytes
+	packedBytes := s.evidence.manifestBytes + scale*(s.evidence.packedBytes-s.evidence.manifestBytes)
+	shardBytes := packedBytes / dataShardCount
+	pushBytes := s.evidence.pushHeaderBytes + packedBytes/s.evidence.packedBytes*s.evidence.pushDataBytes
 	uploadBytes := scale * s.evidence.contentBytes
 	broadcastBytesPerSecond := (validatorCount - 1) * s.chain.blockBytes
 
 	e := &Estimate{
-		BundleBytes: uploadBytes, CompressedBytes: scale * s.evidence.packedBytes,
+		BundleBytes: uploadBytes, CompressedBytes: packedBytes,
 		NetworkBytes:           pushBytes + (broadcastBytesPerSecond+s.chain.ballotBytes)/rate,
 		SentBytesPerSecond:     (rate*pushBytes + s.chain.ballotBytes) / validatorCount,
 		ReceivedBytesPerSecond: rate*(pushBytes+uploadBytes)/validatorCount + s.chain.blockBytes,

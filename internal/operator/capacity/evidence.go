@@ -44,11 +44,11 @@ type sampledProposal struct {
 	encoding *pb.Encoding
 }
 
-// evidenceMeans holds bytes per bundle. The header and record sizes do not grow with the bundle.
+// evidenceMeans holds bytes per bundle. The manifest, header and record sizes do not grow with the bundle.
 type evidenceMeans struct {
-	contentBytes, packedBytes      float64
-	pushHeaderBytes, pushDataBytes float64
-	shardRecordBytes               float64
+	contentBytes, packedBytes, manifestBytes float64
+	pushHeaderBytes, pushDataBytes           float64
+	shardRecordBytes                         float64
 }
 
 func newSample(options Options) (*sample, error) {
@@ -134,6 +134,7 @@ func (s *sample) selectReaders(index int) (readers validatorset.Set) {
 func (m *evidenceMeans) addBundle(sampled sampledProposal, pushes []*pb.PeerMessage, store *storage.Store) {
 	const weight = 1.0 / (sampleCount - warmUpCount)
 	m.contentBytes += weight * float64(sampled.source.Bundle.GetSize())
+	m.manifestBytes += weight * float64(proto.Size(sampled.source.Bundle.Manifest))
 	m.packedBytes += weight * float64(sampled.encoding.GetPackedSize())
 	for _, message := range pushes {
 		push := message.GetEvidence().GetPushBatch().GetPushes()[0]
