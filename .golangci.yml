@@ -8,12 +8,76 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocritic
     - misspell
     - nolintlint
     - unconvert
     - usestdlibvars
+  settings:
+    depguard:
+      rules:
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/store", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/operator", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/net/transport", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/net/rpc", desc: protocol is the lowest layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/net/discovery", desc: protocol is the lowest layer }
+            - { pkg: "os", desc: protocol does no I/O }
+            - { pkg: "net$", desc: protocol does no I/O }
+            - { pkg: "net/http", desc: protocol does no I/O }
+            - { pkg: "syscall", desc: protocol does no I/O }
+        net:
+          list-mode: lax
+          allow: [github.com/pilgrim-cloud/declog/internal/server/runloop] # The interfaces of the scheduler and the network.
+          files: ["**/internal/net/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: net is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/store", desc: net is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/operator", desc: net is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: net is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: net is below this layer }
+        store:
+          list-mode: lax
+          allow: [github.com/pilgrim-cloud/declog/internal/server/runloop] # The interfaces of the scheduler and the network.
+          files: ["**/internal/store/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: store is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/operator", desc: store is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: store is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: store is below this layer }
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: faults and simulated judges come in through node options }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: faults and simulated judges come in through node options }
+            - { pkg: "github.com/pilgrim-cloud/declog/client", desc: a validator is no client }
+        operator:
+          list-mode: lax
+          allow: [github.com/pilgrim-cloud/declog/internal/lab/workload] # Generated cases.
+          files: ["**/internal/operator/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: operator is below this layer }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: operator is below this layer }
+        lab:
+          files: ["**/internal/lab/**", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: only cmd/declog imports cli }
+        public:
+          files: ["**/bundle/*.go", "**/client/*.go", "**/genesis/*.go", "**/governance/*.go", "**/justification/*.go", "**/policy/*.go", "**/signing/*.go", "**/validatorset/*.go", "**/verify/*.go", "!$test"]
+          deny:
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/server", desc: a verifier needs no validator code }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/lab", desc: a verifier needs no validator code }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/cli", desc: a verifier needs no validator code }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/store/storage", desc: a verifier needs no validator code }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/store/archive", desc: a verifier needs no validator code }
+            - { pkg: "github.com/pilgrim-cloud/declog/internal/protocol/ledger", desc: a verifier needs no validator code }
   exclusions:
     generated: strict
     presets:

@@ -4,3 +4,7 @@ modules:
 lint:
   use:
     - STANDARD
+  ignore_only:
+    # GetEpochs returns EpochChain, and generated clients depend on that name.
+    RPC_RESPONSE_STANDARD_NAME:
+      - proto/declog/v1/api.proto
