@@ -121,7 +121,7 @@ func TestEmptyDiskReadsAllSealedHistory(t *testing.T) {
 func (n *testNode) readObjects() (objects [][]byte) {
 	for number := range Catalog(n.ledger.GetCatalog()).getSealedCount() {
 		segment := require.Value(read(n, func(r *Reader) (*pb.Segment, error) { return r.findSegmentByNumber(number) }))
-		objects = append(objects, require.Value(n.bucket.Get(n.service.formatOwnKey(segment))))
+		objects = append(objects, require.Value(n.bucket.Get(n.service.env.formatOwnKey(segment))))
 	}
 	return objects
 }
@@ -175,14 +175,14 @@ func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
 	for _, stopped := range c.nodes {
 		stopped.stop()
 	}
-	require.NoError(t, n.bucket.Delete(n.service.formatOwnKey(last)))
+	require.NoError(t, n.bucket.Delete(n.service.env.formatOwnKey(last)))
 	n.openStore()
 	missing := numberRange{last.GetNumber(), last.GetNumber() + 1}
 	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: missing.encode(), NextScrubbedSegment: missing.first})
 	c.waitUntil("the probe and the scrub have run", func() bool {
-		return callOnLoop(n, func() bool { return n.service.keeper.nextPassAt > 0 || n.errorLog.Len() > 0 })
+		return callOnLoop(n, func() bool { return n.service.reconciler.nextPassAt > 0 || n.errorLog.Len() > 0 })
 	})
-	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.keeper.getUnverified); logged != "" || unverified != missing {
+	if logged, unverified := callOnLoop(n, n.errorLog.String), callOnLoop(n, n.service.reconciler.getUnverified); logged != "" || unverified != missing {
 		t.Errorf("segments %v are unverified, expected %v; logged errors: %s", unverified, missing, logged)
 	}
 }
@@ -207,15 +207,15 @@ func TestSummaryMatchesDecodedEntry(t *testing.T) {
 func TestRationalesAreFoundWithAndWithoutTheCache(t *testing.T) {
 	t.Parallel()
 	n := newSealedCluster(t, 4, 20).nodes[0]
-	executing, restarted := NewService(n.service.config, nil), NewService(n.service.config, nil)
+	executing, restarted := NewService(n.service.env.Config, nil), NewService(n.service.env.Config, nil)
 	for height := uint64(1); height <= 20; height++ {
 		executing.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
 	}
 	var cached, decoded rationaleBuffer
 	for height := uint64(1); height <= 20; height++ {
 		block := require.Value(n.store.GetBlock(height))
-		require.NoError(t, cached.addBlock(executing, &pb.Block{Header: block.GetHeader()}))
-		require.NoError(t, decoded.addBlock(restarted, block))
+		require.NoError(t, cached.addBlock(executing.rationales, &pb.Block{Header: block.GetHeader()}))
+		require.NoError(t, decoded.addBlock(restarted.rationales, block))
 	}
 	if expectedCount := 19 * n.attemptsPerBlock; len(cached.texts) != expectedCount || !slices.EqualFunc(cached.texts, decoded.texts, bytes.Equal) {
 		t.Errorf("the cache gives %q and decoding gives %q, expected the same %d rationales", cached.texts, decoded.texts, expectedCount)
@@ -254,7 +254,7 @@ func FuzzHandleMessage(f *testing.F) {
 			c.nodes[1].Send(0, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 		}
 		require.NoError(t, n.checkEvidence(0))
-		if require.Value(n.service.getLayout(segment)).verifyObject(encoded, c.fixture.Log.ID, segment) == nil {
+		if require.Value(n.service.env.getLayout(segment)).verifyObject(encoded, c.fixture.Log.ID, segment) == nil {
 			t.Fatal("arbitrary bytes verify as an object")
 		}
 	})

@@ -53,7 +53,7 @@ func BenchmarkFullCommittee(b *testing.B) {
 	c.appendBlocks(2500, 700)
 	var storedBytes uint64
 	for _, segment := range c.ledger.GetCatalog() {
-		storedBytes += 64 * uint64(len(require.Value(c.nodes[0].bucket.Get(c.nodes[0].service.formatOwnKey(segment)))))
+		storedBytes += 64 * uint64(len(require.Value(c.nodes[0].bucket.Get(c.nodes[0].service.env.formatOwnKey(segment)))))
 	}
 	sealedSize := c.getSealedSize()
 	fmt.Printf("%d decisions in %d segments: %d bytes each for %d of evidence, which is 64/22 of it plus %d\n",
@@ -66,8 +66,8 @@ func BenchmarkFullCommittee(b *testing.B) {
 		c.setDelays(time.Millisecond, bucketDelay)
 		readCold := func(readIndex func(uint64) error) string {
 			return measureLatency(b, endIndex, func(index uint64) error {
-				n.service.caches.headers.Purge()
-				n.service.caches.entries.Purge()
+				n.service.readers.caches.headers.Purge()
+				n.service.readers.caches.entries.Purge()
 				return readIndex(index)
 			})
 		}
@@ -93,17 +93,17 @@ func BenchmarkBuild(b *testing.B) {
 	n := c.nodes[0]
 	for b.Loop() {
 		b.StopTimer()
-		service := NewService(n.service.config, nil)
+		service := NewService(n.service.env.Config, nil)
 		for height := uint64(1); height <= c.generator.height; height++ {
 			service.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
 		}
 		b.StartTimer()
-		builder := newBuilder(service, 0, Catalog(nil).GetEnd(), 0)
-		for require.Value(builder.advance(n.state.Load().Finalized)) {
+		builder := newBuilder(service.env, service.rationales, 0, Catalog(nil).GetEnd(), 0)
+		for require.Value(builder.addItems(n.state.Load().Finalized)) {
 			continue
 		}
 		builder.isFull = true
-		require.Value(builder.advance(n.state.Load().Finalized))
+		require.Value(builder.addItems(n.state.Load().Finalized))
 		builder.finish(nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(c.ledger.GetCheckpoint().GetLogSize()), "ns/decision")

@@ -46,9 +46,10 @@ type queuedEntry struct {
 }
 
 // builder turns the store's entries, blocks and shards into this validator's object of one segment.
-// The result depends only on the log, not on the calls of advance. A failed call can be repeated.
+// The result depends only on the log, not on the calls of addItems. A failed call can be repeated.
 type builder struct {
-	service *Service
+	env             *environment
+	rationaleSource *rationaleSource
 	// segment describes the history added so far.
 	segment *pb.Segment
 	// layout has no Coder until the first item has determined the epoch.
@@ -79,16 +80,16 @@ type builder struct {
 }
 
 // newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
-func newBuilder(service *Service, number uint64, start storage.Position, endTimeMs int64) *builder {
-	return &builder{service: service, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
+func newBuilder(env *environment, rationales *rationaleSource, number uint64, start storage.Position, endTimeMs int64) *builder {
+	return &builder{env: env, rationaleSource: rationales, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
 		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
 		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
 	}}
 }
 
-// advance adds a bounded number of the entries and blocks in limit, in the order of their execution.
+// addItems adds a bounded number of the entries and blocks in limit, in the order of their execution.
 // It reports whether it stopped for another reason than limit.
-func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
+func (b *builder) addItems(limit storage.Position) (hasMore bool, err error) {
 	for range maxStepItems {
 		if b.isComplete || b.rationales.isFull() {
 			break
@@ -114,7 +115,7 @@ func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		log := b.service.config.Log
+		log := b.env.Log
 		b.isFull = b.isFull || b.weight >= log.GetArchiveParameters().GetSegmentBytes() ||
 			b.segment.EndIndex-b.segment.FirstIndex >= maxSegmentEntries ||
 			b.segment.EndHeight-b.segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
@@ -123,7 +124,7 @@ func (b *builder) advance(limit storage.Position) (hasMore bool, err error) {
 }
 
 func (b *builder) fillReadAhead(endIndex uint64) error {
-	store, first := b.service.config.Store, b.segment.EndIndex
+	store, first := b.env.Store, b.segment.EndIndex
 	if b.isFull || len(b.readAhead) > 0 || first >= endIndex {
 		return nil
 	}
@@ -157,9 +158,9 @@ func (b *builder) enterEpoch(epoch uint64) (err error) {
 		b.isFull = epoch != b.segment.Epoch
 		return nil
 	}
-	shards := genesis.NewShardLayout(len(b.service.config.Log.FindEpoch(epoch).Validators))
+	shards := genesis.NewShardLayout(len(b.env.Log.FindEpoch(epoch).Validators))
 	b.segment.Epoch, b.segment.ShardCount, b.segment.DataShardCount = epoch, uint32(shards.Count), uint32(shards.DataCount)
-	b.layout, err = b.service.getLayout(b.segment)
+	b.layout, err = b.env.getLayout(b.segment)
 	return err
 }
 
@@ -167,7 +168,7 @@ func (b *builder) lacksShard(entry queuedEntry) bool {
 	return entry.encoding != nil && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
 }
 
-// listMissingShards drops the entries that were read ahead, so that the next call of advance reads their shards again.
+// listMissingShards drops the entries that were read ahead, so that the next call of addItems reads their shards again.
 func (b *builder) listMissingShards() error {
 	missing := &missingShardsError{}
 	for _, queued := range b.readAhead {
@@ -206,14 +207,14 @@ func (b *builder) addEntry() error {
 }
 
 func (b *builder) addBlock() error {
-	stored, err := b.service.config.Store.GetBlock(b.segment.EndHeight)
+	stored, err := b.env.Store.GetBlock(b.segment.EndHeight)
 	if err == nil {
 		err = b.enterEpoch(stored.GetHeader().GetEpoch())
 	}
 	if err != nil || b.isFull {
 		return err
 	}
-	if err := b.rationales.addBlock(b.service, stored); err != nil {
+	if err := b.rationales.addBlock(b.rationaleSource, stored); err != nil {
 		return err
 	}
 	block := &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
@@ -230,7 +231,7 @@ func (b *builder) addBlock() error {
 }
 
 func (b *builder) exceedsStripe(size, maxSize uint64) bool {
-	return size >= min(maxSize, b.service.config.Log.GetArchiveParameters().GetSegmentBytes()/4)
+	return size >= min(maxSize, b.env.Log.GetArchiveParameters().GetSegmentBytes()/4)
 }
 
 // closeEntryStripe takes the tree nodes from the store, so that no entry is hashed again.
@@ -240,7 +241,7 @@ func (b *builder) closeEntryStripe() error {
 	}
 	first := b.segment.EndIndex - uint64(len(b.entries))
 	largeNodes := listLargeNodes(first, b.segment.EndIndex)
-	hashes, err := b.service.config.Store.GetNodes(append(largeNodes, compact.RangeNodes(0, first, nil)...))
+	hashes, err := b.env.Store.GetNodes(append(largeNodes, compact.RangeNodes(0, first, nil)...))
 	if err != nil {
 		return err
 	}
@@ -288,7 +289,7 @@ func (b *builder) finish(children []*pb.Segment) []byte {
 
 	b.header.Children, b.header.Filters = children, b.appendUnit(&b.filters)
 	segment.Header = b.appendUnit(&b.header)
-	object := b.layout.finishObject(b.rows, b.service.config.Log.ID, segment)
+	object := b.layout.finishObject(b.rows, b.env.Log.ID, segment)
 	b.rows, b.packer = nil, packer{}
 	return object
 }

@@ -163,7 +163,7 @@ func (n *testNode) eraseDisk() {
 	n.openStore()
 	checkpoint, sealed := n.ledger.GetCheckpoint(), Catalog(n.ledger.GetCatalog()).GetEnd()
 	n.store.SkipTo(checkpoint.GetHeight(), checkpoint.GetLogSize(), n.ledger.GetFrontier())
-	n.store.SetFloor(sealed, storage.Position{})
+	n.store.SetLowWatermark(sealed, storage.Position{})
 	n.startService(nil)
 }
 

@@ -34,12 +34,23 @@ var ErrUnavailable = errors.New("archived data is unavailable")
 
 // fetcher restores runs from the objects of any t+1 validators.
 type fetcher struct {
-	*Service
+	env           *environment
+	ownServer     readServer
+	peerCount     int
 	lastRequestID uint64
 	active        map[uint64]*fetch
 	waiting       []*fetch
 	// suspects sent a wrong row or none, and no correct one since. They are asked last.
 	suspects validatorset.Set
+}
+
+// readServer answers a read of this validator's own object.
+type readServer interface {
+	serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse))
+}
+
+func newFetcher(env *environment, ownServer readServer) *fetcher {
+	return &fetcher{env: env, ownServer: ownServer, peerCount: len(env.Log.ListPeers()), active: map[uint64]*fetch{}}
 }
 
 type fetch struct {
@@ -66,12 +77,12 @@ type receivedRow struct {
 
 // fetchRun calls done once, in a later turn of the loop.
 func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
-	layout, err := f.getLayout(requested.segment)
+	layout, err := f.env.getLayout(requested.segment)
 	if err == nil && len(f.waiting) >= maxWaitingFetches {
 		err = fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, len(f.waiting))
 	}
 	if err != nil {
-		f.config.Scheduler.RunAfter(0, func() { done(nil, err) })
+		f.env.Scheduler.RunAfter(0, func() { done(nil, err) })
 		return
 	}
 	f.lastRequestID++
@@ -86,7 +97,7 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 		request.Length += uint64(layout.GetProofSize(0))
 	}
 	// The nonce keeps a response to an earlier process from matching.
-	seed := binary.BigEndian.Uint64(f.config.Nonce[:])
+	seed := binary.BigEndian.Uint64(f.env.Nonce[:])
 	request.RequestId += seed
 	f.waiting = append(f.waiting, &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))})
 	f.startWaiting()
@@ -98,16 +109,16 @@ func (f *fetcher) startWaiting() {
 		f.waiting = slices.Delete(f.waiting, 0, 1)
 		requestID := started.request.GetRequestId()
 		f.active[requestID] = started
-		started.sources = started.random.Perm(f.config.Log.Committee.GetSize())
+		started.sources = started.random.Perm(f.env.Log.Committee.GetSize())
 		started.sources = sortSuspectsLast(started.sources, f.suspects, func(peer int) int { return peer })
-		if started.segment.GetEpoch() < f.config.Log.GetEpoch() { // Departed validators may be shut down.
-			for departed := len(started.sources); departed < len(f.server.quotas); departed++ {
+		if started.segment.GetEpoch() < f.env.Log.GetEpoch() { // Departed validators may be shut down.
+			for departed := len(started.sources); departed < f.peerCount; departed++ {
 				started.sources = append(started.sources, departed)
 			}
 		}
 		// Timers refer to the fetch by ID, so that they do not keep its rows alive.
 		transferTime := time.Duration(started.request.GetLength()*uint64(started.layout.GetDataShardCount())) * time.Second / transferRate
-		f.config.Scheduler.RunAfter(hedgeDelay+transferTime, func() { f.hedgeFetch(requestID, transferTime) })
+		f.env.Scheduler.RunAfter(hedgeDelay+transferTime, func() { f.hedgeFetch(requestID, transferTime) })
 		f.advanceFetch(started)
 	}
 }
@@ -130,7 +141,7 @@ func (f *fetcher) hedgeFetch(requestID uint64, transferTime time.Duration) {
 		return
 	}
 	slow.isHedged, f.suspects = true, f.suspects.Union(slow.awaited)
-	f.config.Scheduler.RunAfter(fetchTimeout+transferTime, func() {
+	f.env.Scheduler.RunAfter(fetchTimeout+transferTime, func() {
 		if expired := f.active[requestID]; expired != nil {
 			f.finishFetch(expired, nil)
 		}
@@ -145,10 +156,10 @@ func (f *fetcher) advanceFetch(current *fetch) {
 		peer := current.sources[0]
 		current.sources = current.sources[1:]
 		current.awaited.Add(peer)
-		if peer == f.config.Self {
-			f.server.serveRead(peer, current.request, func(response *pb.SegmentReadResponse) { f.handleResponse(peer, response) })
+		if peer == f.env.Self {
+			f.ownServer.serveRead(peer, current.request, func(response *pb.SegmentReadResponse) { f.handleResponse(peer, response) })
 		} else {
-			f.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: current.request}})
+			f.env.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: current.request}})
 		}
 	}
 	if current.isDecoding {
@@ -192,7 +203,7 @@ func (f *fetcher) startDecoding(current *fetch) {
 	rows := sortSuspectsLast(current.rows, f.suspects, func(row receivedRow) int { return row.peer })
 	var decoded *decodedRun
 	var wrongPeers validatorset.Set
-	f.config.Scheduler.RunJob(runloop.PoolEvidence, func() { decoded, wrongPeers = current.decodeRows(slices.Clone(rows)) }, func() {
+	f.env.Scheduler.RunJob(runloop.PoolEvidence, func() { decoded, wrongPeers = current.decodeRows(slices.Clone(rows)) }, func() {
 		current.isDecoding, f.suspects = false, f.suspects.Union(wrongPeers)
 		current.rows = slices.DeleteFunc(current.rows, func(row receivedRow) bool { return wrongPeers.Contains(row.peer) })
 		current.decodedRowCount -= wrongPeers.Count()

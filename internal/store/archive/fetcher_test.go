@@ -40,7 +40,7 @@ func newVirtualCluster(c *cluster) *virtualCluster {
 	v := &virtualCluster{}
 	for _, n := range c.nodes {
 		n.stop()
-		config := n.service.config
+		config := n.service.env.Config
 		config.Scheduler, config.Network = v, virtualNetwork{v, n.index}
 		service := NewService(config, &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()})
 		service.SetCatalog(c.ledger.GetCatalog())
@@ -87,8 +87,8 @@ func (virtualNetwork) Broadcast(runloop.Lane, *pb.PeerMessage) {}
 func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
-	reader, segment := v.services[0], v.services[0].getCatalog()[0]
-	require.NoError(t, reader.config.Bucket.Delete(reader.formatOwnKey(segment)))
+	reader, segment := v.services[0], v.services[0].env.getCatalog()[0]
+	require.NoError(t, reader.env.Bucket.Delete(reader.env.formatOwnKey(segment)))
 	for _, refusing := range v.services[1:3] {
 		refusing.server.quotas[0].paidUntil = 2 * readBurstTime
 	}
@@ -119,15 +119,15 @@ func TestWrongPaddingIsAttributedToItsSender(t *testing.T) {
 func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
-	restoring, segment := v.services[0], v.services[0].getCatalog()[0]
-	bucket, key := restoring.config.Bucket, restoring.formatOwnKey(segment)
+	restoring, segment := v.services[0], v.services[0].env.getCatalog()[0]
+	bucket, key := restoring.env.Bucket, restoring.env.formatOwnKey(segment)
 	original := require.Value(bucket.Get(key))
 	require.NoError(t, bucket.Delete(key))
 	for _, service := range v.services {
 		service.server.quotas = make([]readQuota, clusterReadRate/2048) // Each peer's share is 2,048 bytes per second.
 	}
 	restoreErr := errors.New("the restoration has not finished")
-	restoring.keeper.restoreObject(segment, func(err error) { restoreErr = err })
+	restoring.reconciler.restorer.restoreObject(segment, func(err error) { restoreErr = err })
 	v.runFor(time.Minute)
 	require.NoError(t, restoreErr)
 	if !bytes.Equal(require.Value(bucket.Get(key)), original) {
@@ -159,11 +159,11 @@ func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
 	t.Parallel()
 	v := newVirtualCluster(newSealedCluster(t, 4, 20))
 	scrubbing := v.services[0]
-	key := scrubbing.formatOwnKey(scrubbing.getCatalog()[0])
-	original := require.Value(scrubbing.config.Bucket.Get(key))
-	bucket := &badSectorBucket{scrubbing.config.Bucket, key}
-	scrubbing.config.Bucket = bucket
-	scrubbing.keeper.advance()
+	key := scrubbing.env.formatOwnKey(scrubbing.env.getCatalog()[0])
+	original := require.Value(scrubbing.env.Bucket.Get(key))
+	bucket := &badSectorBucket{scrubbing.env.Bucket, key}
+	scrubbing.env.Bucket = bucket
+	scrubbing.reconciler.reconcileObjects()
 	v.runFor(time.Minute)
 	if object, err := bucket.Get(key); !bytes.Equal(object, original) {
 		t.Errorf("after the scrub the object has %d bytes and error %v, expected the original %d bytes", len(object), err, len(original))

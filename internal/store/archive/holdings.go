@@ -16,11 +16,11 @@ const (
 	maxReportedRanges = 2
 )
 
-// holdings exchanges reports of missing shards with the other validators. The status and the floor depend on them.
+// holdings exchanges reports of missing shards with the other validators. The status and the low watermark depend on them.
 type holdings struct {
-	*Service
+	env     *environment
 	reports []report
-	// startedAt is the time of the first call of advance, and reportAt that of the next report. Both are 0 before.
+	// startedAt is the time of the first call of publishReport, and reportAt that of the next report. Both are 0 before.
 	startedAt, reportAt time.Duration
 }
 
@@ -29,37 +29,36 @@ type report struct {
 	missingSegments, missingEntries []numberRange
 }
 
-func (h *holdings) advance(missingEntries *pb.IndexRange) {
-	now := h.config.Scheduler.GetElapsed()
+func (h *holdings) publishReport(missingSegments []numberRange, missingEntries *pb.IndexRange) {
+	now := h.env.Scheduler.GetElapsed()
 	if h.reportAt == 0 {
-		h.startedAt, h.reportAt = now, now+reportInterval*time.Duration(h.config.Self+1)/time.Duration(len(h.reports))
+		h.startedAt, h.reportAt = now, now+reportInterval*time.Duration(h.env.Self+1)/time.Duration(len(h.reports))
 	}
 	own := &pb.Holdings{MissingEntries: missingEntries}
-	for _, missing := range h.listMissingSegments() {
+	for _, missing := range missingSegments {
 		own.MissingSegments = append(own.MissingSegments, missing.encode())
 	}
-	h.addReport(h.config.Self, own)
+	h.addReport(h.env.Self, own)
 	if now >= h.reportAt {
 		h.reportAt = now + reportInterval
 		message := &pb.ArchiveMessage{Body: &pb.ArchiveMessage_Holdings{Holdings: own}}
-		h.config.Network.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
+		h.env.Network.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 	}
 }
 
 func (h *holdings) addReport(validator int, message *pb.Holdings) {
-	added := report{expiresAt: h.config.Scheduler.GetElapsed() + reportLifetime, missingEntries: []numberRange{decodeRange(message.GetMissingEntries())}}
+	added := report{expiresAt: h.env.Scheduler.GetElapsed() + reportLifetime, missingEntries: []numberRange{decodeRange(message.GetMissingEntries())}}
 	for _, missing := range message.GetMissingSegments()[:min(len(message.GetMissingSegments()), maxReportedRanges)] {
 		added.missingSegments = append(added.missingSegments, decodeRange(missing))
 	}
 	h.reports[validator] = added
 }
 
-// HandleDisconnect discards a peer's report, because the peer may return without its data.
-func (s *Service) HandleDisconnect(peer int) { s.holdings.reports[peer] = report{} }
+func (h *holdings) discardReport(validator int) { h.reports[validator] = report{} }
 
 // getLeastRedundancy returns nil until every running validator has had time to report.
 func (h *holdings) getLeastRedundancy() *int32 {
-	now := h.config.Scheduler.GetElapsed()
+	now := h.env.Scheduler.GetElapsed()
 	if h.reportAt == 0 || now < h.startedAt+2*reportInterval {
 		return nil
 	}
@@ -70,14 +69,14 @@ func (h *holdings) getLeastRedundancy() *int32 {
 		}
 	}
 	holderCount := len(missingSegments) - max(countMaxOverlap(missingSegments), countMaxOverlap(missingEntries))
-	return new(int32(holderCount - h.config.Log.Committee.GetFaultTolerance() - 1))
+	return new(int32(holderCount - h.env.Log.Committee.GetFaultTolerance() - 1))
 }
 
 // areReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
 func (h *holdings) areReadable(segments numberRange) bool {
 	var missingSegments [][]numberRange
 	for _, current := range h.reports {
-		if h.config.Scheduler.GetElapsed() < current.expiresAt {
+		if h.env.Scheduler.GetElapsed() < current.expiresAt {
 			var clipped []numberRange
 			for _, missing := range current.missingSegments {
 				clipped = append(clipped, numberRange{max(missing.first, segments.first), min(missing.end, segments.end)})
@@ -85,7 +84,7 @@ func (h *holdings) areReadable(segments numberRange) bool {
 			missingSegments = append(missingSegments, clipped)
 		}
 	}
-	log := h.config.Log
+	log := h.env.Log
 	return len(missingSegments)-countMaxOverlap(missingSegments) > log.Committee.GetFaultTolerance()+log.ByzantineCount
 }
 

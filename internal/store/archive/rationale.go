@@ -30,15 +30,14 @@ type rationaleBuffer struct {
 
 func (r *rationaleBuffer) isFull() bool { return r.size >= maxRationalePartBytes }
 
-func (r *rationaleBuffer) addBlock(service *Service, block *pb.Block) error {
+func (r *rationaleBuffer) addBlock(source *rationaleSource, block *pb.Block) error {
 	var texts [][]byte
-	config := &service.config
-	digests, isCached := service.rationaleCache.findDigests(block.GetHeader().GetHeight())
+	digests, isCached := source.findDigests(block.GetHeader().GetHeight())
 	if !isCached {
-		digests = decodeRationaleDigests(config, block)
+		digests = decodeRationaleDigests(source.env, block)
 	}
 	for _, digest := range digests {
-		text, err := config.Store.GetRationale(digest)
+		text, err := source.env.Store.GetRationale(digest)
 		if err == nil {
 			texts = append(texts, text)
 		} else if !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrCorrupt) {
@@ -52,8 +51,8 @@ func (r *rationaleBuffer) addBlock(service *Service, block *pb.Block) error {
 }
 
 // decodeRationaleDigests skips what is malformed, as the ledger does.
-func decodeRationaleDigests(config *Config, block *pb.Block) (digests []signing.Digest) {
-	validator, isMember := config.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(config.Log.Validators[config.Self].GetName())
+func decodeRationaleDigests(env *environment, block *pb.Block) (digests []signing.Digest) {
+	validator, isMember := env.Log.FindEpoch(block.GetHeader().GetEpoch()).FindValidatorByName(env.Log.Validators[env.Self].GetName())
 	if !isMember {
 		return nil
 	}
@@ -80,9 +79,10 @@ func appendRationaleDigests(digests []signing.Digest, reader *ballot.Reader, bod
 	return digests
 }
 
-// rationaleCache holds the digests in this validator's ballots of the latest executed blocks, so that the builder need
-// not decompress those blocks again. It is safe for concurrent use, and the zero value is empty.
-type rationaleCache struct {
+// rationaleSource holds the digests in this validator's ballots of the latest executed blocks, so that the builder need
+// not decompress those blocks again. It is safe for concurrent use.
+type rationaleSource struct {
+	env     *environment
 	mutex   sync.Mutex
 	reader  ballot.Reader
 	heights numberRange
@@ -95,9 +95,7 @@ type blockRationales struct {
 	digests []signing.Digest
 }
 
-// HandleExecuted notes this validator's rationales in the block that the ledger has executed.
-func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
-	c := &s.rationaleCache
+func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if height != c.heights.end || len(c.blocks) >= maxCachedRationaleBlocks {
@@ -105,7 +103,7 @@ func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
 	}
 	var digests []signing.Digest
 	for _, included := range batch.Ballots {
-		if included.Ballot.GetValidator() == uint32(s.config.Self) {
+		if included.Ballot.GetValidator() == uint32(c.env.Self) {
 			digests = appendRationaleDigests(digests, &c.reader, included.Ballot)
 		}
 	}
@@ -115,7 +113,7 @@ func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
 }
 
 // findDigests also drops the blocks below height.
-func (c *rationaleCache) findDigests(height uint64) (digests []signing.Digest, isCached bool) {
+func (c *rationaleSource) findDigests(height uint64) (digests []signing.Digest, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.heights.contains(height) {
@@ -131,16 +129,16 @@ func (c *rationaleCache) findDigests(height uint64) (digests []signing.Digest, i
 }
 
 // upload stores the buffered texts, if there are any, as the next part of the segment.
-func (r *rationaleBuffer) upload(config *Config, segmentNumber uint64) error {
+func (r *rationaleBuffer) upload(env *environment, segmentNumber uint64) error {
 	if len(r.texts) == 0 {
 		return nil
 	}
 	packed := new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: r.texts})
 	for ; ; r.partNumber++ {
-		key := formatRationaleKey(config.Log.ID, segmentNumber, r.partNumber)
-		stored, err := config.Bucket.Get(key)
+		key := formatRationaleKey(env.Log.ID, segmentNumber, r.partNumber)
+		stored, err := env.Bucket.Get(key)
 		if errors.Is(err, fs.ErrNotExist) {
-			stored, err = packed, config.Bucket.Put(key, packed)
+			stored, err = packed, env.Bucket.Put(key, packed)
 		}
 		if err != nil {
 			return err
@@ -174,7 +172,7 @@ func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err erro
 func (s *Service) FindRationale(segmentNumbers []uint64, digest signing.Digest) ([]byte, error) {
 	for _, number := range segmentNumbers {
 		for partNumber := 0; ; partNumber++ {
-			packed, err := s.config.Bucket.Get(formatRationaleKey(s.config.Log.ID, number, partNumber))
+			packed, err := s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, number, partNumber))
 			if errors.Is(err, fs.ErrNotExist) {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
@@ -18,28 +19,48 @@ import (
 // Reader reads history from the local store, and what that lacks from the archive. Its methods may wait for the
 // local disk but never for the network: they return ErrNotFetched instead. It is not safe for concurrent use.
 type Reader struct {
-	service *Service
+	env     *environment
+	factory *readerFactory
 	store   *storage.Store
 	catalog Catalog
 	fetched map[runKey]*decodedRun
 	missing []run
 }
 
-// NewReader returns a Reader that has fetched nothing. It is safe for concurrent use.
-func (s *Service) NewReader() *Reader {
-	return &Reader{service: s, store: s.config.Store, catalog: s.getCatalog()}
+// runFetcher restores runs from the validators' objects. It calls done once, in a later turn of the loop.
+type runFetcher interface {
+	fetchRun(requested run, done func(*decodedRun, error))
 }
+
+// readerFactory holds what all Readers share. Only fetcher is confined to the loop.
+type readerFactory struct {
+	env               *environment
+	fetcher           runFetcher
+	caches            unitCaches
+	correctionIndexes atomic.Pointer[[]uint64]
+}
+
+func (f *readerFactory) newReader() *Reader {
+	return &Reader{env: f.env, factory: f, store: f.env.Store, catalog: f.env.getCatalog()}
+}
+
+// NewReader returns a Reader that has fetched nothing. It is safe for concurrent use.
+func (s *Service) NewReader() *Reader { return s.readers.newReader() }
 
 // Read runs operation in a job, and again after fetching what it lacked, until it returns another result than
 // ErrNotFetched. Then it runs done on the loop.
 func Read[T any](s *Service, operation func(*Reader) (T, error), done func(T, error)) {
-	reader := s.NewReader()
+	runRead(s.readers, operation, done)
+}
+
+func runRead[T any](factory *readerFactory, operation func(*Reader) (T, error), done func(T, error)) {
+	reader := factory.newReader()
 	reader.fetched = map[runKey]*decodedRun{}
 	var result T
 	var err error
 	var attempt func()
 	attempt = func() {
-		s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		factory.env.Scheduler.RunJob(runloop.PoolDisk, func() {
 			reader.missing = nil
 			result, err = operation(reader)
 		}, func() {
@@ -63,7 +84,7 @@ func (r *Reader) fetchMissing(done func(error)) {
 	outstandingCount := len(r.missing)
 	var firstErr error
 	for _, requested := range r.missing {
-		r.service.fetcher.fetchRun(requested, func(decoded *decodedRun, err error) {
+		r.factory.fetcher.fetchRun(requested, func(decoded *decodedRun, err error) {
 			r.fetched[requested.getKey()], firstErr = decoded, cmp.Or(firstErr, err)
 			if outstandingCount--; outstandingCount == 0 {
 				done(firstErr)
@@ -140,7 +161,7 @@ func (r *Reader) GetBlock(height uint64) (*pb.Block, error) {
 	}
 	stripes := header.GetBlockStripes()
 	stripe := stripes[slices.IndexFunc(stripes, func(stripe *pb.BlockStripe) bool { return height < stripe.GetEndHeight() })]
-	list, err := loadUnit(r, r.service.caches.blocks, makeUnitRun(segment, stripe.GetBlocks()), unpackInto)
+	list, err := loadUnit(r, r.factory.caches.blocks, makeUnitRun(segment, stripe.GetBlocks()), unpackInto)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +174,7 @@ func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout, err := r.service.getLayout(segment)
+	layout, err := r.env.getLayout(segment)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +191,7 @@ func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
 
 // GetReceipt returns the certificate of an entry under checkpoint, without the excerpt of its configuration.
 func (r *Reader) GetReceipt(index uint64, checkpoint *pb.QuorumCertificate) (*pb.Certificate, error) {
-	certificate := &pb.Certificate{Version: signing.FormatVersion, LogId: r.service.config.Log.ID[:], Checkpoint: checkpoint}
+	certificate := &pb.Certificate{Version: signing.FormatVersion, LogId: r.env.Log.ID[:], Checkpoint: checkpoint}
 	var entryErr, proofErr error
 	certificate.Entry, entryErr = r.GetEntry(index)
 	if certificate.InclusionProof, proofErr = r.proveInclusion(index, checkpoint.GetHeader().GetCheckpoint().GetLogSize()); proofErr != nil {

@@ -14,10 +14,21 @@ const (
 	maxRestoreBackoff = time.Minute
 )
 
+// restorer starts restorations, unless their upload would probably fail.
+type restorer struct {
+	env     *environment
+	readers *readerFactory
+	writer  *bucketWriter
+	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
+	restoreAt, restoreBackoff time.Duration
+}
+
 // restoration rebuilds this validator's object of one segment from the objects of the others.
 // Every row is derived from content that was verified against a root in the sealed header or in an entry.
 type restoration struct {
-	*keeper
+	env     *environment
+	readers *readerFactory
+	upload  func(getObject func() []byte)
 	segment *pb.Segment
 	layout  layout
 	rows    []byte
@@ -27,15 +38,16 @@ type restoration struct {
 // restoreStep copies some rows into the object, and returns their total size.
 type restoreStep func(*Reader) (uint64, error)
 
-func (k *keeper) restoreObject(segment *pb.Segment, done func(error)) {
-	if k.writeError != nil && k.config.Scheduler.GetElapsed() < k.restoreAt {
-		done(k.writeError)
+func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
+	if s.writer.lastError != nil && s.env.Scheduler.GetElapsed() < s.restoreAt {
+		done(s.writer.lastError)
 		return
 	}
-	Read(k.Service, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-		r := &restoration{keeper: k, segment: segment, done: done}
+	runRead(s.readers, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
+		r := &restoration{env: s.env, readers: s.readers, segment: segment, done: done}
+		r.upload = func(getObject func() []byte) { s.uploadObject(segment, getObject, done) }
 		if err == nil {
-			r.layout, err = k.getLayout(segment)
+			r.layout, err = s.env.getLayout(segment)
 		}
 		if err != nil {
 			done(err)
@@ -89,13 +101,11 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 // runSteps runs batchSize steps and then the others in batches, at the repair rate, and uploads the object.
 func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	if len(steps) == 0 {
-		r.runBucketWrite(func() error {
-			return putReadable(r.config.Bucket, r.formatOwnKey(r.segment), r.layout.finishObject([][]byte{r.rows}, r.config.Log.ID, r.segment))
-		}, r.finishUpload)
+		r.upload(func() []byte { return r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment) })
 		return
 	}
-	batch, startedAt := steps[:min(len(steps), batchSize)], r.config.Scheduler.GetElapsed()
-	Read(r.Service, func(reader *Reader) (totalSize uint64, firstErr error) {
+	batch, startedAt := steps[:min(len(steps), batchSize)], r.env.Scheduler.GetElapsed()
+	runRead(r.readers, func(reader *Reader) (totalSize uint64, firstErr error) {
 		for _, step := range batch {
 			size, err := step(reader)
 			totalSize, firstErr = totalSize+size, cmp.Or(firstErr, err)
@@ -104,24 +114,27 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	}, func(size uint64, err error) {
 		if errors.Is(err, ErrUnavailable) && batchSize > 1 {
 			// The peers' read quotas may be exhausted. A restart of the object would exhaust them again.
-			r.config.Scheduler.RunAfter(readBurstTime, func() { r.runSteps(steps, 1) })
+			r.env.Scheduler.RunAfter(readBurstTime, func() { r.runSteps(steps, 1) })
 			return
 		}
 		if err != nil {
 			r.done(err)
 			return
 		}
-		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.config.RepairRate)
-		r.config.Scheduler.RunAfter(max(nextAt-r.config.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
+		nextAt := startedAt + getTransferTime(size*uint64(r.layout.GetDataShardCount()), r.env.RepairRate)
+		r.env.Scheduler.RunAfter(max(nextAt-r.env.Scheduler.GetElapsed(), 0), func() { r.runSteps(steps[len(batch):], restoreBatchSize) })
 	})
 }
 
-func (r *restoration) finishUpload(err error) {
-	if err == nil {
-		r.restoreBackoff = 0
-	} else {
-		r.restoreBackoff = min(max(2*r.restoreBackoff, retryDelay), maxRestoreBackoff)
-	}
-	r.restoreAt = r.config.Scheduler.GetElapsed() + r.restoreBackoff
-	r.done(err)
+// uploadObject calls getObject in a job.
+func (s *restorer) uploadObject(segment *pb.Segment, getObject func() []byte, done func(error)) {
+	s.writer.runWrite(func() error { return putReadable(s.env.Bucket, s.env.formatOwnKey(segment), getObject()) }, func(err error) {
+		if err == nil {
+			s.restoreBackoff = 0
+		} else {
+			s.restoreBackoff = min(max(2*s.restoreBackoff, retryDelay), maxRestoreBackoff)
+		}
+		s.restoreAt = s.env.Scheduler.GetElapsed() + s.restoreBackoff
+		done(err)
+	})
 }

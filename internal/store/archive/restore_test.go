@@ -30,10 +30,10 @@ func TestFailedDiskCausesFewRebuilds(t *testing.T) {
 	for acceptsWrites, maxRebuildCount := range map[bool]int{true: 4, false: 16} {
 		cluster := newVirtualCluster(newSealedCluster(t, 4, 20))
 		service := cluster.services[0]
-		bucket := &failedDiskBucket{Bucket: service.config.Bucket, acceptsWrites: acceptsWrites}
-		service.config.Bucket, service.config.ScrubInterval = bucket, 24*time.Hour
+		bucket := &failedDiskBucket{Bucket: service.env.Bucket, acceptsWrites: acceptsWrites}
+		service.env.Bucket, service.env.ScrubInterval = bucket, 24*time.Hour
 		for range 10 * time.Minute / step {
-			service.keeper.advance()
+			service.reconciler.reconcileObjects()
 			cluster.runFor(step)
 		}
 		if bucket.putCount == 0 || bucket.putCount > maxRebuildCount {

@@ -27,13 +27,19 @@ const (
 )
 
 // sealer builds one segment after another from local data, uploads this validator's object and offers the
-// acknowledgement. A segment that a quorum has sealed first is built all the same, or left to the keeper.
+// acknowledgement. A segment that a quorum has sealed first is built all the same, or left to the reconciler.
 type sealer struct {
-	*Service
+	env        *environment
+	readers    *readerFactory
+	writer     *bucketWriter
+	rationales *rationaleSource
+	// requestRestore takes the sealed segments that local data does not suffice for.
+	requestRestore func(numberRange)
+
 	nextNumber uint64
 	// archived is the history before segment nextNumber, once that is known.
 	archived storage.Position
-	// samples holds the finalized positions at the latest calls of advance.
+	// samples holds the finalized positions at the latest calls of sealFinalized.
 	samples []storage.Position
 	isBusy  bool
 	// skipCount doubles with each consecutive segment that cannot be built, so that an empty disk skips history quickly.
@@ -46,10 +52,9 @@ type sealer struct {
 	isUploaded bool
 }
 
-// GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
-func (s *Service) GetAcknowledgement() *pb.Segment {
-	if s.sealer.isUploaded && s.sealer.nextNumber == s.getCatalog().getSealedCount() {
-		return s.sealer.builder.segment
+func (s *sealer) getAcknowledgement() *pb.Segment {
+	if s.isUploaded && s.nextNumber == s.env.getCatalog().getSealedCount() {
+		return s.builder.segment
 	}
 	return nil
 }
@@ -61,9 +66,9 @@ func (s *sealer) getFirstUnstored() uint64 {
 	return s.nextNumber
 }
 
-func (s *sealer) isSealed() bool { return s.nextNumber < s.getCatalog().getSealedCount() }
+func (s *sealer) isSealed() bool { return s.nextNumber < s.env.getCatalog().getSealedCount() }
 
-func (s *sealer) advance(finalized storage.Position) {
+func (s *sealer) sealFinalized(finalized storage.Position) {
 	s.samples = append(s.samples, finalized)
 	backlogCount := max(len(s.samples)-lagSampleCount, 0)
 	droppedCount := max(backlogCount-maxBacklogSamples, 0)
@@ -75,7 +80,7 @@ func (s *sealer) advance(finalized storage.Position) {
 }
 
 func (s *sealer) runStep() {
-	if s.isBusy || s.nextNumber > s.getCatalog().getSealedCount() {
+	if s.isBusy || s.nextNumber > s.env.getCatalog().getSealedCount() {
 		return
 	}
 	s.isBusy = true
@@ -96,7 +101,7 @@ func (s *sealer) runStep() {
 }
 
 func (s *sealer) resumeAfter(delay time.Duration) {
-	s.config.Scheduler.RunAfter(delay, func() {
+	s.env.Scheduler.RunAfter(delay, func() {
 		s.isBusy = false
 		s.runStep()
 	})
@@ -104,10 +109,10 @@ func (s *sealer) resumeAfter(delay time.Duration) {
 
 func (s *sealer) startSegment() {
 	start := func(position storage.Position, endTimeMs int64) {
-		s.builder, s.archived, s.repairCount = newBuilder(s.Service, s.nextNumber, position, endTimeMs), position, 0
+		s.builder, s.archived, s.repairCount = newBuilder(s.env, s.rationales, s.nextNumber, position, endTimeMs), position, 0
 		s.resumeAfter(0)
 	}
-	catalog := s.getCatalog()
+	catalog := s.env.getCatalog()
 	firstNumber, _ := catalog.getFirstRetained()
 	if s.nextNumber = max(s.nextNumber, firstNumber); !s.isSealed() {
 		start(catalog.GetEnd(), catalog.getLast().GetEndTimeMs())
@@ -125,7 +130,7 @@ func (s *sealer) readSealedRecord(next func(*pb.Segment)) {
 
 // readSealed passes the result of operation to next, or ends the step.
 func readSealed[T any](s *sealer, operation func(*Reader) (T, error), next func(T)) {
-	Read(s.Service, operation, func(result T, err error) {
+	runRead(s.readers, operation, func(result T, err error) {
 		switch {
 		case errors.Is(err, ErrPruned):
 			s.leaveSegments(1)
@@ -141,7 +146,7 @@ func (s *sealer) extendSegment() {
 	builder, limit := s.builder, s.samples[0]
 	var hasMore bool
 	var err error
-	s.config.Scheduler.RunJob(runloop.PoolDisk, func() { hasMore, err = builder.advance(limit) }, func() {
+	s.env.Scheduler.RunJob(runloop.PoolDisk, func() { hasMore, err = builder.addItems(limit) }, func() {
 		missing, lacksShards := errors.AsType[*missingShardsError](err)
 		switch {
 		case lacksShards && (s.repairCount < maxShardRepairs || !s.isSealed()):
@@ -161,7 +166,7 @@ func (s *sealer) repairShards(entries []*pb.Entry) {
 	outstandingCount := len(entries)
 	var lastErr error
 	for _, entry := range entries {
-		s.config.RepairShard(entry, func(err error) {
+		s.env.RepairShard(entry, func(err error) {
 			if err != nil {
 				lastErr = err
 			}
@@ -183,16 +188,16 @@ func (s *sealer) handleBuildFailure(cause error) {
 		s.resumeAfter(retryDelay)
 		return
 	}
-	s.config.Logger.Debug("local data does not suffice for a sealed segment", "segment", s.nextNumber, "error", cause)
+	s.env.Logger.Debug("local data does not suffice for a sealed segment", "segment", s.nextNumber, "error", cause)
 	s.uploadRationales(func() {
-		s.leaveSegments(min(s.skipCount, s.getCatalog().getSealedCount()-s.nextNumber))
+		s.leaveSegments(min(s.skipCount, s.env.getCatalog().getSealedCount()-s.nextNumber))
 		s.skipCount = min(2*s.skipCount, s.nextNumber)
 	})
 }
 
-// leaveSegments hands count segments to the keeper and goes on after them.
+// leaveSegments hands count segments to the reconciler and goes on after them.
 func (s *sealer) leaveSegments(count uint64) {
-	s.keeper.addUnverified(numberRange{s.nextNumber, s.nextNumber + count})
+	s.requestRestore(numberRange{s.nextNumber, s.nextNumber + count})
 	s.moveTo(s.nextNumber + count)
 }
 
@@ -207,9 +212,9 @@ func (s *sealer) uploadRationales(next func()) {
 		next()
 		return
 	}
-	s.runBucketWrite(func() error { return builder.rationales.upload(&s.config, builder.segment.GetNumber()) }, func(err error) {
+	s.writer.runWrite(func() error { return builder.rationales.upload(s.env, builder.segment.GetNumber()) }, func(err error) {
 		if err != nil {
-			s.resumeAfter(s.writeBackoff)
+			s.resumeAfter(s.writer.backoff)
 		} else {
 			next()
 		}
@@ -220,7 +225,7 @@ func (s *sealer) finishSegment() {
 	builder, number := s.builder, s.nextNumber
 	readSealed(s, func(r *Reader) ([]*pb.Segment, error) {
 		if r.catalog.getSealedCount() == number {
-			return r.catalog.listChildren(s.config.Log.GetRetentionMarginMs()), nil
+			return r.catalog.listChildren(s.env.Log.GetRetentionMarginMs()), nil
 		}
 		sealed, err := r.findSegmentByNumber(number)
 		if err != nil || sealed.GetSubtreeFirstNumber() == number {
@@ -230,8 +235,8 @@ func (s *sealer) finishSegment() {
 		return header.GetChildren(), err
 	}, func(children []*pb.Segment) {
 		var object []byte
-		s.config.Scheduler.RunAfter(s.getUploadDelay(), func() {
-			s.config.Scheduler.RunJob(runloop.PoolDisk, func() { object = builder.finish(children) }, func() {
+		s.env.Scheduler.RunAfter(s.getUploadDelay(), func() {
+			s.env.Scheduler.RunJob(runloop.PoolDisk, func() { object = builder.finish(children) }, func() {
 				s.object = object
 				s.resumeAfter(0)
 			})
@@ -244,16 +249,16 @@ func (s *sealer) getUploadDelay() time.Duration {
 	if s.isSealed() {
 		return 0
 	}
-	validatorCount := uint64(s.config.Log.Committee.GetSize())
+	validatorCount := uint64(s.env.Log.Committee.GetSize())
 	period := min(time.Duration(s.builder.rowBytes*validatorCount)*time.Second/uploadStaggerRate, maxUploadDelay)
-	return period * time.Duration((uint64(s.config.Self)+s.nextNumber)%validatorCount) / time.Duration(validatorCount)
+	return period * time.Duration((uint64(s.env.Self)+s.nextNumber)%validatorCount) / time.Duration(validatorCount)
 }
 
 func (s *sealer) uploadObject() {
-	key, object := s.formatOwnKey(s.builder.segment), s.object
-	s.runBucketWrite(func() error { return putReadable(s.config.Bucket, key, object) }, func(err error) {
+	key, object := s.env.formatOwnKey(s.builder.segment), s.object
+	s.writer.runWrite(func() error { return putReadable(s.env.Bucket, key, object) }, func(err error) {
 		if err != nil {
-			s.resumeAfter(s.writeBackoff)
+			s.resumeAfter(s.writer.backoff)
 			return
 		}
 		s.object, s.isUploaded, s.skipCount = nil, true, 1
@@ -271,7 +276,7 @@ func (s *sealer) awaitSeal() {
 			s.moveTo(s.nextNumber + 1)
 			return
 		}
-		s.config.Logger.Error("the sealed segment differs from this validator's build, and will be restored from peers", "segment", s.nextNumber)
+		s.env.Logger.Error("the sealed segment differs from this validator's build, and will be restored from peers", "segment", s.nextNumber)
 		s.leaveSegments(1)
 	})
 }

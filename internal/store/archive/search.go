@@ -82,7 +82,7 @@ func (r *Reader) GetFirstRetainedIndex() uint64 {
 // newSearcher ends the search at the next correction of ledger time, so that the times of its entries do not decrease.
 func (r *Reader) newSearcher(query *pb.SearchQuery, firstIndex, endIndex uint64, maxCount int) *searcher {
 	firstIndex = min(max(firstIndex, r.GetFirstRetainedIndex()), endIndex)
-	for _, index := range *r.service.correctionIndexes.Load() {
+	for _, index := range *r.factory.correctionIndexes.Load() {
 		if index > firstIndex {
 			endIndex = min(endIndex, index)
 		}
@@ -108,7 +108,7 @@ func (s *searcher) searchSegment(segment *pb.Segment, stripeBudget *int) (firstE
 	header, err := s.loadHeader(segment)
 	var filters *pb.StripeFilters
 	if err == nil {
-		filters, err = loadUnit(s.Reader, s.service.caches.filters, makeUnitRun(segment, header.GetFilters()), unpackInto)
+		filters, err = loadUnit(s.Reader, s.factory.caches.filters, makeUnitRun(segment, header.GetFilters()), unpackInto)
 	}
 	if err != nil {
 		s.NextIndex = segment.GetEndIndex()

@@ -23,18 +23,18 @@ const (
 
 // server answers reads of this validator's objects.
 type server struct {
-	*Service
+	env    *environment
 	quotas []readQuota
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
 
-func newServer(service *Service) *server {
-	log := service.config.Log
+func newServer(env *environment) *server {
+	log := env.Log
 	peers := log.ListPeers()
-	s := &server{Service: service, quotas: make([]readQuota, len(peers))}
+	s := &server{env: env, quotas: make([]readQuota, len(peers))}
 	for start := log; start != nil; start = log.FindEpoch(start.GetEpoch() - 1) {
-		if index, isMember := start.FindValidatorByName(peers[service.config.Self].GetName()); isMember && !slices.Contains(s.ownIndexes, index) {
+		if index, isMember := start.FindValidatorByName(peers[env.Self].GetName()); isMember && !slices.Contains(s.ownIndexes, index) {
 			s.ownIndexes = append(s.ownIndexes, index)
 		}
 	}
@@ -50,12 +50,12 @@ type readQuota struct {
 // serveRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
 // response, so that it asks another validator at once.
 func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
-	scheduler, quota := s.config.Scheduler, &s.quotas[peer]
+	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
-	maxLength := max(2*s.config.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
+	maxLength := max(2*s.env.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
 	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
 	if !isValid || quota.queuedCount >= maxQueuedReads || quota.paidUntil > now+readBurstTime {
-		if peer == s.config.Self {
+		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {
 			respond(response)
@@ -67,9 +67,9 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	scheduler.RunJob(runloop.PoolArchive, func() {
 		for _, index := range s.ownIndexes {
 			shardIndex := getShardIndex(index, request.GetShardCount())
-			key := formatObjectKey(s.config.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
+			key := formatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
 			// The requester treats every cause of an empty response alike.
-			if data, err := s.config.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
+			if data, err := s.env.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
 				response.Data, response.ShardIndex = data, uint32(shardIndex)
 				break
 			}

@@ -6,40 +6,20 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
-	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const (
-	// retryDelay follows a failed background operation.
-	retryDelay = time.Second
-	// maxWriteBackoff is short, because admission may be waiting for the upload.
-	maxWriteBackoff = 4 * time.Second
-)
-
-// Bucket is one validator's object store. Its methods block, and are safe for concurrent use. Keys are slash-separated.
-// A read of an absent object returns fs.ErrNotExist, and a read beyond its end io.ErrUnexpectedEOF.
-type Bucket interface {
-	// Put replaces an object atomically. It returns once the object is durable.
-	Put(key string, data []byte) error
-	Get(key string) ([]byte, error)
-	GetRange(key string, offset, length uint64) ([]byte, error)
-	// List returns the sorted keys of the objects and subdirectories in a directory, which need not exist.
-	List(directoryKey string) ([]string, error)
-	Delete(key string) error
-}
+// retryDelay follows a failed background operation.
+const retryDelay = time.Second
 
 // Options limit the background work. A zero field has its default value.
 type Options struct {
@@ -77,73 +57,81 @@ type State struct {
 
 // Service is one validator's part in the archive. Its methods are called on the loop unless their comment says otherwise.
 type Service struct {
-	// These fields are safe for concurrent use, so jobs may read them.
-	config            Config
-	catalog           atomic.Pointer[Catalog]
-	correctionIndexes atomic.Pointer[[]uint64]
-	caches            unitCaches
-	rationaleCache    rationaleCache
-	coders            sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
-
-	fetcher  *fetcher
-	server   *server
-	sealer   *sealer
-	keeper   *keeper
-	holdings *holdings
-	floor    *floor
-
-	// writeError is the result of the latest write to the bucket.
-	writeError error
-	// writeBackoff doubles with each consecutive failed write.
-	writeBackoff time.Duration
+	env          *environment
+	readers      *readerFactory
+	writer       *bucketWriter
+	rationales   *rationaleSource
+	fetcher      *fetcher
+	server       *server
+	sealer       *sealer
+	reconciler   *reconciler
+	holdings     *holdings
+	lowWatermark *lowWatermark
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
 func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
 	config.ScrubRate, config.RepairRate = cmp.Or(config.ScrubRate, 8<<20), cmp.Or(config.RepairRate, 64<<20)
-	s := &Service{config: config, caches: newUnitCaches()}
+	env := &environment{Config: config}
+	s := &Service{env: env, writer: &bucketWriter{env: env}, rationales: &rationaleSource{env: env}, server: newServer(env)}
+	s.fetcher = newFetcher(env, s.server)
+	s.readers = &readerFactory{env: env, fetcher: s.fetcher, caches: newUnitCaches()}
+	s.reconciler = newReconciler(env, s.readers, s.writer, progress, func() uint64 { return s.sealer.nextNumber })
+	s.sealer = &sealer{
+		env: env, readers: s.readers, writer: s.writer, rationales: s.rationales, requestRestore: s.reconciler.addUnverified,
+		nextNumber: progress.GetNextSegment(), skipCount: 1,
+	}
+	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
+	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
 	s.SetCatalog(nil)
 	s.SetCorrectionIndexes(nil)
-	s.fetcher = &fetcher{Service: s, active: map[uint64]*fetch{}}
-	s.server = newServer(s)
-	s.sealer = &sealer{Service: s, nextNumber: progress.GetNextSegment(), skipCount: 1}
-	s.keeper = newKeeper(s, progress)
-	s.holdings = &holdings{Service: s, reports: make([]report, config.Log.Committee.GetSize())}
-	s.floor = &floor{Service: s}
 	return s
 }
 
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
-		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.keeper.getUnverified().encode(),
-		NextScrubbedSegment: s.keeper.scrubNumber, FirstUnprunedSegment: s.keeper.firstUnprunedNumber,
+		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
+		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
 	}
 }
 
 // SetCatalog publishes the ledger's catalog, which the caller must not modify.
-func (s *Service) SetCatalog(catalog Catalog) { s.catalog.Store(&catalog) }
+func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
 
 // SetCorrectionIndexes publishes the result of Ledger.ListCorrectionIndexes.
-func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.correctionIndexes.Store(&indexes) }
-
-func (s *Service) getCatalog() Catalog { return *s.catalog.Load() }
+func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionIndexes.Store(&indexes) }
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
-	s.sealer.advance(state.Finalized)
-	s.keeper.advance()
-	s.holdings.advance(state.MissingEntries)
-	s.floor.advance(state)
+	s.sealer.sealFinalized(state.Finalized)
+	s.reconciler.reconcileObjects()
+	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
+	archived := s.sealer.archived
+	if !s.reconciler.unreadable.isEmpty() {
+		archived = storage.Position{}
+	}
+	s.lowWatermark.releaseHistory(state, archived)
 }
+
+// GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
+func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.getAcknowledgement() }
+
+// HandleExecuted notes this validator's rationales in the block that the ledger has executed.
+func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
+	s.rationales.cacheDigests(height, batch)
+}
+
+// HandleDisconnect discards a peer's report, because the peer may return without its data.
+func (s *Service) HandleDisconnect(peer int) { s.holdings.discardReport(peer) }
 
 // HandleMessage processes a message from another validator.
 func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 	switch body := message.GetBody().(type) {
 	case *pb.ArchiveMessage_ReadRequest:
 		s.server.serveRead(peer, body.ReadRequest, func(response *pb.SegmentReadResponse) {
-			s.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadResponse{ReadResponse: response}})
+			s.env.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadResponse{ReadResponse: response}})
 		})
 	case *pb.ArchiveMessage_ReadResponse:
 		s.fetcher.handleResponse(peer, body.ReadResponse)
@@ -154,7 +142,7 @@ func (s *Service) HandleMessage(peer int, message *pb.ArchiveMessage) {
 
 // GetStatus returns the state of both tiers.
 func (s *Service) GetStatus() *pb.ArchiveStatus {
-	catalog, usage := s.getCatalog(), s.config.Store.GetWindowUsage()
+	catalog, usage := s.env.getCatalog(), s.env.Store.GetWindowUsage()
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
@@ -170,11 +158,13 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	return status
 }
 
-func (s *Service) getBucketError() error { return cmp.Or(s.writeError, s.keeper.getReadError()) }
+func (s *Service) getBucketError() error {
+	return cmp.Or(s.writer.lastError, s.reconciler.getReadError())
+}
 
 // NeedsSeal reports whether an early end of the open segment would make room in a full hot window.
 func (s *Service) NeedsSeal() bool {
-	return s.config.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.floor.isColdTierReadable
+	return s.env.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
 // IsComplete reports whether no object of a sealed segment is known to be missing.
@@ -184,62 +174,5 @@ func (s *Service) IsComplete() bool {
 
 // listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
 func (s *Service) listMissingSegments() []numberRange {
-	return []numberRange{s.keeper.getUnverified().join(s.keeper.unreadable), {s.sealer.getFirstUnstored(), max(s.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
-}
-
-func (s *Service) sendMessage(peer int, message *pb.ArchiveMessage) {
-	s.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
-}
-
-// runBucketWrite runs write in a job, records its result for the status, and passes it to done.
-func (s *Service) runBucketWrite(write func() error, done func(error)) {
-	var err error
-	s.config.Scheduler.RunJob(runloop.PoolArchive, func() { err = write() }, func() {
-		if err != nil && s.writeError == nil {
-			s.config.Logger.Error("writing to the object store failed", "error", err)
-		}
-		if s.writeError, s.writeBackoff = err, min(max(2*s.writeBackoff, retryDelay), maxWriteBackoff); err == nil {
-			s.writeBackoff = 0
-		}
-		done(err)
-	})
-}
-
-// putReadable uploads an object and reads its end back, because a store that accepts writes may refuse reads.
-func putReadable(bucket Bucket, key string, object []byte) error {
-	if err := bucket.Put(key, object); err != nil {
-		return err
-	}
-	offset := len(object) - checksumBytes
-	stored, err := bucket.GetRange(key, uint64(offset), checksumBytes)
-	if err == nil && !bytes.Equal(stored, object[offset:]) {
-		err = fmt.Errorf("%s: %w", key, errCorruptObject)
-	}
-	if err != nil {
-		return fmt.Errorf("%w of the object that it has just accepted: %w", errUnreadable, err)
-	}
-	return nil
-}
-
-// getShardIndex returns the shard that a current validator keeps of data with shardCount shards.
-func getShardIndex(validator int, shardCount uint32) int {
-	return genesis.NewShardLayout(int(shardCount)).GetShardIndex(validator)
-}
-
-// getLayout is safe for concurrent use.
-func (s *Service) getLayout(segment *pb.Segment) (layout, error) {
-	counts := [2]uint32{segment.GetShardCount(), segment.GetDataShardCount()}
-	coder, isCached := s.coders.Load(counts)
-	if !isCached {
-		var err error
-		if coder, err = erasure.NewCoder(int(counts[0]), int(counts[1])); err != nil {
-			return layout{}, err
-		}
-		s.coders.Store(counts, coder)
-	}
-	return layout{coder.(*erasure.Coder), getShardIndex(s.config.Self, counts[0])}, nil
-}
-
-func (s *Service) formatOwnKey(segment *pb.Segment) string {
-	return formatObjectKey(s.config.Log.ID, segment.GetNumber(), getHeaderRoot(segment), getShardIndex(s.config.Self, segment.GetShardCount()))
+	return []numberRange{s.reconciler.getUnverified().join(s.reconciler.unreadable), {s.sealer.getFirstUnstored(), max(s.env.getCatalog().getSealedCount(), s.sealer.getFirstUnstored())}}
 }

@@ -101,11 +101,11 @@ func loadUnit[T any](r *Reader, cache *lru.Cache[runKey, *T], unit run, decode f
 }
 
 func (r *Reader) loadHeader(segment *pb.Segment) (*pb.SegmentHeader, error) {
-	return loadUnit(r, r.service.caches.headers, makeUnitRun(segment, segment.GetHeader()), unpackInto)
+	return loadUnit(r, r.factory.caches.headers, makeUnitRun(segment, segment.GetHeader()), unpackInto)
 }
 
 func (r *Reader) loadEntryStripe(segment *pb.Segment, stripe *pb.EntryStripe) (*entryStripe, error) {
-	return loadUnit(r, r.service.caches.entries, makeUnitRun(segment, stripe.GetEntries()), decodeEntryStripe)
+	return loadUnit(r, r.factory.caches.entries, makeUnitRun(segment, stripe.GetEntries()), decodeEntryStripe)
 }
 
 func unpackInto[T proto.Message](packed []byte, message T) error {

@@ -71,21 +71,21 @@ func (g gapSet) cloneBelow(end uint64) gapSet {
 	return clone
 }
 
-// GetEntryGap returns the highest range of entries above the floor that needs RepairEntries. It does not block.
+// GetEntryGap returns the highest range of entries above the low watermark that needs RepairEntries. It does not block.
 func (s *Store) GetEntryGap() (Gap, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.entryGaps.removeRange(0, s.window.Floor.Index); len(s.entryGaps) == 0 {
+	if s.entryGaps.removeRange(0, s.window.LowWatermark.Index); len(s.entryGaps) == 0 {
 		return Gap{}, false
 	}
 	return s.entryGaps[len(s.entryGaps)-1], true
 }
 
-// GetBlockGap returns the highest range of heights above the floor that needs RepairBlocks. It does not block.
+// GetBlockGap returns the highest range of heights above the low watermark that needs RepairBlocks. It does not block.
 func (s *Store) GetBlockGap() (Gap, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.blockGaps.removeRange(0, s.window.Floor.Height); len(s.blockGaps) == 0 {
+	if s.blockGaps.removeRange(0, s.window.LowWatermark.Height); len(s.blockGaps) == 0 {
 		return Gap{}, false
 	}
 	return s.blockGaps[len(s.blockGaps)-1], true

@@ -73,7 +73,7 @@ func (s *Store) GetRationale(digest signing.Digest) ([]byte, error) {
 }
 
 // FindProposal returns the lowest index of an entry with the proposal ID. ErrNotFound is conclusive
-// only for the entries above the floor, and only if GetEntryGap reported no gap before the call.
+// only for the entries above the low watermark, and only if GetEntryGap reported no gap before the call.
 func (s *Store) FindProposal(id signing.Digest) (uint64, error) { return s.findEntry(keyProposal, id) }
 
 // FindKey is FindProposal for the digest of a client and an idempotency key.
@@ -252,10 +252,10 @@ func (s *Store) registerBlockLoss(height uint64, cause error) error {
 }
 
 // registerLoss classifies a failed read of the entry or block with the given number. Data loss below
-// floor is ErrArchived, and inside a gap ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
-func (s *Store) registerLoss(gaps *gapSet, floor uint64, noun string, number uint64, cause error) error {
+// low watermark is ErrArchived, and inside a gap ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
+func (s *Store) registerLoss(gaps *gapSet, lowWatermark uint64, noun string, number uint64, cause error) error {
 	if isDataLoss(cause) {
-		if number < floor {
+		if number < lowWatermark {
 			return fmt.Errorf("%s %d: %w", noun, number, ErrArchived)
 		}
 		s.mutex.Lock()

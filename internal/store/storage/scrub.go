@@ -20,17 +20,17 @@ const (
 // ScrubCursor is the next entry index and block height to verify. The zero value is the beginning.
 type ScrubCursor struct{ Index, Height uint64 }
 
-// Scrub verifies a bounded run of entries, tree nodes and blocks above the floor, and returns the next cursor, whose
+// Scrub verifies a bounded run of entries, tree nodes and blocks above the low watermark, and returns the next cursor, whose
 // fields wrap to 0 at the end of the log. Damage becomes a gap, not an error; data in a gap that
 // proves intact leaves the gap. After the loss of the index, each call also restores the keys of the
 // shards and rationales in one log segment.
 func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	height, logSize := s.getProgress()
-	next, floor := cursor, s.GetFloor()
+	next, lowWatermark := cursor, s.GetFloor()
 	err := s.runWrite(func() error {
 		var entryErr, blockErr error
-		next.Index, entryErr = s.scrubEntries(max(cursor.Index, floor.Index), logSize)
-		next.Height, blockErr = scrubRange(max(cursor.Height, floor.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
+		next.Index, entryErr = s.scrubEntries(max(cursor.Index, lowWatermark.Index), logSize)
+		next.Height, blockErr = scrubRange(max(cursor.Height, lowWatermark.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
 		return errors.Join(entryErr, blockErr, s.reindexSegment())
 	})
 	return next, err

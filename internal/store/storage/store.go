@@ -16,7 +16,7 @@ import (
 var (
 	// ErrNotFound means that the store never had the data, or that the data lies in a known gap.
 	ErrNotFound = errors.New("not found in storage")
-	// ErrArchived is the ErrNotFound of data below the floor.
+	// ErrArchived is the ErrNotFound of data below the low watermark.
 	ErrArchived = fmt.Errorf("%w: it is in the archive", ErrNotFound)
 	// ErrCorrupt means that stored data is damaged or lost. For entries, tree nodes and blocks the
 	// store has registered a gap; a shard or rationale is repaired by appending it again.

@@ -46,22 +46,22 @@ type partition struct {
 type window struct {
 	// Partitions is in ascending order. Appends go to the last one.
 	Partitions []partition `json:"partitions"`
-	// Floor is the history that the store neither repairs nor has to keep.
-	Floor Position `json:"floor"`
+	// LowWatermark is the history that the store neither repairs nor has to keep.
+	LowWatermark Position `json:"floor"`
 	// Evicted is the last deleted partition. Proofs for later entries need its frontier.
 	Evicted partition `json:"evicted"`
 }
 
-// SetFloor declares that the cluster has archived the history in floor, and that this validator's own part of it
+// SetLowWatermark declares that the cluster has archived the history in low watermark, and that this validator's own part of it
 // is complete for the history in archived. Later snapshots delete that history as the hot window requires.
-func (s *Store) SetFloor(floor, archived Position) {
+func (s *Store) SetLowWatermark(lowWatermark, archived Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.Floor = Position{max(s.window.Floor.Index, floor.Index), max(s.window.Floor.Height, floor.Height)}
+	s.window.LowWatermark = Position{max(s.window.LowWatermark.Index, lowWatermark.Index), max(s.window.LowWatermark.Height, lowWatermark.Height)}
 	s.archived = archived
 }
 
-// SuspendEviction keeps all local data, also below the floor, while isSuspended holds.
+// SuspendEviction keeps all local data, also below the low watermark, while isSuspended holds.
 func (s *Store) SuspendEviction(isSuspended bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -72,7 +72,7 @@ func (s *Store) SuspendEviction(isSuspended bool) {
 func (s *Store) GetFloor() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.window.Floor
+	return s.window.LowWatermark
 }
 
 // GetUnsettledPartition returns the latest partition that takes no more appends, if it awaits SettlePartitions.
@@ -130,7 +130,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(partitions[0], partitionsPerWindow),
 	}
 	end := partitions[pinned].End
-	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.Floor.Height)
+	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.LowWatermark.Height)
 	if end := s.window.Evicted.End; end != nil {
 		usage.FirstIndex = end.Index
 	}
@@ -140,7 +140,7 @@ func (s *Store) GetWindowUsage() WindowUsage {
 // The caller of the next four methods holds s.mutex.
 
 func (s *Store) isArchived(p partition) bool {
-	return p.End != nil && s.window.Floor.contains(*p.End) && s.archived.contains(*p.End)
+	return p.End != nil && s.window.LowWatermark.contains(*p.End) && s.archived.contains(*p.End)
 }
 
 // exceedsWindow reports whether the data from first on exceeds eighthCount eighths of the hot window.
@@ -158,7 +158,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 	}
 	snapshot := Position{captured.LogSize, captured.Height + 1}
 	for oldest := w.Partitions[0]; oldest.End != nil; oldest = w.Partitions[0] {
-		isSafe := w.Floor.contains(*oldest.End) && snapshot.contains(*oldest.End) &&
+		isSafe := w.LowWatermark.contains(*oldest.End) && snapshot.contains(*oldest.End) &&
 			w.Partitions[1].FirstSegment <= captured.ScanStart.getSegment()
 		isDue := s.exceedsWindow(oldest, partitionsPerWindow) || s.isArchived(oldest) && s.exceedsWindow(oldest, evictionThreshold)
 		if s.isEvictionSuspended || !isSafe || !isDue {

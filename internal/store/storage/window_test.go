@@ -17,15 +17,15 @@ const (
 	windowTestBytes  = 16 << 10
 )
 
-// runWithFloor stores the heights from firstHeight on, and calls setFloor after each.
-func (h *history) runWithFloor(t *testing.T, store *Store, firstHeight uint64, setFloor func(Position)) {
+// runWithLowWatermark stores the heights from firstHeight on, and calls setLowWatermark after each.
+func (h *history) runWithLowWatermark(t *testing.T, store *Store, firstHeight uint64, setLowWatermark func(Position)) {
 	for height := firstHeight; height <= h.getHeight(); height++ {
 		h.appendRound(store, height)
 		h.finalizeBlock(store, height)
 		if number, isFound := store.GetUnsettledPartition(); isFound {
 			store.SettlePartitions(number)
 		}
-		setFloor(Position{h.sizes[height], height + 1})
+		setLowWatermark(Position{h.sizes[height], height + 1})
 		if height%2 == 0 {
 			require.NoError(t, h.saveSnapshot(store, height))
 		}
@@ -62,7 +62,7 @@ func TestEvictionBoundsTheDirectory(t *testing.T) {
 			t.Parallel()
 			h, fs := newHistory(windowTestHeight), vfs.NewCrashableMem()
 			store, _ := openWindowStore(t, fs, openIndex)
-			h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, position) })
+			h.runWithLowWatermark(t, store, 1, func(position Position) { store.SetLowWatermark(position, position) })
 			logBytes := 0
 			for _, path := range listFiles(t, fs, testDirectory+"/"+logDirectoryName) {
 				logBytes += len(readFile(t, fs, path))
@@ -100,9 +100,9 @@ func TestNothingAboveTheFloorIsEvicted(t *testing.T) {
 	const floorHeight = 50
 	h := newHistory(windowTestHeight)
 	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
-	h.runWithFloor(t, store, 1, func(position Position) {
+	h.runWithLowWatermark(t, store, 1, func(position Position) {
 		if position.Height <= floorHeight {
-			store.SetFloor(position, position)
+			store.SetLowWatermark(position, position)
 		}
 	})
 	h.checkSuffix(t, store, floorHeight)
@@ -114,7 +114,7 @@ func TestNothingAboveTheFloorIsEvicted(t *testing.T) {
 func TestOwnOutageFillsTheWindowButNotTheDisk(t *testing.T) {
 	h := newHistory(windowTestHeight)
 	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
-	h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, Position{}) })
+	h.runWithLowWatermark(t, store, 1, func(position Position) { store.SetLowWatermark(position, Position{}) })
 	if usage := store.GetWindowUsage(); usage.UsedBytes > windowTestBytes+64 || usage.UsedBytes < windowTestBytes*3/4 {
 		t.Errorf("usage is %+v, expected nearly all of the window", usage)
 	}
@@ -123,7 +123,7 @@ func TestOwnOutageFillsTheWindowButNotTheDisk(t *testing.T) {
 func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
 	h, fs := newHistory(windowTestHeight), vfs.NewMem()
 	store, _ := openWindowStore(t, fs, OpenMemoryIndex)
-	h.runWithFloor(t, store, 1, func(position Position) { store.SetFloor(position, position) })
+	h.runWithLowWatermark(t, store, 1, func(position Position) { store.SetLowWatermark(position, position) })
 	require.NoError(t, store.Close())
 	for _, path := range listFiles(t, fs, testDirectory) {
 		if strings.Contains(path, manifestPrefix) {

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// samplesPerWindow is the number of samples of the log size per idempotency window.
+const samplesPerWindow = 64
+
+// lowWatermark finds the history that the store may delete. It uses the steady clock, so that a jump of ledger time
+// releases no idempotency key early.
+//
+// The catalog has that clock only for the sealing of a segment. After an outage of the object stores, which fills the
+// hot window, that alone would stop admission for another idempotency window. So it also samples the log size.
+type lowWatermark struct {
+	env     *environment
+	readers *readerFactory
+	// areReadable reports whether enough validators hold each of the segments.
+	areReadable func(segments numberRange) bool
+
+	// index is the end of the sealed entries that are older than the idempotency window.
+	index     uint64
+	isReading bool
+	// isColdTierReadable is false while the validators' reports leave too few shards of a segment in the hot window.
+	isColdTierReadable bool
+	// samples is in ascending order. Only the first can be older than the window.
+	samples []logSizeSample
+}
+
+type logSizeSample struct {
+	steadyClockMs int64
+	logSize       uint64
+}
+
+// releaseHistory releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
+func (w *lowWatermark) releaseHistory(state State, archived storage.Position) {
+	sealed, windowMs := w.env.getCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
+	windowStartMs := state.SteadyClockMs - windowMs
+	if count := len(w.samples); count == 0 || state.SteadyClockMs-w.samples[count-1].steadyClockMs > windowMs/samplesPerWindow {
+		w.samples = append(w.samples, logSizeSample{state.SteadyClockMs, state.Finalized.Index})
+	}
+	for len(w.samples) > 1 && w.samples[1].steadyClockMs < windowStartMs {
+		w.samples = slices.Delete(w.samples, 0, 1)
+	}
+	if oldest := w.samples[0]; oldest.steadyClockMs < windowStartMs {
+		w.index = max(w.index, min(oldest.logSize, sealed.Index))
+	}
+	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: sealed.Height}, archived)
+	w.isColdTierReadable = w.areReadable(w.env.getCatalog().getSegmentsFrom(w.env.Store.GetWindowUsage().FirstIndex))
+	w.env.Store.SuspendEviction(!w.isColdTierReadable)
+	if w.isReading || w.index >= sealed.Index {
+		return
+	}
+	w.isReading = true
+	isInWindow := func(segment *pb.Segment) bool { return segment.GetSealedAtSteadyClockMs() >= windowStartMs }
+	runRead(w.readers, func(r *Reader) (uint64, error) { return r.findFirstIndex(isInWindow) }, func(index uint64, err error) {
+		if err == nil {
+			w.index = max(w.index, index)
+		}
+		w.env.Scheduler.RunAfter(retryDelay, func() { w.isReading = false })
+	})
+}

@@ -1,0 +1,284 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const (
+	// maxProbeInterval bounds the time until the loss of the whole object store is noticed.
+	maxProbeInterval = 10 * time.Second
+	// checkPause paces the checks that find an object intact.
+	checkPause = 5 * time.Millisecond
+	// maxScrubAttempts keeps one object from holding up the scrub of the others.
+	maxScrubAttempts = 60
+)
+
+// reconciler maintains this validator's objects of sealed segments, one operation at a time: it deletes those that
+// retention has dropped, rebuilds those that are missing, and scrubs the others.
+type reconciler struct {
+	env      *environment
+	readers  *readerFactory
+	writer   *bucketWriter
+	restorer *restorer
+	// getBuiltCount returns the number of segments that the sealer has finished or skipped.
+	getBuiltCount func() uint64
+
+	isBusy bool
+	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
+	// so that one segment that cannot be restored does not hold up the others.
+	unverified, deferred numberRange
+	retryAt              time.Duration
+	// corrupt holds the objects that this pass of the scrub has found corrupt and has not restored.
+	corrupt           numberRange
+	scrubFailureCount int
+	// unreadable holds all stored objects while the latest probe failed with an error that does not mean a loss.
+	unreadable numberRange
+	// readError is the latest such error of any read.
+	readError error
+
+	scrubNumber         uint64
+	scrubAt, nextPassAt time.Duration
+	probeAt             time.Duration
+	firstUnprunedNumber uint64
+	pruneAt             time.Duration
+}
+
+func newReconciler(env *environment, readers *readerFactory, writer *bucketWriter, progress *pb.ArchiveProgress, getBuiltCount func() uint64) *reconciler {
+	return &reconciler{
+		env: env, readers: readers, writer: writer, restorer: &restorer{env: env, readers: readers, writer: writer},
+		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
+		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
+	}
+}
+
+func (r *reconciler) addUnverified(added numberRange) { r.unverified = r.unverified.join(added) }
+
+func (r *reconciler) getUnverified() numberRange {
+	return r.unverified.join(r.deferred).join(r.corrupt)
+}
+
+// getReadError returns nil once every object that a read failed on has been read.
+func (r *reconciler) getReadError() error {
+	if r.getUnverified().join(r.unreadable).isEmpty() {
+		r.readError = nil
+	}
+	return r.readError
+}
+
+func (r *reconciler) reconcileObjects() {
+	if r.isBusy {
+		return
+	}
+	catalog, now := r.env.getCatalog(), r.env.Scheduler.GetElapsed()
+	firstNumber, _ := catalog.getFirstRetained()
+	stored := numberRange{firstNumber, min(r.getBuiltCount(), catalog.getSealedCount())}
+	r.unverified.first = max(r.unverified.first, firstNumber)
+	r.isBusy = true
+	switch {
+	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt:
+		r.pruneDirectory(firstNumber)
+	case !r.unverified.isEmpty():
+		r.sweepSegment(r.unverified.first)
+	case !r.deferred.isEmpty() && now >= r.retryAt:
+		r.unverified, r.deferred = r.deferred, numberRange{}
+		r.resumeAfter(0)
+	case !stored.isEmpty() && now >= r.probeAt:
+		r.probeAt = now + min(maxProbeInterval, r.env.ScrubInterval)
+		r.probeBucket(stored)
+	case !stored.isEmpty() && now >= r.scrubAt:
+		r.scrubSegment(stored)
+	default:
+		r.isBusy = false
+	}
+}
+
+func (r *reconciler) resumeAfter(delay time.Duration) {
+	r.env.Scheduler.RunAfter(delay, func() {
+		r.isBusy = false
+		r.reconcileObjects()
+	})
+}
+
+// inspectObject runs inspect, in a job, on the record of a segment, and passes the record and any error to done.
+func (r *reconciler) inspectObject(number uint64, inspect func(*pb.Segment, layout) error, done func(*pb.Segment, error)) {
+	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
+		var layout layout
+		if err == nil {
+			layout, err = r.env.getLayout(segment)
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		r.env.Scheduler.RunJob(runloop.PoolArchive, func() { err = inspect(segment, layout) }, func() {
+			if err != nil && !isLoss(err) {
+				if err = fmt.Errorf("%w: %w", errUnreadable, err); r.getReadError() == nil {
+					r.env.Logger.Error("reading from the object store failed", "segment", number, "error", err)
+				}
+				r.readError = err
+			}
+			done(segment, err)
+		})
+	})
+}
+
+// checkTrailer reads only the end of the object.
+func (r *reconciler) checkTrailer(segment *pb.Segment, layout layout) error {
+	trailer := layout.encodeTrailer(r.env.Log.ID, segment)
+	stored, err := r.env.Bucket.GetRange(r.env.formatOwnKey(segment), layout.getRowsSize(segment), uint64(len(trailer))+checksumBytes)
+	if err == nil && !bytes.HasPrefix(stored, trailer) {
+		return errCorruptObject
+	}
+	return err
+}
+
+func (r *reconciler) deferSegment(number uint64) {
+	r.deferred, r.retryAt = r.deferred.join(numberRange{number, number + 1}), r.env.Scheduler.GetElapsed()+2*retryDelay
+}
+
+func (r *reconciler) sweepSegment(number uint64) {
+	finish := func(err error) {
+		if r.unverified.first == number {
+			r.unverified.first++
+		}
+		if err == nil {
+			r.resumeAfter(checkPause)
+			return
+		}
+		r.deferSegment(number)
+		r.resumeAfter(retryDelay)
+	}
+	r.inspectObject(number, r.checkTrailer, func(segment *pb.Segment, err error) {
+		if isLoss(err) {
+			r.restorer.restoreObject(segment, finish)
+		} else {
+			finish(err)
+		}
+	})
+}
+
+// probeBucket checks the first and the last object that are not known to be missing. Without one of them, any other
+// may be lost too.
+func (r *reconciler) probeBucket(stored numberRange) {
+	probed, missing := stored, r.getUnverified()
+	if missing.contains(probed.first) {
+		probed.first = missing.end
+	}
+	if missing.contains(probed.end - 1) {
+		probed.end = missing.first
+	}
+	if probed.isEmpty() {
+		r.unreadable = numberRange{}
+		r.resumeAfter(0)
+		return
+	}
+	r.inspectObject(probed.first, r.checkTrailer, func(_ *pb.Segment, firstErr error) {
+		r.inspectObject(probed.end-1, r.checkTrailer, func(_ *pb.Segment, lastErr error) {
+			err := errors.Join(firstErr, lastErr)
+			if r.unreadable = (numberRange{}); errors.Is(err, errUnreadable) {
+				r.unreadable = stored
+			}
+			if isLoss(err) {
+				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
+				r.addUnverified(stored)
+			}
+			r.resumeAfter(0)
+		})
+	})
+}
+
+func (r *reconciler) scrubSegment(stored numberRange) {
+	now := r.env.Scheduler.GetElapsed()
+	if r.scrubNumber >= stored.end {
+		if r.scrubNumber, r.scrubAt = 0, max(r.nextPassAt, now+retryDelay); !r.corrupt.isEmpty() {
+			r.scrubNumber, r.scrubAt, r.corrupt = r.corrupt.first, now+retryDelay, numberRange{}
+		}
+		r.nextPassAt = r.scrubAt + r.env.ScrubInterval
+		r.resumeAfter(0)
+		return
+	}
+	r.scrubNumber = max(r.scrubNumber, stored.first)
+	var size uint64
+	finish := func(err error) {
+		r.scrubAt = r.env.Scheduler.GetElapsed() + getTransferTime(size, r.env.ScrubRate)
+		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
+			r.scrubAt += retryDelay
+		} else {
+			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
+		}
+		r.resumeAfter(checkPause)
+	}
+	r.inspectObject(r.scrubNumber, func(segment *pb.Segment, layout layout) error {
+		object, err := r.env.Bucket.Get(r.env.formatOwnKey(segment))
+		if size = uint64(len(object)); err != nil {
+			return err
+		}
+		return layout.verifyObject(object, r.env.Log.ID, segment)
+	}, func(segment *pb.Segment, err error) {
+		// EIO reports a bad sector. Only the scrub repairs it, because on a failed disk it recurs after each repair.
+		if !isLoss(err) && !errors.Is(err, syscall.EIO) {
+			if errors.Is(err, errUnreadable) { // It counts as missing until a sweep can read it.
+				r.deferSegment(segment.GetNumber())
+			}
+			finish(err)
+			return
+		}
+		if errors.Is(err, fs.ErrNotExist) && r.deferred.contains(segment.GetNumber()) {
+			finish(nil)
+			return
+		}
+		r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", segment.GetNumber(), "error", err)
+		if errors.Is(err, fs.ErrNotExist) {
+			r.addUnverified(numberRange{segment.GetNumber(), stored.end})
+			finish(nil)
+		} else {
+			// The object stays until its replacement is ready, because most of its rows are still of use.
+			earlier := r.corrupt
+			r.corrupt = earlier.join(numberRange{segment.GetNumber(), segment.GetNumber() + 1})
+			r.restorer.restoreObject(segment, func(err error) {
+				if errors.Is(err, errUnreadable) { // Another rebuild would not help.
+					r.deferSegment(segment.GetNumber())
+					err = nil
+				}
+				if err == nil || r.scrubFailureCount+1 < maxScrubAttempts {
+					r.corrupt = earlier
+				}
+				finish(err)
+			})
+		}
+	})
+}
+
+func getTransferTime(size, bytesPerSecond uint64) time.Duration {
+	return time.Duration(float64(size) / float64(bytesPerSecond) * float64(time.Second))
+}
+
+// pruneDirectory deletes the objects below segment endNumber from the first directory that may have some.
+func (r *reconciler) pruneDirectory(endNumber uint64) {
+	firstNumber := r.firstUnprunedNumber
+	r.writer.runWrite(func() error {
+		keys, err := r.env.Bucket.List(formatDirectoryKey(r.env.Log.ID, firstNumber))
+		endKey := formatSegmentPrefix(r.env.Log.ID, endNumber)
+		for _, key := range keys {
+			if err == nil && key < endKey {
+				err = r.env.Bucket.Delete(key)
+			}
+		}
+		return err
+	}, func(err error) {
+		if err == nil {
+			r.firstUnprunedNumber = min(endNumber, (firstNumber/segmentsPerDirectory+1)*segmentsPerDirectory)
+		} else {
+			r.pruneAt = r.env.Scheduler.GetElapsed() + maxProbeInterval
+		}
+		r.resumeAfter(checkPause)
+	})
+}
