@@ -9,12 +9,13 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
-	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const (
@@ -139,7 +140,7 @@ func (b *chainBuilder) judgeAttempts(height uint64, batch *ledger.Batch, ordered
 			judgment, _ := judge.Decide(judged)
 			b.statements[validator] = append(b.statements[validator], ballot.Statement{
 				Position: ballot.Position{Height: height, Offset: uint32(offset)}, AttemptID: attempt.ID,
-				Stored: true, Checked: evidence.IsChecker(b.fixture.Log, nil, attempt.Attempt, validator), Vote: judgment.Vote,
+				Stored: true, Checked: voting.ChooseCheckers(b.fixture.Log, uint32(attempt.ID[0]), validatorset.NewRange(len(b.fixture.Log.Validators))).Contains(validator), Vote: judgment.Vote,
 			})
 		}
 	}

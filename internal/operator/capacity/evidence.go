@@ -95,7 +95,7 @@ func (s *sample) measureEvidence() error {
 			continue
 		}
 		recorder.messages = nil
-		ingress.Push(s.buildAttempt(sampled, startTimeMs), encoded, s.selectReaders(index))
+		ingress.Push(s.buildAttempt(sampled, startTimeMs), encoded, evidence.Recipients{Readers: s.selectReaders(index)})
 		ingress.FlushPushes()
 		s.evidence.addBundle(sampled, recorder.messages, store)
 	}

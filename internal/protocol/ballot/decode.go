@@ -87,7 +87,7 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 	encodingBytes := attemptReader.ReadMessage(2)
 	attempt.SignedProposal, attempt.Encoding = selectIfPresent(parts.SignedProposal, signed), selectIfPresent(encodingBytes, encoding)
 	attempt.PolicyDigest, attempt.ConfigurationSequence = attemptReader.ReadBytes(3), attemptReader.ReadUint64(4)
-	attempt.Panel = attemptReader.ReadUint32(5)
+	attempt.Panel, attempt.StageIndex = attemptReader.ReadUint32(5), attemptReader.ReadUint32(6)
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)

@@ -155,7 +155,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 			return err
 		}
 		p = l.createProposal(candidate, ordered, position)
-		p.panel = candidate.domain.FindPanel(panelNumber)
+		p.stage = newStage(candidate.domain.FindPanel(panelNumber), ordered.Attempt)
 	} else if signed.GetExpiresAtMs() < p.signed.GetExpiresAtMs() {
 		p.signed, p.encodedSigned = signed, ordered.encoded.SignedProposal
 	}

@@ -35,6 +35,7 @@ type validatorClock struct {
 	timestampMs                    int64
 	isBehind                       bool
 	orderedAtMs, orderedAtSteadyMs int64
+	wideningState
 }
 
 // domain holds the clock and the timers of one domain's available proposals.
@@ -92,6 +93,9 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	l.steadyMs += stepMs
 	for validator := range heard.All() {
 		l.validators[validator].orderedAtMs, l.validators[validator].orderedAtSteadyMs = l.timeMs, l.steadyMs
+	}
+	for index := range l.validators {
+		l.validators[index].repayDebt(stepMs)
 	}
 	l.updateResponsive()
 	l.pruneKeys()
@@ -171,7 +175,7 @@ func (l *Ledger) fireTimers() {
 	l.authenticateOlderThan(min(authenticationDelayMs, l.log.Parameters.GetEvidenceTimeoutMs()))
 	l.dropUnavailable()
 	l.expireDormant()
-	l.markLatePanels()
+	l.markLatePanels(0)
 	for _, d := range l.domains {
 		for p := range iterateList[*proposal](&d.judgeTimers) {
 			if !l.isPastJudgeTimeout(p) {

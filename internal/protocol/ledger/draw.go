@@ -33,8 +33,8 @@ func (l *Ledger) PredictDraws(batch *Batch, validator int) iter.Seq2[signing.Dig
 		for offset, candidate := range batch.listCandidates(l.log) {
 			ordered, isRepeated := &batch.Attempts[offset], earlier[candidate.changeID] || earlier[candidate.keyID]
 			earlier[candidate.changeID], earlier[candidate.keyID] = true, true
-			panel := candidate.domain.FindPanel(ordered.Attempt.GetPanel())
-			isAsked := candidate.err == nil && (panel == nil || panel.Members.Contains(validator))
+			first := newStage(candidate.domain.FindPanel(ordered.Attempt.GetPanel()), ordered.Attempt)
+			isAsked := candidate.err == nil && first.asksValidator(validator)
 			if isAsked && !isRepeated && l.isFirstDraw(ordered, &candidate, offset) && !yield(ordered.ID, candidate.getDraw()) {
 				return
 			}

@@ -74,9 +74,8 @@ type Ledger struct {
 	// unauthenticated holds, by position, each attempt that is not known to be authentic, and some that have become so or closed.
 	unauthenticated []*Attempt
 	// blocked holds each *proposal whose decision waits for confirmations.
-	blocked list.List
-	// awaitingPanel holds each *proposal whose widening is scheduled.
-	awaitingPanel list.List
+	blocked        list.List
+	wideningTimers wideningTimers
 
 	// The remaining fields carry nothing from one block to the next.
 	result       *Result
@@ -165,6 +164,7 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 			l.applyStatements(record.Ballot)
 		}
 	}
+	l.recordAcknowledgers()
 	l.admitAttempts(batch)
 	l.fireTimers()
 	l.decideCanaries()

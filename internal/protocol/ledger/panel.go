@@ -5,16 +5,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
-)
-
-const (
-	// panelGraceMs is the least time that the second half of a panel gets to vote, or to have its votes confirmed.
-	panelGraceMs = 200
-	// The backlog delay is 1 ms for each backlogProposalsPerMs available proposals, up to maxBacklogDelayMs.
-	backlogProposalsPerMs = 2
-	maxBacklogDelayMs     = 1000
 )
 
 // stage says which validators are asked to judge a proposal.
@@ -23,25 +16,40 @@ type stage struct {
 	panel *policy.Panel
 	// stageIndex is the index in panel.Stages of the validators that are asked.
 	stageIndex int
-	// widenAtMs is the steady clock's time at which they are late, or 0 if none is scheduled.
+	// widenedAtMs is the evidence clock's time of the last widening, or 0.
+	widenedAtMs int64
+	// widenAtMs is the steady clock's time at which they may be late, or 0 if the proposal is not in wideningTimers.
 	widenAtMs  int64
-	widenTimer link
+	timerIndex int
 }
 
-// PanelActivity describes the commits of one block in domains with panels.
+// newStage returns the first stage of a proposal. The union bound covers every stage, so an ingress may ask for any.
+func newStage(panel *policy.Panel, attempt *pb.Attempt) stage {
+	if panel == nil {
+		return stage{}
+	}
+	return stage{panel: panel, stageIndex: int(min(attempt.GetStageIndex(), uint32(len(panel.Stages)-1)))}
+}
+
+// PanelActivity describes what one block shows about the validators' health.
 type PanelActivity struct {
+	// CommitCount counts the commits in domains with panels.
 	CommitCount int
 	// Endorsers validly endorsed at least one of them.
 	Endorsers validatorset.Set
-	// Missing has, for each that was widened, the members of its panel that did not.
+	// Missing has, for each that was widened, the members of its first stage that did not.
 	Missing []validatorset.Set
+
+	// Acknowledgers stored any of the newest attempts that the block made available.
+	Acknowledgers validatorset.Set
+	// StarvedIngresses have a long overdue proposal that their budget does not let widen.
+	StarvedIngresses validatorset.Set
 }
 
 func (s *stage) canWiden() bool { return s.panel != nil && s.stageIndex < len(s.panel.Stages)-1 }
 
-func (s *stage) cancelWidening() {
-	s.widenAtMs = 0
-	s.widenTimer.remove()
+func (s *stage) asksValidator(validator int) bool {
+	return s.panel == nil || s.panel.Stages[s.stageIndex].Members.Contains(validator)
 }
 
 // GetPanel returns the panel of the attempt's proposal, or nil.
@@ -49,8 +57,7 @@ func (a *Attempt) GetPanel() *policy.Panel { return a.proposal.panel }
 
 // IsAskedOf reports whether the validator must obtain the bundle. The votes of the others count all the same.
 func (a *Attempt) IsAskedOf(validator int) bool {
-	p := a.proposal
-	return p.panel == nil || p.panel.Stages[p.stageIndex].Members.Contains(validator)
+	return a.proposal.asksValidator(validator)
 }
 
 // FindPinnedPanel returns the panel number that a new attempt with this idempotency key inherits, if there is one.
@@ -78,18 +85,16 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 
 	for p.canWiden() {
 		current, later := p.panel.Stages[p.stageIndex], p.panel.Stages[p.stageIndex+1:]
-		silent, mayCommit := current.Members.Intersect(expected.Outstanding), rule.MayCommit(current, expected)
-		mayRefuse := votes.rejectedBy.Count() > votes.endorsedBy.Count() && rule.SumWeight(votes.rejectedBy.Union(silent)) > rule.TotalWeight-rule.Threshold
 		skippedCount := slices.IndexFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
-		switch isLate := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
+		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, p.stageIndex+len(later))
-		case rule.MayCommit(current, valid), !mayCommit && skippedCount < 0 && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+		case rule.MayCommit(current, valid), skippedCount < 0 && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
-			p.cancelWidening()
+			l.setWideningTimer(p, 0)
 			return 0
-		case !isLate && (mayCommit || mayRefuse):
-			return l.scheduleWidening(p, silent)
+		case p.mayBeDecided(expected) && (!isDue || !l.admitLateWidening(p, expected)):
+			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))
 		case skippedCount < 0:
 			l.widenProposal(p, p.stageIndex+len(later))
 		default:
@@ -99,51 +104,31 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 	return validatorset.MaxValidators
 }
 
-// scheduleWidening starts the timer once half of the validators that the stage added have voted. Its result is that of updateStage.
-func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelevantCount int) {
-	added := p.panel.Stages[p.stageIndex].Members
-	if p.stageIndex > 0 {
-		added = added.Subtract(p.panel.Stages[p.stageIndex-1].Members)
-	}
-	missingCount := silent.Intersect(added).Count() - max(added.Count()/2, l.log.ByzantineCount)
-	if p.widenAtMs == 0 && missingCount <= 0 {
-		// The second half gets 1.5 times as long as the proposal has taken, which adapts to slow judges and to queues.
-		p.widenAtMs = l.steadyMs + panelGraceMs + l.GetBacklogDelayMs() + (l.evidenceMs-p.available.admittedAtMs)*3/2
-		p.widenTimer.moveTo(&l.awaitingPanel, p)
-	}
-	switch {
-	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
-		return 0
-	case p.widenAtMs == 0:
-		return missingCount - 1
-	default:
-		return validatorset.MaxValidators
-	}
-}
-
-// GetBacklogDelayMs returns the time by which the fallbacks for late votes, checks and pushes are postponed.
-// Each multiplies the work of a proposal, so with fixed delays they would turn a backlog into a collapse.
-func (l *Ledger) GetBacklogDelayMs() int64 {
-	availableCount := 0
-	for _, d := range l.domains {
-		availableCount += d.judgeTimers.Len()
-	}
-	return min(int64(availableCount/backlogProposalsPerMs), maxBacklogDelayMs)
+// mayBeDecided reports whether the outstanding members of the proposal's stage can complete a commit, or a likely refusal.
+func (p *proposal) mayBeDecided(expected policy.Tally) bool {
+	rule, current, rejectedBy := p.domain.Rule, p.panel.Stages[p.stageIndex], p.votes.rejectedBy
+	return rule.MayCommit(current, expected) || rejectedBy.Count() > p.votes.endorsedBy.Count() &&
+		rule.SumWeight(rejectedBy.Union(current.Members.Intersect(expected.Outstanding))) > rule.TotalWeight-rule.Threshold
 }
 
 // widenProposal restarts the judge timeout and the deadline, so that a slow lineage is heard in the new stage too.
 func (l *Ledger) widenProposal(p *proposal, stageIndex int) {
-	p.stageIndex = stageIndex
-	p.cancelWidening()
+	p.stageIndex, p.widenedAtMs = stageIndex, max(l.evidenceMs, 1)
+	l.setWideningTimer(p, 0)
 	p.availableAtMs = p.domain.voteMs
 	p.voteTimer.moveTo(&p.domain.judgeTimers, p)
 	l.result.Widened = append(l.result.Widened, p.available.ID)
 }
 
-func (l *Ledger) markLatePanels() {
-	for p := range iterateList[*proposal](&l.awaitingPanel) {
-		if p.widenAtMs <= l.steadyMs {
-			l.markChanged(p)
+// recordAcknowledgers runs after the block's statements, while the attempts that they made available are pending.
+func (l *Ledger) recordAcknowledgers() {
+	var newestHeight uint64
+	acknowledgers := &l.result.Panels.Acknowledgers
+	for _, id := range l.result.Available {
+		if attempt := l.attempts[id]; attempt.Position.Height > newestHeight {
+			*acknowledgers, newestHeight = attempt.StoredBy, attempt.Position.Height
+		} else if attempt.Position.Height == newestHeight {
+			*acknowledgers = acknowledgers.Union(attempt.StoredBy)
 		}
 	}
 }
@@ -155,8 +140,9 @@ func (a *PanelActivity) recordCommit(p *proposal, validEndorsers validatorset.Se
 	}
 	a.CommitCount++
 	a.Endorsers = a.Endorsers.Union(validEndorsers)
-	if p.stageIndex > 0 {
-		a.Missing = append(a.Missing, p.panel.Members.Subtract(validEndorsers))
+	if p.widenedAtMs != 0 {
+		first := newStage(p.panel, p.available.Header)
+		a.Missing = append(a.Missing, p.panel.Stages[first.stageIndex].Members.Subtract(validEndorsers))
 	}
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -87,18 +86,16 @@ func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h.requireStage(h.executeBlock(1), 1)
 }
 
-func TestBacklogPostponesTheWideningOfALatePanel(t *testing.T) {
-	const backlogDelayMs = 3
+func TestSlowLineageIsLateOnlyAfterAMultipleOfItsOwnLatency(t *testing.T) {
+	const latencyMs = 5_000
 	h := newPanelHarness(t)
-	for index := range backlogDelayMs*backlogProposalsPerMs - 1 {
-		h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index))
+	for validator := range firstLineage.All() {
+		h.ledger.validators[validator].voteLatencySumMs = voteLatencyWindow * latencyMs
 	}
-	requireEqual(t, "backlog delay", h.ledger.GetBacklogDelayMs(), backlogDelayMs)
-	firstHalfMs := h.ledger.evidenceMs - h.requirePending(h.id).admittedAtMs
-	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
+	h.queueVote(h.members.Subtract(firstLineage), h.id, newEndorsement(""))
 	h.executeBlock(0)
-	h.requireStage(h.runFor(firstHalfMs*3/2+panelGraceMs+backlogDelayMs-1), 0)
-	h.requireStage(h.executeBlock(1), 1)
+	h.requireStage(h.runFor(overdueFactor*latencyMs-h.ledger.getStageAgeMs(h.requirePending(h.id).proposal)-1), 0)
+	requireIDs(t, "widened", h.executeBlock(1).Widened, h.id)
 }
 
 func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {

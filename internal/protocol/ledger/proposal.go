@@ -151,7 +151,7 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
 	p.confirmTimer.remove()
-	p.cancelWidening()
+	l.setWideningTimer(p, 0)
 	p.configuration.proposalCount--
 	delete(l.proposals, p.keyID)
 	delete(l.pending, p.id)

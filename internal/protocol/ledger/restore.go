@@ -128,7 +128,8 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 		l.validators[index] = validatorClock{
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
-			isBehind: validator.GetClockBehind(),
+			isBehind:      validator.GetClockBehind(),
+			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningDebt: validator.GetWideningDebt()},
 		}
 	}
 	l.updateResponsive()
@@ -177,7 +178,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		domain: pinned.findDomain(matched), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
-		stage: stage{panel: matched.FindPanel(message.GetPanel()), stageIndex: int(message.GetStageIndex()), widenAtMs: message.GetWidenAtMs()},
+		stage: stage{panel: matched.FindPanel(message.GetPanel()), stageIndex: int(message.GetStageIndex()), widenedAtMs: message.GetWidenedAtMs()},
 	}
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
 		return nil, fmt.Errorf("stage_index is %d, but panel %d has %d stages", p.stageIndex, p.panel.Number, len(p.panel.Stages))
@@ -193,7 +194,8 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	for index, source := range message.GetAttempts() {
 		header := &pb.Attempt{
 			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
-			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence, Panel: source.GetPanel(),
+			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
+			Panel: source.GetPanel(), StageIndex: source.GetStageIndex(),
 		}
 		encoded := signing.Marshal(header)
 		attempts = append(attempts, &Attempt{
@@ -212,9 +214,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if p.confirmAtMs != 0 {
 		p.confirmTimer.moveTo(&l.blocked, p)
 	}
-	if p.widenAtMs != 0 {
-		p.widenTimer.moveTo(&l.awaitingPanel, p)
-	}
+	l.setWideningTimer(p, message.GetWidenAtMs())
 	return attempts, nil
 }
 

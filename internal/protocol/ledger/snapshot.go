@@ -122,7 +122,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
-			ClockBehind: validator.isBehind,
+			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningDebt: validator.wideningDebt,
 		})
 	}
 	return state
@@ -159,6 +159,7 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.WriteSet(9, &attempt.CheckedBy)
 		w.WriteBool(10, attempt.isVerified)
 		w.WriteUint64(11, uint64(attempt.Header.GetPanel()))
+		w.WriteUint64(12, uint64(attempt.Header.GetStageIndex()))
 		w.EndMessage(attemptStart)
 	}
 	w.WriteUint64(8, uint64(slices.Index(p.attempts, p.available)+1))
@@ -170,5 +171,6 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteUint64(15, uint64(p.widenAtMs))
 	w.WriteUint64(16, uint64(p.panel.GetNumber()))
 	w.WriteUint64(17, uint64(p.stageIndex))
+	w.WriteUint64(18, uint64(p.widenedAtMs))
 	w.EndMessage(proposalStart)
 }

@@ -97,6 +97,9 @@ func (l *Ledger) applyStatement(validator int, record *ballot.Record, attempt *A
 	if record.Verdict == pb.Verdict_VERDICT_UNSPECIFIED && len(l.reader.GetConfirmations(record)) == 0 || !p.needsVotes() {
 		return
 	}
+	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
+		l.recordVoteLatency(validator, attempt)
+	}
 	citationCount := len(p.votes.supports)
 	if p.votes.applyRecord(validator, &l.reader, record) {
 		l.markChanged(p)
@@ -119,6 +122,7 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 		return
 	}
 	p.available = attempt
+	l.validators[attempt.GetIngress()].repayDebt(availabilityCredit)
 	if p.needsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)

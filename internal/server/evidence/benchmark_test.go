@@ -55,7 +55,7 @@ func newBenchmarkSetup(b *testing.B, shape workload.Shape, cacheCapacity int) *b
 		s := newSubmission(fixture, generated.Bundle, mustCreate(setup.Encode(fixture.Log, generated.Bundle)))
 		proposal := s.attempt.GetSignedProposal().GetProposal()
 		proposal.Change = generated.Change
-		s = s.withProposal(fixture.SignProposal(proposal, int64(index)*checkerRotationMs))
+		s = s.withProposal(fixture.SignProposal(proposal, int64(index)))
 		s.attempt.PolicyDigest = fixture.Log.FindDomain(generated.Domain).GetPolicyDigest()
 		s.id = signing.HashAttempt(s.attempt)
 		setup.submissions = append(setup.submissions, s)

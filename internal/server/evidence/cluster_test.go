@@ -60,14 +60,17 @@ type node struct {
 	// notifications holds the names of the Handler calls, in order.
 	notifications map[signing.Digest][]string
 	bundles       map[signing.Digest]*bundle.Bundle
+	// checkRequests holds the attempts that the node pushed, or that a push asked it to check.
+	checkRequests map[signing.Digest]bool
 }
 
 // submission is a bundle with its attempt, as an ingress prepares it.
 type submission struct {
-	id      signing.Digest
-	attempt *pb.Attempt
-	encoded *Encoded
-	bundle  *bundle.Bundle
+	id         signing.Digest
+	attempt    *pb.Attempt
+	encoded    *Encoded
+	bundle     *bundle.Bundle
+	recipients Recipients
 }
 
 func newCluster(t testing.TB, validatorCount int) *cluster {
@@ -85,7 +88,7 @@ func newClusterOf(t testing.TB, fixture *genesistest.Fixture) *cluster {
 func (c *cluster) startNode(index int, shards map[signing.Digest]*pb.Shard) *node {
 	n := &node{
 		cluster: c, index: index, shards: shards, busyUntil: map[runloop.Pool]time.Duration{},
-		notifications: map[signing.Digest][]string{}, bundles: map[signing.Digest]*bundle.Bundle{},
+		notifications: map[signing.Digest][]string{}, bundles: map[signing.Digest]*bundle.Bundle{}, checkRequests: map[signing.Digest]bool{},
 	}
 	n.Service = NewService(Config{FindConfiguration: func(uint64) *genesis.Log { return c.fixture.Log },
 		Log: c.fixture.Log, Self: index, Scheduler: n, Network: n, Store: n, Handler: n, Logger: slog.New(slog.DiscardHandler)})
@@ -128,7 +131,7 @@ func (c *cluster) getAllValidators() validatorset.Set { return validatorset.NewR
 
 // findNode returns the first node after node 0 that is, or is not, a checker of s.
 func (c *cluster) findNode(s submission, isChecker bool) *node {
-	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return IsChecker(c.fixture.Log, nil, s.attempt, n.index) == isChecker })
+	index := slices.IndexFunc(c.nodes[1:], func(n *node) bool { return s.recipients.Checkers.Contains(n.index) == isChecker })
 	return c.nodes[1+index]
 }
 
@@ -176,7 +179,12 @@ func newSubmission(fixture *genesistest.Fixture, b *bundle.Bundle, encoded *Enco
 		Version: signing.FormatVersion, Client: genesistest.ClientName, IdempotencyKey: "key", ManifestDigest: digest[:],
 		Change: &pb.Change{Action: "dns.update_record", Resource: "zone", Content: "{}"},
 	}
-	return submission{encoded: encoded, bundle: b}.withProposal(fixture.SignProposal(proposal, int64(digest[0])*checkerRotationMs))
+	validatorCount := len(fixture.Log.Validators)
+	recipients := Recipients{Readers: validatorset.NewRange(validatorCount)}
+	for offset := range max(validatorCount/4, 2) {
+		recipients.Checkers.Add((int(digest[0]) + offset) % validatorCount)
+	}
+	return submission{encoded: encoded, bundle: b, recipients: recipients}.withProposal(fixture.SignProposal(proposal, 0))
 }
 
 // withProposal returns another attempt with the same evidence.
@@ -203,7 +211,8 @@ func (n *node) forgeSubmission(b *bundle.Bundle, committed []byte) submission {
 
 // pushSubmission pushes s and runs the cluster until an undisturbed push has been processed.
 func (n *node) pushSubmission(s submission) submission {
-	n.Push(s.attempt, s.encoded, validatorset.NewRange(len(n.peers)))
+	n.checkRequests[s.id] = true
+	n.Push(s.attempt, s.encoded, s.recipients)
 	n.FlushPushes()
 	n.cluster.runFor(10 * networkDelay)
 	return s
@@ -220,7 +229,7 @@ func (s submission) buildPush(receiver int) *pb.EvidenceMessage {
 // buildSharedPush returns a push that shares the memory of s.
 func (s submission) buildSharedPush(receiver int) *pb.Push {
 	shard := s.encoded.shards[receiver]
-	return &pb.Push{Attempt: signing.Marshal(s.attempt), ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: s.encoded.pushed}
+	return &pb.Push{Attempt: signing.Marshal(s.attempt), ShardData: shard.GetData(), ShardProof: shard.GetProof(), Packed: s.encoded.pushed, Checker: s.recipients.Checkers.Contains(receiver)}
 }
 
 func wrapPushes(pushes ...*pb.Push) *pb.EvidenceMessage {
@@ -251,11 +260,11 @@ func (n *node) expectNotifications(s submission, expected ...string) {
 	}
 }
 
-// expectComplete checks that the node has the bundle and its shard, and has checked s if it is a checker.
+// expectComplete checks that the node has the bundle and its shard, and has checked s if a push made it a checker.
 func (n *node) expectComplete(s submission) {
 	n.cluster.t.Helper()
 	expected := []string{"bundle", "shard"}
-	if IsChecker(n.config.Log, nil, s.attempt, n.index) {
+	if n.checkRequests[s.id] {
 		expected = append(expected, "check")
 	}
 	n.expectNotifications(s, expected...)
@@ -313,6 +322,15 @@ func (n *node) Send(peer int, lane runloop.Lane, sent *pb.PeerMessage) {
 	if isDelivered {
 		c.nodes[peer].RunAfter(networkDelay+extraDelay, func() { c.nodes[peer].HandleMessage(n.index, message) })
 	}
+}
+
+func (n *node) HandleMessage(peer int, message *pb.EvidenceMessage) {
+	for _, push := range message.GetPushBatch().GetPushes() {
+		if push.GetChecker() {
+			n.checkRequests[signing.HashEncodedAttempt(push.GetAttempt())] = true
+		}
+	}
+	n.Service.HandleMessage(peer, message)
 }
 
 func (n *node) Broadcast(runloop.Lane, *pb.PeerMessage) {

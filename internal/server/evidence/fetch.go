@@ -20,13 +20,13 @@ type fetchState struct {
 	nextRoundAt time.Duration
 }
 
-// Require obtains whatever is missing of the attempt's bundle, own shard and, if needsCheck is set or this validator
-// is a checker, the check. holders are the validators that acknowledged a shard. Require starts at most one round,
-// so the replica repeats it while something is missing; it is cheap when there is nothing to do.
+// Require obtains whatever is missing of the attempt's bundle, own shard and, if needsCheck is set or a push
+// asked for it, the check. holders are the validators that acknowledged a shard. Require reports whether it started a round.
+// The replica repeats it while something is missing; it is cheap when there is nothing to do.
 //
 // A round tries the own disk, the bytes in memory, a few peers' copies and then the shards. It stops as soon as
 // nothing is missing. Once the shards prove the attempt invalid, there are no further rounds.
-func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) {
+func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders validatorset.Set, needsCheck bool) bool {
 	r := s.ensureRecord(attemptID, s.fetchAccount)
 	if r.attempt == nil {
 		s.setAttempt(r, attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
@@ -41,7 +41,7 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 	// Pulling a bundle that is already queued would add load exactly when the CPU is behind.
 	isPushQueued := r.pendingPushCount > 0 && now < fetch.firstRequiredAt+maxPushWait
 	if r.isSettled() || isPushQueued || fetch.isActive || now < fetch.nextRoundAt {
-		return
+		return false
 	}
 	fetch.isActive = true
 	fetches := &s.fetches
@@ -55,6 +55,7 @@ func (s *Service) Require(attemptID signing.Digest, attempt *pb.Attempt, holders
 	if !isAccepted {
 		fetch.isActive = false
 	}
+	return isAccepted
 }
 
 // cancelFetch ends the record's active pull, which frees its slot for another fetch.

@@ -34,11 +34,17 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }
 
+// Recipients names the validators that get more than their shard.
+type Recipients struct {
+	// Readers get the bundle. Those among them that are Checkers also check the attempt.
+	Readers, Checkers validatorset.Set
+}
+
 // outgoingPush is an attempt that waits for others to share its messages.
 type outgoingPush struct {
 	attempt []byte
 	encoded *Encoded
-	readers validatorset.Set
+	Recipients
 }
 
 // outgoingBatch gathers the pushes of a burst of submissions. See journal/batching.md.
@@ -52,9 +58,9 @@ type outgoingBatch struct {
 // Push sends each peer its shard and the readers also the bundle, within maxPushDelay or at FlushPushes.
 // It delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
-func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validatorset.Set) {
+func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, recipients Recipients) {
 	self, encodedAttempt := s.config.Self, signing.Marshal(attempt)
-	s.queuePush(outgoingPush{attempt: encodedAttempt, encoded: encoded, readers: readers})
+	s.queuePush(outgoingPush{attempt: encodedAttempt, encoded: encoded, Recipients: recipients})
 	r := s.ensureRecord(signing.HashEncodedAttempt(encodedAttempt), self)
 	s.setAttempt(r, attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 	r.pendingPushCount++
@@ -65,6 +71,9 @@ func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, readers validators
 		})
 	})
 }
+
+// HasOpenBatch reports whether the next push would share its messages with earlier ones.
+func (s *Service) HasOpenBatch() bool { return len(s.outgoing.pushes) > 0 }
 
 func (s *Service) queuePush(push outgoingPush) {
 	batch := &s.outgoing
@@ -116,8 +125,8 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 		push := &values[index]
 		shard := source.encoded.shards[peer]
 		push.Attempt, push.ShardData, push.ShardProof = source.attempt, shard.GetData(), shard.GetProof()
-		if source.readers.Contains(peer) {
-			push.Packed = source.encoded.pushed
+		if source.Readers.Contains(peer) {
+			push.Packed, push.Checker = source.encoded.pushed, source.Checkers.Contains(peer)
 		}
 		pushBytes := len(push.Attempt) + len(push.ShardData) + len(push.ShardProof) + len(push.Packed)
 		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {

@@ -241,28 +241,6 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	}
 }
 
-func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
-	log := genesistest.New(64, signingtest.Verifier{}).Log
-	assignmentCounts := make([]int, 64)
-	for index := range 6400 {
-		attempt := &pb.Attempt{SignedProposal: &pb.SignedProposal{ExpiresAtMs: int64(index) * checkerRotationMs}}
-		checkerCount, lineages := 0, map[string]bool{}
-		for validator := range assignmentCounts {
-			if IsChecker(log, nil, attempt, validator) {
-				checkerCount++
-				assignmentCounts[validator]++
-				lineages[log.Validators[validator].GetLineage()] = true
-			}
-		}
-		if checkerCount != 8 || len(lineages) != 8 {
-			t.Fatalf("attempt %d has %d checkers from %d lineages, expected 8 from 8", index, checkerCount, len(lineages))
-		}
-	}
-	if slices.Min(assignmentCounts) < 690 || slices.Max(assignmentCounts) > 910 {
-		t.Fatalf("assignments per validator are %v, expected about 800", assignmentCounts)
-	}
-}
-
 // pushBurst pushes a new bundle from node 0 every interval, and returns the sizes of the batches that node 1 is sent.
 func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ...bundle.Item) (batchSizes []int) {
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
@@ -274,7 +252,7 @@ func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ..
 	var submissions []submission
 	for range pushCount {
 		s := c.nodes[0].prepareSubmission(c.newBundle(extraItems...))
-		c.nodes[0].Push(s.attempt, s.encoded, c.getAllValidators())
+		c.nodes[0].Push(s.attempt, s.encoded, s.recipients)
 		submissions = append(submissions, s)
 		c.runFor(interval)
 	}
@@ -337,6 +315,7 @@ func TestInvalidAttemptFailsOnlyItsOwnCheck(t *testing.T) {
 	checker := c.findNode(submissions[0], true)
 	var pushes []*pb.Push
 	for _, s := range submissions {
+		s.recipients.Checkers.Add(checker.index)
 		pushes = append(pushes, getFirstPush(s.buildPush(checker.index)))
 	}
 	checker.HandleMessage(0, wrapPushes(pushes...))

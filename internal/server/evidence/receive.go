@@ -83,6 +83,7 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	if r.attempt == nil && attempt != nil {
 		s.setAttempt(r, attempt, signing.HashEncodedProposal(parts.Proposal))
 	}
+	r.needsCheck = r.needsCheck || attempt != nil && push.GetChecker()
 	r.pendingPushCount++
 	return s.newVerification(r, reserved, input, func(outcome result) {
 		if !outcome.needsAllItems || r.isSettled() || r.hasPulledOmission {

@@ -9,7 +9,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Outbox sends this validator's ballots.
@@ -20,9 +19,9 @@ type Outbox interface {
 	IsSettled(sequence uint64) bool
 }
 
-// PanelChooser returns the panel number for an attempt, and the validators that will probably judge it.
+// PanelChooser sets the panel and the first stage of an attempt, and returns the validators that will judge and check it.
 type PanelChooser interface {
-	ChoosePanel(attempt *pb.Attempt, keyID signing.Digest) (number uint32, readers validatorset.Set)
+	AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients
 }
 
 // Voter reports the memory of the available proposals with and without this validator's vote.

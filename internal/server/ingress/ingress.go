@@ -14,7 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
-	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Waiter receives the progress of a submission, on the loop.
@@ -110,10 +109,9 @@ func (in *Ingress) admit(entered *admission) {
 
 // pushEvidence completes the attempt with its panel, and sends the bundle to the validators that will probably judge it.
 func (in *Ingress) pushEvidence(entered *admission) {
-	var readers validatorset.Set
-	entered.attempt.Panel, readers = in.config.Panels.ChoosePanel(entered.attempt, entered.keyID)
+	recipients := in.config.Panels.AssignPanel(entered.attempt, entered.keyID)
 	entered.attemptID = signing.HashAttempt(entered.attempt)
-	in.config.Evidence.Push(entered.attempt, entered.encoded, readers)
+	in.config.Evidence.Push(entered.attempt, entered.encoded, recipients)
 }
 
 func (in *Ingress) handleLedgerError(entered *admission, err error) {

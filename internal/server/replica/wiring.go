@@ -53,12 +53,12 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 
 	keys := ingress.NewKeyIndex(r.environment, r.finalized)
 	r.prober = newProber(&r.config, r, r.environment.GetLeaderTimeout())
-	r.panels = voting.NewPanelChooser(r.environment, r.speculative)
 	r.voter, r.evidence = voting.New(voting.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
 		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment,
 	})
+	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
 
 	archiveConfig := newArchiveConfig(r.config)
 	archiveConfig.RepairShard = r.repairShard

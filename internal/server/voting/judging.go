@@ -173,10 +173,10 @@ func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
 }
 
 // startConfirming checks the citations of other validators that too few have made or confirmed.
-// The attempt's checkers answer the ledger's first request, and every validator answers later ones.
+// The validators that checked the attempt answer the ledger's first request, and every validator answers later ones.
 func (v *Voter) startConfirming(t *task) {
 	t.confirmationRequestCount++
-	if t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 || t.confirmationRequestCount == 1 && !v.isChecker(t) {
+	if t.judged == nil || t.admitted == nil || t.isConfirming || len(t.confirmations) > 0 || t.confirmationRequestCount == 1 && !t.isEvidenceChecked {
 		return
 	}
 	candidates := slices.DeleteFunc(t.admitted.ListUnconfirmed(v.config.Self), func(candidate ballot.Confirmation) bool {

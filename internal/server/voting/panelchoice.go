@@ -2,9 +2,13 @@ package voting
 
 import (
 	"math/rand/v2"
+	"slices"
+	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -13,118 +17,130 @@ import (
 )
 
 const (
-	// suspectMissCount is the number of widened commits in a row that a panel member misses before it is not counted on.
-	suspectMissCount = 3
-	// suspicionCommitCount is the number of commits after which a suspect is tried again, since no chosen panel may contain it.
-	suspicionCommitCount = 1 << 14
+	// spareCheckerCount checkers beside the ingress may be faulty or slow before an attempt lacks checks.
+	spareCheckerCount = 3
+	// If more than one validator in maxLaggingDivisor lags, the cause is load or distance, and wider stages would only add work.
+	maxLaggingDivisor = 5
+	// starvationMemory is the time for which a starved proposal marks the fallback budget as exhausted.
+	starvationMemory = time.Second
 )
 
-// PanelChooser chooses the panels of the attempts for which this validator is the ingress.
+// PanelChooser chooses the panels and the checkers of the attempts for which this validator is the ingress.
 type PanelChooser struct {
+	environment *environment.Environment
 	speculative *execution.SpeculativeLedger
+	evidence    *evidence.Service
 	monitor     panelMonitor
 	// random cannot be predicted by a client or a peer.
 	random *rand.Rand
+	// The attempts of one batch of pushes share these draws. The same validators then get all its bundles,
+	// and verify their signatures together.
+	panelDraw, checkerDraw uint32
+	starvedUntil           time.Duration
 }
 
 // NewPanelChooser returns a PanelChooser that suspects no validator.
-func NewPanelChooser(environment *environment.Environment, speculative *execution.SpeculativeLedger) *PanelChooser {
+func NewPanelChooser(environment *environment.Environment, speculative *execution.SpeculativeLedger, service *evidence.Service) *PanelChooser {
 	// Peers learn the nonce, but not its signature.
 	seed := signing.Hash("panel-seed", environment.Signer.Sign(signing.Hash("panel-seed", environment.Nonce[:])))
-	return &PanelChooser{speculative: speculative, random: rand.New(rand.NewChaCha8(seed))}
+	return &PanelChooser{environment: environment, speculative: speculative, evidence: service, random: rand.New(rand.NewChaCha8(seed))}
 }
 
 // HandleFinalized updates the validators' health from a finalized block.
 func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
 	c.monitor.observeActivity(result.Panels)
+	c.monitor.observeAcknowledgers(result.Panels.Acknowledgers, len(c.environment.Log.Validators))
+	if result.Panels.StarvedIngresses.Contains(c.environment.Self) {
+		c.starvedUntil = c.environment.GetElapsed() + starvationMemory
+	}
 }
 
-// ChoosePanel returns the panel number for an attempt with the idempotency key keyID, and the validators that will probably judge it.
-func (c *PanelChooser) ChoosePanel(attempt *pb.Attempt, keyID signing.Digest) (number uint32, readers validatorset.Set) {
+// GetLagging returns the validators whose acknowledgements keep arriving after those of a quorum.
+func (c *PanelChooser) GetLagging() validatorset.Set { return c.monitor.lagging }
+
+// IsFallbackBudgetExhausted reports whether overdue proposals of this ingress wait for its widening budget.
+func (c *PanelChooser) IsFallbackBudgetExhausted() bool {
+	return c.environment.GetElapsed() < c.starvedUntil
+}
+
+// AssignPanel sets the panel and the first stage of an attempt with the idempotency key keyID.
+func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients {
+	if !c.evidence.HasOpenBatch() {
+		c.panelDraw, c.checkerDraw = c.random.Uint32(), c.random.Uint32()
+	}
 	log := c.speculative.GetGovernance().Log
-	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
-	if domain == nil || domain.Rule == nil || log.Sequence != attempt.GetConfigurationSequence() {
-		return 0, validatorset.NewRange(len(log.Validators))
-	}
 	healthy := c.speculative.GetResponsive().Subtract(c.speculative.GetUnusable()).Subtract(c.monitor.suspects)
-	forecast := panelForecast{rule: domain.Rule, healthy: healthy, waivedLineage: c.speculative.GetWaivedLineage(domain)}
-	number, isPinned := c.speculative.FindPinnedPanel(keyID)
-	panel := domain.FindPanel(number)
-	if !isPinned {
-		panel = forecast.choosePanel(c.random)
+	timely, readers := healthy.Subtract(c.monitor.lagging), validatorset.NewRange(len(log.Validators))
+	if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil && log.Sequence == attempt.GetConfigurationSequence() {
+		forecast := panelForecast{rule: domain.Rule, healthy: healthy, timely: timely, waivedLineage: c.speculative.GetWaivedLineage(domain)}
+		if healthy.Subtract(timely).Count()*maxLaggingDivisor > len(log.Validators) {
+			forecast.timely = healthy
+		}
+		number, isPinned := c.speculative.FindPinnedPanel(keyID)
+		panel := domain.FindPanel(number)
+		if !isPinned {
+			panel = forecast.choosePanel(c.panelDraw)
+		}
+		if panel != nil {
+			stageIndex := forecast.predictStage(panel)
+			attempt.Panel, attempt.StageIndex, readers = panel.Number, uint32(stageIndex), panel.Stages[stageIndex].Members
+		}
 	}
-	stage, _ := forecast.predictStage(panel)
-	return panel.GetNumber(), stage.Members
+	candidates := readers.Subtract(validatorset.New(c.environment.Self))
+	return evidence.Recipients{Readers: readers, Checkers: ChooseCheckers(log, c.checkerDraw, candidates.Intersect(timely), candidates.Intersect(healthy), candidates)}
 }
 
-// panelMonitor finds the validators that do not endorse, though they may be responsive. It only saves the delay and
-// the judge calls of later stages, so it need not agree between replicas.
-type panelMonitor struct {
-	missCounts [validatorset.MaxValidators]uint8
-	suspects   validatorset.Set
-	// suspectedAt holds, by suspect, the commitCount at which it became one.
-	suspectedAt [validatorset.MaxValidators]int
-	commitCount int
-}
-
-// observeActivity clears a validator at its first valid endorsement.
-func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
-	m.commitCount += activity.CommitCount
-	for _, missing := range activity.Missing {
-		for validator := range missing.Subtract(m.suspects).All() {
-			if m.missCounts[validator]++; m.missCounts[validator] >= suspectMissCount {
-				m.suspects.Add(validator)
-				m.suspectedAt[validator] = m.commitCount
+// ChooseCheckers takes the checkers from each of the candidate sets in turn. They are consecutive in the leader order,
+// which alternates lineages.
+func ChooseCheckers(log *genesis.Log, draw uint32, candidateSets ...validatorset.Set) (checkers validatorset.Set) {
+	first := int(draw % uint32(len(log.Leaders)))
+	for _, candidates := range candidateSets {
+		for offset := 0; offset < len(log.Leaders) && checkers.Count() < log.ByzantineCount+spareCheckerCount; offset++ {
+			if validator := log.Leaders[(first+offset)%len(log.Leaders)]; candidates.Contains(validator) {
+				checkers.Add(validator)
 			}
 		}
 	}
-	cleared := activity.Endorsers
-	for validator := range m.suspects.All() {
-		if m.commitCount-m.suspectedAt[validator] >= suspicionCommitCount {
-			cleared.Add(validator)
-		}
-	}
-	for validator := range cleared.All() {
-		m.missCounts[validator] = 0
-	}
-	m.suspects = m.suspects.Subtract(cleared)
+	return checkers
 }
 
 // panelForecast predicts how the panels of a rule would fare on a valid proposal.
 type panelForecast struct {
 	rule *policy.Rule
-	// healthy holds the validators that are expected to endorse.
-	healthy       validatorset.Set
-	waivedLineage string
+	// healthy holds the validators that are expected to endorse, and timely those of them that do not lag.
+	healthy, timely validatorset.Set
+	waivedLineage   string
 }
 
-// predictStage returns the panel's first stage that the healthy validators can commit, or its last, and a rank that grows
-// with the stage. The rank is one higher if they leave less than half of the stage's slack to the judges' errors.
-func (f panelForecast) predictStage(panel *policy.Panel) (stage *policy.Stage, rank int) {
-	for _, stage = range f.rule.ListStages(panel) {
-		if f.rule.MeetsStage(stage, f.healthy, f.waivedLineage) {
-			if 2*f.rule.SumWeight(stage.Members.Subtract(f.healthy)) > stage.Weight-stage.Threshold {
-				rank++
-			}
-			break
+// predictStage returns the index of the panel's first stage that the timely validators can commit with a reserve
+// for the judges' errors: a quarter of the panel's slack, and half of it together with the lagging ones.
+// If there is none, it returns the last.
+func (f panelForecast) predictStage(panel *policy.Panel) int {
+	slack := panel.Weight - panel.Threshold
+	for index, stage := range panel.Stages {
+		if f.rule.SumWeight(stage.Members.Intersect(f.healthy)) >= stage.Threshold+slack/2 &&
+			f.rule.SumWeight(stage.Members.Intersect(f.timely)) >= stage.Threshold+slack/4 && f.rule.MeetsStage(stage, f.timely, f.waivedLineage) {
+			return index
 		}
-		rank += 2
 	}
-	return stage, rank
+	return len(panel.Stages) - 1
 }
 
-// choosePanel draws one of the panels with the lowest rank. It returns nil if the rule has none.
-func (f panelForecast) choosePanel(random *rand.Rand) (chosen *policy.Panel) {
-	var lowestRank, equalCount int
+// choosePanel draws one of the panels that need at most one widening step more than the best, and not all validators.
+// Taking only the best would give a few validators every proposal. It returns nil if the rule has no panels.
+func (f panelForecast) choosePanel(draw uint32) *policy.Panel {
+	if len(f.rule.Panels) == 0 {
+		return nil
+	}
+	stageIndexes, candidates := make([]int, 0, policy.MaxPanels), make([]*policy.Panel, 0, policy.MaxPanels)
 	for _, panel := range f.rule.Panels {
-		switch _, rank := f.predictStage(panel); {
-		case chosen == nil || rank < lowestRank:
-			chosen, lowestRank, equalCount = panel, rank, 1
-		case rank == lowestRank:
-			if equalCount++; random.IntN(equalCount) == 0 {
-				chosen = panel
-			}
+		stageIndexes = append(stageIndexes, f.predictStage(panel))
+	}
+	lowest := slices.Min(stageIndexes)
+	for index, panel := range f.rule.Panels {
+		if stageIndexes[index] <= max(lowest, min(lowest+1, len(panel.Stages)-2)) {
+			candidates = append(candidates, panel)
 		}
 	}
-	return chosen
+	return candidates[draw%uint32(len(candidates))]
 }

@@ -34,22 +34,68 @@ func TestPanelMonitor(t *testing.T) {
 	}
 }
 
-func TestPanelIsDrawnAmongTheHealthiest(t *testing.T) {
+func TestValidatorLagsAfterThreeLateAcknowledgements(t *testing.T) {
+	var monitor panelMonitor
+	for index, step := range []struct{ isLate, isLagging bool }{{true, false}, {true, false}, {false, false}, {true, false}, {true, false}, {true, true}, {false, false}} {
+		acknowledgers := validatorset.NewRange(4)
+		if step.isLate {
+			acknowledgers.Remove(2)
+		}
+		monitor.observeAcknowledgers(acknowledgers, 4)
+		if monitor.observeAcknowledgers(validatorset.Set{}, 4); (monitor.lagging == validatorset.New(2)) != step.isLagging || monitor.lagging.Count() > 1 {
+			t.Errorf("block %d: lagging validators are %v, expected validator 2 to lag: %t", index, monitor.lagging, step.isLagging)
+		}
+	}
+}
+
+func TestChosenStagesHaveAReserveAndSpreadTheLoad(t *testing.T) {
 	const drawCount = 4000
 	rule, random := genesistest.NewWithPanels(64, signingtest.Verifier{}).Log.ListDomains()[0].Rule, rand.New(rand.NewPCG(1, 2))
-	for _, absent := range []validatorset.Set{{}, validatorset.NewRange(5)} {
-		forecast, counts := panelForecast{rule: rule, healthy: validatorset.NewRange(64).Subtract(absent)}, map[uint32]int{}
+	for _, absent := range []validatorset.Set{{}, validatorset.NewRange(5), validatorset.New(0, 9, 18, 27, 36, 45, 54, 63)} {
+		healthy := validatorset.NewRange(64).Subtract(absent)
+		forecast := panelForecast{rule: rule, healthy: healthy, timely: healthy}
+		var askedCounts [64]int
 		for range drawCount {
-			counts[forecast.choosePanel(random).Number]++
-		}
-		for _, panel := range rule.Panels {
-			expected := 0
-			if 2*rule.SumWeight(panel.Members.Intersect(absent)) <= panel.Weight-panel.Threshold {
-				expected = drawCount / len(counts)
+			panel := forecast.choosePanel(random.Uint32())
+			stage := panel.Stages[forecast.predictStage(panel)]
+			if weight := rule.SumWeight(stage.Members.Intersect(healthy)); weight <= stage.Threshold || absent.IsEmpty() && stage != panel.Stage || stage.Members.Count() == 64 {
+				t.Fatalf("with %d validators absent, the stage has %d members and the healthy weight %d for the threshold %d", absent.Count(), stage.Members.Count(), weight, stage.Threshold)
 			}
-			if count := counts[panel.Number]; count < expected*3/4 || count > expected*5/4 {
-				t.Errorf("with %d validators absent, panel %d was chosen %d times, expected about %d", absent.Count(), panel.Number, count, expected)
+			for validator := range stage.Members.All() {
+				askedCounts[validator]++
 			}
 		}
+		if count := slices.Max(askedCounts[:]); count == drawCount {
+			t.Errorf("with %d validators absent, one validator judges all %d proposals", absent.Count(), count)
+		}
+	}
+}
+
+func TestCheckersAreTakenFromTheFirstCandidateSets(t *testing.T) {
+	log := genesistest.New(64, signingtest.Verifier{}).Log
+	timely, readers := validatorset.New(3, 20), validatorset.NewRange(32)
+	for draw := range uint32(64) {
+		checkers := ChooseCheckers(log, draw, timely, readers)
+		if checkers.Count() != log.ByzantineCount+spareCheckerCount || !timely.Subtract(checkers).IsEmpty() || !checkers.Subtract(readers).IsEmpty() {
+			t.Fatalf("checkers are %b, expected %d readers that include %b", checkers[0], log.ByzantineCount+spareCheckerCount, timely[0])
+		}
+	}
+}
+
+func TestCheckersAreSpreadOverLineagesAndValidators(t *testing.T) {
+	log := genesistest.New(64, signingtest.Verifier{}).Log
+	assignmentCounts := make([]int, 64)
+	for draw := range uint32(64) {
+		checkers, lineages := ChooseCheckers(log, draw, validatorset.NewRange(64)), map[string]bool{}
+		for validator := range checkers.All() {
+			assignmentCounts[validator]++
+			lineages[log.Validators[validator].GetLineage()] = true
+		}
+		if checkers.Count() != 8 || len(lineages) != 8 {
+			t.Fatalf("draw %d gives %d checkers from %d lineages, expected 8 from 8", draw, checkers.Count(), len(lineages))
+		}
+	}
+	if slices.Min(assignmentCounts) != 8 || slices.Max(assignmentCounts) != 8 {
+		t.Fatalf("assignments per validator are %v, expected 8", assignmentCounts)
 	}
 }

@@ -15,15 +15,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const (
-	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
-	pullDelay = 400 * time.Millisecond
-	// checkWideningDelay is the time after which every reader of a bundle checks an attempt that lacks only checks.
-	checkWideningDelay = 300 * time.Millisecond
-	// outsideCheckDelay replaces it outside the panel. It is long because a check needs a pull there.
-	outsideCheckDelay = 2 * time.Second
-)
-
 // Voter turns evidence and judgments into this validator's statements. It implements evidence.Handler.
 //
 // The fast path issues statements as soon as an attempt is in a proposed block. Periodic reconciliation with
@@ -45,6 +36,7 @@ type Voter struct {
 	unauthenticated    []unauthenticatedTask
 	draws              predictedDraws
 	delay              voteDelay
+	fallbacks          fallbackBudget
 }
 
 // task is this validator's work on one attempt.
@@ -264,6 +256,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	if t.admitted == nil {
 		t.admittedAt = v.config.GetElapsed()
 		v.evidence.Retain(attempt.ID)
+		v.fallbacks.admittedCount++
 	} else if t.admitted != attempt {
 		t.sent, t.sentSequence = ballot.Statement{}, 0 // The new record may lack the statements of the old one.
 	}
@@ -296,7 +289,7 @@ func (v *Voter) AdoptLedger() {
 func (v *Voter) Reconcile() {
 	now := v.config.GetElapsed()
 	evidenceTimeout := time.Duration(v.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-	isParticipating, backlogDelay := v.config.IsParticipating(), time.Duration(v.config.Speculative.GetBacklogDelayMs())*time.Millisecond
+	isParticipating := v.config.IsParticipating()
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
 	v.backlog = backlog{}
@@ -306,7 +299,7 @@ func (v *Voter) Reconcile() {
 			if t.signed != nil && t.admitted.IsAvailable() {
 				v.backlog.addBundle(t.admitted.Header.GetEncoding().GetPackedSize(), t.vote != nil)
 			}
-			v.requireEvidence(t, now-t.admittedAt-backlogDelay)
+			v.queueFallback(t, now-t.admittedAt)
 			v.completeCheck(t)
 			v.startJudging(t)
 			v.checkJudgeTimeout(t, now)
@@ -317,21 +310,6 @@ func (v *Voter) Reconcile() {
 			v.cancelJudging(t) // Its block may never be finalized.
 		}
 	}
+	v.fallbacks.runFallbacks()
 	v.RequeueLost()
-}
-
-func (v *Voter) requireEvidence(t *task, age time.Duration) {
-	attempt := t.admitted
-	isReader := t.signed != nil || v.isAsked(t)
-	lacksOnlyChecks := attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() && (isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
-	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && (lacksOnlyChecks || v.isChecker(t))
-	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
-	if (lacksEvidence && age >= pullDelay) || (needsCheck && !lacksEvidence) {
-		v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck)
-	}
-}
-
-// isChecker reports whether this validator is a checker of an admitted attempt.
-func (v *Voter) isChecker(t *task) bool {
-	return evidence.IsChecker(v.config.Log, t.admitted.GetPanel(), t.admitted.Header, v.config.Self)
 }

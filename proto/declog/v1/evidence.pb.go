@@ -244,7 +244,9 @@ type Push struct {
 	ShardProof []byte `protobuf:"bytes,4,opt,name=shard_proof,json=shardProof,proto3" json:"shard_proof,omitempty"`
 	// The packed bundle, without the items that the receiver is expected to have cached.
 	// It is the same for all receivers. A push without it delivers only the shard.
-	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Set if the ingress chose the receiver as a checker of the attempt.
+	Checker       bool `protobuf:"varint,5,opt,name=checker,proto3" json:"checker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Push) GetPacked() []byte {
 		return x.Packed
 	}
 	return nil
+}
+
+func (x *Push) GetChecker() bool {
+	if x != nil {
+		return x.Checker
+	}
+	return false
 }
 
 type PullRequest struct {
@@ -478,14 +487,15 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\rpull_response\x18\x03 \x01(\v2\x17.declog.v1.PullResponseH\x00R\fpullResponseB\x06\n" +
 	"\x04body\"4\n" +
 	"\tPushBatch\x12'\n" +
-	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"x\n" +
+	"\x06pushes\x18\x01 \x03(\v2\x0f.declog.v1.PushR\x06pushes\"\x92\x01\n" +
 	"\x04Push\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\fR\aattempt\x12\x1d\n" +
 	"\n" +
 	"shard_data\x18\x02 \x01(\fR\tshardData\x12\x1f\n" +
 	"\vshard_proof\x18\x04 \x01(\fR\n" +
 	"shardProof\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packed\"x\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x18\n" +
+	"\achecker\x18\x05 \x01(\bR\achecker\"x\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

@@ -650,7 +650,9 @@ type Attempt struct {
 	// The configuration under which validators check and judge. It must be in force when the attempt is ordered.
 	ConfigurationSequence uint64 `protobuf:"varint,4,opt,name=configuration_sequence,json=configurationSequence,proto3" json:"configuration_sequence,omitempty"`
 	// 1-based number of the profile's panel that the ingress chose; 0 asks all validators. The first ordered attempt pins it.
-	Panel         uint32 `protobuf:"varint,5,opt,name=panel,proto3" json:"panel,omitempty"`
+	Panel uint32 `protobuf:"varint,5,opt,name=panel,proto3" json:"panel,omitempty"`
+	// Index of the panel's stage that is asked first. The ingress raises it if too many members of the panel are absent.
+	StageIndex    uint32 `protobuf:"varint,6,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *Attempt) GetConfigurationSequence() uint64 {
 func (x *Attempt) GetPanel() uint32 {
 	if x != nil {
 		return x.Panel
+	}
+	return 0
+}
+
+func (x *Attempt) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
 	}
 	return 0
 }
@@ -903,13 +912,15 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\xf0\x01\n" +
+	"packedSize\"\x91\x02\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
 	"\rpolicy_digest\x18\x03 \x01(\fR\fpolicyDigest\x125\n" +
 	"\x16configuration_sequence\x18\x04 \x01(\x04R\x15configurationSequence\x12\x14\n" +
-	"\x05panel\x18\x05 \x01(\rR\x05panel\"Z\n" +
+	"\x05panel\x18\x05 \x01(\rR\x05panel\x12\x1f\n" +
+	"\vstage_index\x18\x06 \x01(\rR\n" +
+	"stageIndex\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +

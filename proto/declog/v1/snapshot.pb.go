@@ -612,8 +612,12 @@ type SnapshotValidator struct {
 	// Only in version 1.
 	RenewedAtSteadyClockMs int64 `protobuf:"varint,5,opt,name=renewed_at_steady_clock_ms,json=renewedAtSteadyClockMs,proto3" json:"renewed_at_steady_clock_ms,omitempty"`
 	ClockBehind            bool  `protobuf:"varint,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// 16 times the moving average of the time from an admission to the validator's vote.
+	VoteLatencySumMs int64 `protobuf:"varint,7,opt,name=vote_latency_sum_ms,json=voteLatencySumMs,proto3" json:"vote_latency_sum_ms,omitempty"`
+	// The used part of the validator's budget, as an ingress, for widening late stages.
+	WideningDebt  int64 `protobuf:"varint,8,opt,name=widening_debt,json=wideningDebt,proto3" json:"widening_debt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotValidator) Reset() {
@@ -686,6 +690,20 @@ func (x *SnapshotValidator) GetClockBehind() bool {
 		return x.ClockBehind
 	}
 	return false
+}
+
+func (x *SnapshotValidator) GetVoteLatencySumMs() int64 {
+	if x != nil {
+		return x.VoteLatencySumMs
+	}
+	return 0
+}
+
+func (x *SnapshotValidator) GetWideningDebt() int64 {
+	if x != nil {
+		return x.WideningDebt
+	}
+	return 0
 }
 
 // SnapshotBucket holds the times of a part that contains keys, changes or attempt IDs.
@@ -778,8 +796,10 @@ type SnapshotProposal struct {
 	// By the steady clock; 0 unless the proposal waits for the second half of its stage.
 	WidenAtMs int64 `protobuf:"varint,15,opt,name=widen_at_ms,json=widenAtMs,proto3" json:"widen_at_ms,omitempty"`
 	// The pinned Attempt.panel, and the index of its stage whose validators are asked to judge.
-	Panel         uint32 `protobuf:"varint,16,opt,name=panel,proto3" json:"panel,omitempty"`
-	StageIndex    uint32 `protobuf:"varint,17,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	Panel      uint32 `protobuf:"varint,16,opt,name=panel,proto3" json:"panel,omitempty"`
+	StageIndex uint32 `protobuf:"varint,17,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	// By the evidence clock; 0 if the proposal was never widened.
+	WidenedAtMs   int64 `protobuf:"varint,18,opt,name=widened_at_ms,json=widenedAtMs,proto3" json:"widened_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +953,13 @@ func (x *SnapshotProposal) GetStageIndex() uint32 {
 	return 0
 }
 
+func (x *SnapshotProposal) GetWidenedAtMs() int64 {
+	if x != nil {
+		return x.WidenedAtMs
+	}
+	return 0
+}
+
 // SnapshotAttempt omits the parts of the attempt's header that SnapshotProposal holds.
 type SnapshotAttempt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -950,6 +977,7 @@ type SnapshotAttempt struct {
 	// Set if the ledger itself has verified the client's signature and the domain.
 	Verified      bool   `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
 	Panel         uint32 `protobuf:"varint,11,opt,name=panel,proto3" json:"panel,omitempty"`
+	StageIndex    uint32 `protobuf:"varint,12,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1089,13 @@ func (x *SnapshotAttempt) GetPanel() uint32 {
 	return 0
 }
 
+func (x *SnapshotAttempt) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
 var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
@@ -1118,20 +1153,22 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xa7\x02\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xfb\x02\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
 	"\x19ordered_at_ledger_time_ms\x18\x03 \x01(\x03R\x15orderedAtLedgerTimeMs\x12:\n" +
 	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\x12:\n" +
 	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
-	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\"\x86\x01\n" +
+	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\x12-\n" +
+	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12#\n" +
+	"\rwidening_debt\x18\b \x01(\x03R\fwideningDebt\"\x86\x01\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
-	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\xe4\x05\n" +
+	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\x88\x06\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1151,7 +1188,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\vwiden_at_ms\x18\x0f \x01(\x03R\twidenAtMs\x12\x14\n" +
 	"\x05panel\x18\x10 \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\x11 \x01(\rR\n" +
-	"stageIndex\"\xe6\x02\n" +
+	"stageIndex\x12\"\n" +
+	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\x87\x03\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1165,7 +1203,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"checked_by\x18\t \x01(\fR\tcheckedBy\x12\x1a\n" +
 	"\bverified\x18\n" +
 	" \x01(\bR\bverified\x12\x14\n" +
-	"\x05panel\x18\v \x01(\rR\x05panelB\x9d\x01\n" +
+	"\x05panel\x18\v \x01(\rR\x05panel\x12\x1f\n" +
+	"\vstage_index\x18\f \x01(\rR\n" +
+	"stageIndexB\x9d\x01\n" +
 	"\rcom.declog.v1B\rSnapshotProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

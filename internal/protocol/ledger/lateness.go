@@ -1,0 +1,178 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// A stage is late once it cannot commit without members that are far slower than their lineage usually is.
+// Lateness only decides when further validators are asked; see journal/stragglers.md.
+const (
+	// panelGraceMs is the least time that the second half of a stage gets to vote, or to have its votes confirmed.
+	panelGraceMs = 100
+	// overdueFactor is the multiple of its lineage's vote latency after which a member is overdue.
+	overdueFactor = 4
+	// voteLatencyWindow is the reciprocal of a vote's weight in the moving average of its validator's latency.
+	voteLatencyWindow = 16
+
+	// Widening a late stage adds wideningCost to the debt of the proposal's ingress, up to maxWideningDebt.
+	// Each millisecond repays 1, and each of its proposals that becomes available repays availabilityCredit.
+	wideningCost       = 256
+	availabilityCredit = wideningCost / 8
+	maxWideningDebt    = 128 * wideningCost
+	// starvationDelayMs is the time for which even the slowest validator must be overdue before a deferred widening is reported.
+	starvationDelayMs = 2000
+)
+
+// wideningState is the state of lateness by validator.
+type wideningState struct {
+	// voteLatencySumMs is voteLatencyWindow times the moving average of the time from an admission to the validator's vote.
+	voteLatencySumMs int64
+	wideningDebt     int64
+}
+
+func (s *wideningState) repayDebt(amount int64) { s.wideningDebt = max(s.wideningDebt-amount, 0) }
+
+func (s *wideningState) getVoteTimeoutMs() int64 {
+	return overdueFactor * s.voteLatencySumMs / voteLatencyWindow
+}
+
+// GetIngress returns the lowest of the validators that ordered the attempt. Its budgets pay for the attempt's fallbacks.
+func (a *Attempt) GetIngress() int {
+	for ingress := range a.ingresses.All() {
+		return ingress
+	}
+	return 0
+}
+
+// recordVoteLatency ignores the validators that a widening has added, because they started later.
+func (l *Ledger) recordVoteLatency(validator int, attempt *Attempt) {
+	if p := attempt.proposal; p.widenedAtMs == 0 || p.panel.Members.Contains(validator) {
+		sumMs := &l.validators[validator].voteLatencySumMs
+		*sumMs += l.evidenceMs - attempt.admittedAtMs - *sumMs/voteLatencyWindow
+	}
+}
+
+// getLineageTimeoutMs returns the vote timeout of the slowest working member but f, so that liars cannot raise it.
+func (l *Ledger) getLineageTimeoutMs(members validatorset.Set) int64 {
+	timeoutsMs := make([]int64, 0, 16)
+	for validator := range members.Intersect(l.awaited).Subtract(l.outage.unusable).All() {
+		timeoutsMs = append(timeoutsMs, l.validators[validator].getVoteTimeoutMs())
+	}
+	// A member that has not voted yet says nothing about its lineage.
+	if timeoutsMs = slices.DeleteFunc(timeoutsMs, func(timeoutMs int64) bool { return timeoutMs == 0 }); len(timeoutsMs) == 0 {
+		return 0
+	}
+	slices.Sort(timeoutsMs)
+	return timeoutsMs[max(len(timeoutsMs)-1-l.log.ByzantineCount, 0)]
+}
+
+// getStageAgeMs returns the time since the last validators of the stage were asked.
+func (l *Ledger) getStageAgeMs(p *proposal) int64 {
+	return l.evidenceMs - max(p.available.admittedAtMs, p.widenedAtMs)
+}
+
+// findStageTimeoutMs returns the age from which the stage cannot commit without overdue members.
+func (l *Ledger) findStageTimeoutMs(p *proposal, expected policy.Tally) (timeoutMs int64) {
+	type lineageTimeout struct {
+		members   *validatorset.Set
+		timeoutMs int64
+	}
+	rule, timeouts := p.domain.Rule, make([]lineageTimeout, 0, 16)
+	for index := range rule.Lineages {
+		members := &rule.Lineages[index].Members
+		timeouts = append(timeouts, lineageTimeout{members, l.getLineageTimeoutMs(*members)})
+	}
+	slices.SortFunc(timeouts, func(a, b lineageTimeout) int { return cmp.Compare(a.timeoutMs, b.timeoutMs) })
+	for ; len(timeouts) > 0 && p.mayBeDecided(expected); timeouts = timeouts[1:] {
+		expected.Outstanding, timeoutMs = expected.Outstanding.Subtract(*timeouts[0].members), timeouts[0].timeoutMs
+	}
+	return timeoutMs
+}
+
+// admitLateWidening is called when the timer of a stage that may still decide has fired. It charges the budget and reports true,
+// or sets the timer again.
+func (l *Ledger) admitLateWidening(p *proposal, expected policy.Tally) bool {
+	ageMs, ingress := l.getStageAgeMs(p), p.available.GetIngress()
+	if remainingMs := l.findStageTimeoutMs(p, expected) - ageMs; remainingMs > 0 {
+		// The judges may become faster, so the timeout is computed again when the age has doubled.
+		l.setWideningTimer(p, l.steadyMs+min(remainingMs, max(ageMs, panelGraceMs)))
+		return false
+	}
+	if debt := &l.validators[ingress].wideningDebt; *debt+wideningCost <= maxWideningDebt {
+		*debt += wideningCost
+		return true
+	}
+	if !slices.ContainsFunc(l.validators, func(v validatorClock) bool { return ageMs < v.getVoteTimeoutMs()+starvationDelayMs }) {
+		l.result.Panels.StarvedIngresses.Add(ingress)
+	}
+	l.setWideningTimer(p, l.steadyMs+max(ageMs/4, panelGraceMs))
+	return false
+}
+
+// scheduleWidening starts the timer once half of the validators that were asked last have voted. Its result is that of updateStage.
+func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelevantCount int) {
+	added := p.panel.Stages[p.stageIndex].Members
+	if p.widenedAtMs != 0 {
+		added = added.Subtract(p.panel.Stages[p.stageIndex-1].Members)
+	}
+	missingCount := silent.Intersect(added).Count() - max(added.Count()/2, l.log.ByzantineCount)
+	if p.widenAtMs == 0 && missingCount <= 0 {
+		// The second half gets 1.5 times as long as the proposal has taken, which adapts to hard cases and to queues.
+		l.setWideningTimer(p, l.steadyMs+panelGraceMs+(l.evidenceMs-p.available.admittedAtMs)*3/2)
+	}
+	switch {
+	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():
+		return 0
+	case p.widenAtMs == 0:
+		return missingCount - 1
+	default:
+		return validatorset.MaxValidators
+	}
+}
+
+// setWideningTimer replaces the proposal's timer. A widenAtMs of 0 cancels it.
+func (l *Ledger) setWideningTimer(p *proposal, widenAtMs int64) {
+	if p.widenAtMs != 0 {
+		heap.Remove(&l.wideningTimers, p.timerIndex)
+	}
+	if p.widenAtMs = widenAtMs; widenAtMs != 0 {
+		heap.Push(&l.wideningTimers, p)
+	}
+}
+
+// markLatePanels marks the proposals whose timer has fired, in the subtree of the heap at index.
+func (l *Ledger) markLatePanels(index int) {
+	if index < len(l.wideningTimers) && l.wideningTimers[index].widenAtMs <= l.steadyMs {
+		l.markChanged(l.wideningTimers[index])
+		l.markLatePanels(2*index + 1)
+		l.markLatePanels(2*index + 2)
+	}
+}
+
+// wideningTimers is a heap by widenAtMs.
+type wideningTimers []*proposal
+
+func (t wideningTimers) Len() int { return len(t) }
+
+func (t wideningTimers) Less(a, b int) bool { return t[a].widenAtMs < t[b].widenAtMs }
+
+func (t wideningTimers) Swap(a, b int) {
+	t[a], t[b] = t[b], t[a]
+	t[a].timerIndex, t[b].timerIndex = a, b
+}
+
+func (t *wideningTimers) Push(value any) {
+	p := value.(*proposal)
+	p.timerIndex, *t = len(*t), append(*t, p)
+}
+
+func (t *wideningTimers) Pop() any {
+	last := (*t)[len(*t)-1]
+	*t = slices.Delete(*t, len(*t)-1, len(*t))
+	return last
+}
