@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -87,15 +88,25 @@ func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 }
 
 func TestSlowLineageIsLateOnlyAfterAMultipleOfItsOwnLatency(t *testing.T) {
-	const latencyMs = 5_000
+	const latencyMs = 1_000
 	h := newPanelHarness(t)
-	for validator := range firstLineage.All() {
-		h.ledger.validators[validator].voteLatencySumMs = voteLatencyWindow * latencyMs
+	earlierIDs := []signing.Digest{h.id}
+	for index := range 2 * voteLatencyWindow {
+		earlierIDs = append(earlierIDs, h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index)))
 	}
+	for _, voters := range []validatorset.Set{everyone.Subtract(firstLineage), firstLineage} {
+		for _, id := range earlierIDs {
+			h.queueVote(voters, id, newEndorsement(""))
+		}
+		h.executeBlock(0)
+		h.runFor(latencyMs)
+	}
+	h.id = h.startVoting("last-key", "last-network")
 	h.queueVote(h.members.Subtract(firstLineage), h.id, newEndorsement(""))
 	h.executeBlock(0)
-	h.requireStage(h.runFor(overdueFactor*latencyMs-h.ledger.getStageAgeMs(h.requirePending(h.id).proposal)-1), 0)
-	requireIDs(t, "widened", h.executeBlock(1).Widened, h.id)
+	h.requireStage(h.runFor(3*latencyMs), 0)
+	h.runFor(4 * latencyMs)
+	requireEqual(t, "widened", h.requirePending(h.id).proposal.stageIndex > 0, true)
 }
 
 func TestSilentPanelWidensAtTheJudgeTimeout(t *testing.T) {

@@ -326,11 +326,16 @@ func (n *node) Send(peer int, lane runloop.Lane, sent *pb.PeerMessage) {
 
 func (n *node) HandleMessage(peer int, message *pb.EvidenceMessage) {
 	for _, push := range message.GetPushBatch().GetPushes() {
-		if push.GetChecker() {
+		if push.GetChecker() && len(push.GetPacked()) > 0 {
 			n.checkRequests[signing.HashEncodedAttempt(push.GetAttempt())] = true
 		}
 	}
 	n.Service.HandleMessage(peer, message)
+}
+
+func (n *node) Release(attemptID signing.Digest) {
+	delete(n.checkRequests, attemptID)
+	n.Service.Release(attemptID)
 }
 
 func (n *node) Broadcast(runloop.Lane, *pb.PeerMessage) {

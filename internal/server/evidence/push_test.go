@@ -217,7 +217,7 @@ func TestLatePushStoresOnlyItsShard(t *testing.T) {
 	}
 	// A dropped attempt may be ordered again.
 	c.requireFor(requireInterval, s, c.getAllValidators(), false, c.nodes[1])
-	c.nodes[1].expectComplete(s)
+	c.nodes[1].expectNotifications(s, "bundle", "shard")
 }
 
 func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {

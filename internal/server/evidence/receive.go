@@ -51,6 +51,8 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	isLate := false
 	if r == nil {
 		released, isLate = s.tombstones.findTombstone(attemptID)
+	} else if r.attempt != nil && push.GetChecker() {
+		r.needsCheck = true // The bundle may have been pulled before its push arrived.
 	}
 	if released.hasShard || r != nil && r.isSettled() {
 		return nil, nil
