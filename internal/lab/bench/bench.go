@@ -150,6 +150,9 @@ func (r *run) applyLoad(ctx context.Context, steps *scenario.Runner) error {
 		defer stopProgress()
 		return Drive(ctx, start, r.floods.filterArrivals(r.Arrivals), r.submitProposal)
 	})
+	if r.HasController && r.GeneratorIndex == 0 { // Its counters must cover the load of the other generators.
+		clock.Sleep(ctx, time.Until(start.Add(cmp.Or(r.rowLength, r.Duration))))
+	}
 	return group.Wait()
 }
 
