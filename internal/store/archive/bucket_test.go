@@ -63,6 +63,8 @@ func TestOpenS3BucketNamesTheMistake(t *testing.T) {
 	for expected, config := range map[string]S3Config{
 		"expected https://HOST/BUCKET": {URL: "s3://bucket"},
 		"credentials_file:":            {URL: "http://127.0.0.1:1/bucket", CredentialsFile: filepath.Join(t.TempDir(), "absent")},
+		"exclude each other":           {URL: "http://127.0.0.1:1/bucket", CredentialsFile: "file", UseRole: true, RoleEndpoint: "http://127.0.0.1:1"},
+		"requires use_role":            {URL: "http://127.0.0.1:1/bucket", RoleEndpoint: "http://127.0.0.1:1"},
 		"no access key":                {URL: "http://127.0.0.1:1/bucket"},
 	} {
 		if _, err := OpenS3Bucket(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {

@@ -32,6 +32,11 @@ type S3Config struct {
 	// CredentialsFile is in the format of AWS's shared credentials file. Without it, the credentials are
 	// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
 	CredentialsFile string `toml:"credentials_file,omitempty"`
+	// UseRole takes temporary credentials from the web identity, the container role or the instance role instead.
+	// It is explicit, so that a missing key is an error at the start and not a request to a metadata service.
+	UseRole bool `toml:"use_role,omitempty"`
+	// RoleEndpoint replaces the URL of AWS's token service or metadata service.
+	RoleEndpoint string `toml:"role_endpoint,omitempty"`
 }
 
 type s3Bucket struct {
@@ -50,14 +55,9 @@ func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
 	if location.Scheme != "http" && location.Scheme != "https" || location.Host == "" || name == "" {
 		return nil, fmt.Errorf("url is %q, expected https://HOST/BUCKET or https://HOST/BUCKET/PREFIX", location.Redacted())
 	}
-	source := credentials.NewEnvAWS()
-	if config.CredentialsFile != "" {
-		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
-	}
-	if value, err := source.GetWithContext(nil); err != nil {
-		return nil, fmt.Errorf("credentials_file: %w", err)
-	} else if value.AccessKeyID == "" {
-		return nil, errors.New("no access key: set credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	source, err := loadCredentials(config)
+	if err != nil {
+		return nil, err
 	}
 	// The callers retry, and a read asks another validator instead.
 	client, err := minio.New(location.Host, &minio.Options{Creds: source, Secure: location.Scheme == "https", Region: config.Region, MaxRetries: 1})
@@ -65,6 +65,27 @@ func OpenS3Bucket(ctx context.Context, config S3Config) (Bucket, error) {
 		return nil, err
 	}
 	return &s3Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
+}
+
+func loadCredentials(config S3Config) (*credentials.Credentials, error) {
+	switch {
+	case config.UseRole && config.CredentialsFile != "":
+		return nil, errors.New("use_role and credentials_file exclude each other")
+	case config.UseRole:
+		return credentials.New(&credentials.IAM{Endpoint: config.RoleEndpoint, Region: config.Region}), nil
+	case config.RoleEndpoint != "":
+		return nil, errors.New("role_endpoint requires use_role = true")
+	}
+	source := credentials.NewEnvAWS()
+	if config.CredentialsFile != "" {
+		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "")
+	}
+	if value, err := source.GetWithContext(nil); err != nil {
+		return nil, fmt.Errorf("credentials_file: %w", err)
+	} else if value.AccessKeyID == "" {
+		return nil, errors.New("no access key: set credentials_file, use_role, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return source, nil
 }
 
 func (b *s3Bucket) Put(key string, data []byte) error {
