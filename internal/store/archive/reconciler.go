@@ -19,6 +19,11 @@ const (
 	checkPause = 5 * time.Millisecond
 	// maxScrubAttempts keeps one object from holding up the scrub of the others.
 	maxScrubAttempts = 60
+	// Unless a rate is configured, the scrub reads at minScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
+	minScrubRate     = 8 << 20
+	maxScrubPassTime = 30 * 24 * time.Hour
+	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
+	maxScrubLag = time.Second
 )
 
 // reconciler maintains this validator's objects of sealed segments, one operation at a time: it deletes those that
@@ -208,9 +213,10 @@ func (r *reconciler) scrubSegment(stored numberRange) {
 	r.scrubNumber = max(r.scrubNumber, stored.first)
 	var size uint64
 	finish := func(err error) {
-		r.scrubAt = r.env.Scheduler.GetElapsed() + getTransferTime(size, r.env.ScrubRate)
+		finishedAt, period := r.env.Scheduler.GetElapsed(), r.env.getScrubPeriod(size, stored.end-stored.first)
+		r.scrubAt = max(r.scrubAt, finishedAt-maxScrubLag) + period
 		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
-			r.scrubAt += retryDelay
+			r.scrubAt = finishedAt + period + retryDelay
 		} else {
 			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
 		}
@@ -255,6 +261,14 @@ func (r *reconciler) scrubSegment(stored numberRange) {
 			})
 		}
 	})
+}
+
+// getScrubPeriod returns the time that the scrub allots to an object of size bytes, among objectCount.
+func (o Options) getScrubPeriod(size, objectCount uint64) time.Duration {
+	if o.ScrubRate > 0 {
+		return getTransferTime(size, o.ScrubRate)
+	}
+	return min(getTransferTime(size, minScrubRate), maxScrubPassTime/time.Duration(objectCount))
 }
 
 func getTransferTime(size, bytesPerSecond uint64) time.Duration {

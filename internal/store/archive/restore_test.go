@@ -41,3 +41,15 @@ func TestFailedDiskCausesFewRebuilds(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubPassOverThreeYearsTakesThirtyDays(t *testing.T) {
+	const objectBytes, objectCount, day = 16 << 20, 8_164_800, 24 * time.Hour
+	for rate, expected := range map[uint64]time.Duration{0: 30 * day, minScrubRate: 189 * day} {
+		if passTime := (Options{ScrubRate: rate}).getScrubPeriod(objectBytes, objectCount) * objectCount; passTime.Round(time.Minute) != expected {
+			t.Errorf("a pass with ScrubRate %d takes %v, expected %v", rate, passTime, expected)
+		}
+	}
+	if period := (Options{}).getScrubPeriod(objectBytes, 1000); period != 2*time.Second {
+		t.Errorf("an object of a small archive takes %v, expected 2s", period)
+	}
+}

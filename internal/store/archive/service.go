@@ -25,7 +25,7 @@ const retryDelay = time.Second
 type Options struct {
 	// ScrubInterval is the minimum time between the starts of two passes over all objects. The default is a day.
 	ScrubInterval time.Duration
-	// ScrubRate is in bytes per second from this validator's object store. The default is 8 MiB/s.
+	// ScrubRate is in bytes per second from this validator's object store. The default is 8 MiB/s, or more if a pass would exceed 30 days.
 	ScrubRate uint64
 	// RepairRate is in bytes per second from other validators. The default is 64 MiB/s.
 	RepairRate uint64
@@ -72,7 +72,7 @@ type Service struct {
 // NewService returns a Service that resumes from progress, which may be nil.
 func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
-	config.ScrubRate, config.RepairRate = cmp.Or(config.ScrubRate, 8<<20), cmp.Or(config.RepairRate, 64<<20)
+	config.RepairRate = cmp.Or(config.RepairRate, 64<<20)
 	env := &environment{Config: config}
 	s := &Service{env: env, writer: &bucketWriter{env: env}, rationales: &rationaleSource{env: env}, server: newServer(env)}
 	s.fetcher = newFetcher(env, s.server)
