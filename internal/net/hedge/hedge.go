@@ -108,6 +108,15 @@ func (t *Table[Response]) HandleResponse(id uint64, source int, response Respons
 	})
 }
 
+// AskAllSources sends the request with id to its remaining sources, and reports whether it is still active.
+func (t *Table[Response]) AskAllSources(id uint64) bool {
+	if r := t.active[id]; r != nil {
+		r.SpareCount = validatorset.MaxValidators
+		t.advanceRequest(id)
+	}
+	return t.active[id] != nil
+}
+
 // EndRequest ends the request with id, if it is still active.
 func (t *Table[Response]) EndRequest(id uint64) {
 	if r := t.active[id]; r != nil {

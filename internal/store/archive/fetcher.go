@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -38,7 +39,7 @@ type fetcher struct {
 	ownServer     readServer
 	peerCount     int
 	lastRequestID uint64
-	active        map[uint64]*fetch
+	active        *hedge.Table[*pb.SegmentReadResponse]
 	waiting       []*fetch
 	// suspects sent a wrong row or none, and no correct one since. They are asked last.
 	suspects validatorset.Set
@@ -50,7 +51,7 @@ type readServer interface {
 }
 
 func newFetcher(env *environment, ownServer readServer) *fetcher {
-	return &fetcher{env: env, ownServer: ownServer, peerCount: len(env.Log.ListPeers()), active: map[uint64]*fetch{}}
+	return &fetcher{env: env, ownServer: ownServer, peerCount: len(env.Log.ListPeers()), active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler)}
 }
 
 type fetch struct {
@@ -58,11 +59,11 @@ type fetch struct {
 	layout  layout
 	request *pb.SegmentReadRequest
 	done    func(*decodedRun, error)
-	// sources are the validators that have not been asked yet, in order of preference.
-	sources  []int
-	awaited  validatorset.Set
-	isHedged bool
-	rows     []receivedRow
+	hedged  hedge.Request[*pb.SegmentReadResponse]
+	rows    []receivedRow
+	// pendingReports belong to the rows whose acceptance depends on a decoding.
+	pendingReports []func(isAccepted bool)
+	decoded        *decodedRun
 
 	isDecoding bool
 	// attemptCount subsets of the first decodedRowCount rows have failed.
@@ -104,22 +105,42 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 }
 
 func (f *fetcher) startWaiting() {
-	for len(f.waiting) > 0 && len(f.active) < maxActiveFetches {
+	for len(f.waiting) > 0 && f.active.CountActive() < maxActiveFetches {
 		started := f.waiting[0]
 		f.waiting = slices.Delete(f.waiting, 0, 1)
-		requestID := started.request.GetRequestId()
-		f.active[requestID] = started
-		started.sources = started.random.Perm(f.env.Log.Committee.GetSize())
-		started.sources = sortSuspectsLast(started.sources, f.suspects, func(peer int) int { return peer })
-		if started.segment.GetEpoch() < f.env.Log.GetEpoch() { // Departed validators may be shut down.
-			for departed := len(started.sources); departed < f.peerCount; departed++ {
-				started.sources = append(started.sources, departed)
-			}
+		f.startFetch(started)
+	}
+}
+
+func (f *fetcher) startFetch(current *fetch) {
+	sources := sortSuspectsLast(current.random.Perm(f.env.Log.Committee.GetSize()), f.suspects, func(peer int) int { return peer })
+	if current.segment.GetEpoch() < f.env.Log.GetEpoch() { // Departed validators may be shut down.
+		for departed := len(sources); departed < f.peerCount; departed++ {
+			sources = append(sources, departed)
 		}
-		// Timers refer to the fetch by ID, so that they do not keep its rows alive.
-		transferTime := time.Duration(started.request.GetLength()*uint64(started.layout.GetDataShardCount())) * time.Second / transferRate
-		f.env.Scheduler.RunAfter(hedgeDelay+transferTime, func() { f.hedgeFetch(requestID, transferTime) })
-		f.advanceFetch(started)
+	}
+	neededCount := current.layout.GetDataShardCount()
+	transferTime := getTransferTime(current.request.GetLength()*uint64(neededCount), transferRate)
+	current.hedged = hedge.Request[*pb.SegmentReadResponse]{
+		Sources: sources, MissingCount: neededCount, SpareCount: neededCount / 8,
+		HedgeDelay: hedgeDelay + transferTime, Timeout: fetchTimeout + 2*transferTime,
+		Send: func(peer int) { f.sendRequest(peer, current.request) },
+		Verify: func(peer int, response *pb.SegmentReadResponse, report func(bool)) {
+			f.addRow(current, peer, response, report)
+		},
+		OnOverdue: func(overdue validatorset.Set) {
+			f.suspects, current.hedged.SpareCount = f.suspects.Union(overdue), f.peerCount
+		},
+		Done: func(bool) { f.finishFetch(current) },
+	}
+	f.active.StartRequest(current.request.GetRequestId(), &current.hedged)
+}
+
+func (f *fetcher) sendRequest(peer int, request *pb.SegmentReadRequest) {
+	if peer == f.env.Self {
+		f.ownServer.serveRead(peer, request, func(response *pb.SegmentReadResponse) { f.handleResponse(peer, response) })
+	} else {
+		f.env.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: request}})
 	}
 }
 
@@ -135,47 +156,6 @@ func sortSuspectsLast[T any](values []T, suspects validatorset.Set, getPeer func
 	return slices.Concat(groups[:]...)
 }
 
-func (f *fetcher) hedgeFetch(requestID uint64, transferTime time.Duration) {
-	slow := f.active[requestID]
-	if slow == nil {
-		return
-	}
-	slow.isHedged, f.suspects = true, f.suspects.Union(slow.awaited)
-	f.env.Scheduler.RunAfter(fetchTimeout+transferTime, func() {
-		if expired := f.active[requestID]; expired != nil {
-			f.finishFetch(expired, nil)
-		}
-	})
-	f.advanceFetch(slow)
-}
-
-// advanceFetch asks more validators, decodes, or fails if neither is possible.
-func (f *fetcher) advanceFetch(current *fetch) {
-	neededCount := current.layout.GetDataShardCount()
-	for len(current.sources) > 0 && (current.isHedged || len(current.rows)+current.awaited.Count() < neededCount+neededCount/8) {
-		peer := current.sources[0]
-		current.sources = current.sources[1:]
-		current.awaited.Add(peer)
-		if peer == f.env.Self {
-			f.ownServer.serveRead(peer, current.request, func(response *pb.SegmentReadResponse) { f.handleResponse(peer, response) })
-		} else {
-			f.env.sendMessage(peer, &pb.ArchiveMessage{Body: &pb.ArchiveMessage_ReadRequest{ReadRequest: current.request}})
-		}
-	}
-	if current.isDecoding {
-		return
-	}
-	if len(current.rows) > current.decodedRowCount {
-		current.attemptCount, current.decodedRowCount = 0, len(current.rows)
-	}
-	switch {
-	case float64(current.attemptCount) < attemptsPerSubset*countSubsets(len(current.rows), neededCount):
-		f.startDecoding(current)
-	case current.awaited.IsEmpty() || len(current.rows)+current.awaited.Count() < neededCount:
-		f.finishFetch(current, nil)
-	}
-}
-
 func countSubsets(setSize, subsetSize int) float64 {
 	count := 1.0
 	for index := range subsetSize {
@@ -185,17 +165,43 @@ func countSubsets(setSize, subsetSize int) float64 {
 }
 
 func (f *fetcher) handleResponse(peer int, response *pb.SegmentReadResponse) {
-	current := f.active[response.GetRequestId()]
-	if current == nil || !current.awaited.Contains(peer) {
+	f.active.HandleResponse(response.GetRequestId(), peer, response)
+}
+
+// addRow accepts all but the last needed row unverified, because only a decoding shows whether rows are correct.
+func (f *fetcher) addRow(current *fetch, peer int, response *pb.SegmentReadResponse, report func(isAccepted bool)) {
+	if uint64(len(response.GetData())) != current.request.GetLength() || response.GetShardIndex() >= current.segment.GetShardCount() {
+		f.suspects.Add(peer)
+		report(false)
 		return
 	}
-	current.awaited.Remove(peer)
-	if uint64(len(response.GetData())) == current.request.GetLength() && response.GetShardIndex() < current.segment.GetShardCount() {
-		current.rows = append(current.rows, receivedRow{peer, int(response.GetShardIndex()), response.GetData()})
-	} else {
-		f.suspects.Add(peer)
+	current.rows = append(current.rows, receivedRow{peer, int(response.GetShardIndex()), response.GetData()})
+	if current.hedged.MissingCount > 1 {
+		report(true)
+		return
 	}
-	f.advanceFetch(current)
+	current.pendingReports = append(current.pendingReports, report)
+	f.continueDecoding(current)
+}
+
+// continueDecoding tries further subsets of the rows, or else lets the request wait for another row.
+func (f *fetcher) continueDecoding(current *fetch) {
+	if current.isDecoding {
+		return
+	}
+	if len(current.rows) > current.decodedRowCount {
+		current.attemptCount, current.decodedRowCount = 0, len(current.rows)
+	}
+	neededCount := current.layout.GetDataShardCount()
+	reports := current.pendingReports
+	if float64(current.attemptCount) < attemptsPerSubset*countSubsets(len(current.rows), neededCount) {
+		f.startDecoding(current)
+		return
+	}
+	current.pendingReports, current.hedged.MissingCount = nil, max(neededCount-len(current.rows), 1)
+	for _, report := range reports {
+		report(false)
+	}
 }
 
 func (f *fetcher) startDecoding(current *fetch) {
@@ -207,19 +213,19 @@ func (f *fetcher) startDecoding(current *fetch) {
 		current.isDecoding, f.suspects = false, f.suspects.Union(wrongPeers)
 		current.rows = slices.DeleteFunc(current.rows, func(row receivedRow) bool { return wrongPeers.Contains(row.peer) })
 		current.decodedRowCount -= wrongPeers.Count()
-		switch {
-		case f.active[current.request.GetRequestId()] == nil:
-		case decoded == nil:
-			current.isHedged = true
-			f.advanceFetch(current)
-		default:
-			for _, row := range rows {
-				if !wrongPeers.Contains(row.peer) {
-					f.suspects.Remove(row.peer)
-				}
+		if decoded == nil {
+			if f.active.AskAllSources(current.request.GetRequestId()) {
+				f.continueDecoding(current)
 			}
-			f.finishFetch(current, decoded)
+			return
 		}
+		for _, row := range rows {
+			if !wrongPeers.Contains(row.peer) {
+				f.suspects.Remove(row.peer)
+			}
+		}
+		current.decoded = decoded
+		f.active.EndRequest(current.request.GetRequestId())
 	})
 }
 
@@ -310,13 +316,12 @@ func (f *fetch) listWrongPeers(rows []receivedRow, contents [][]byte) (wrongPeer
 	return wrongPeers
 }
 
-func (f *fetcher) finishFetch(finished *fetch, decoded *decodedRun) {
-	delete(f.active, finished.request.GetRequestId())
+func (f *fetcher) finishFetch(finished *fetch) {
 	var err error
-	if decoded == nil {
+	if finished.decoded == nil {
 		err = fmt.Errorf("%w: fewer than %d validators returned correct shards of segment %d",
 			ErrUnavailable, finished.layout.GetDataShardCount(), finished.segment.GetNumber())
 	}
-	finished.done(decoded, err)
+	finished.done(finished.decoded, err)
 	f.startWaiting()
 }

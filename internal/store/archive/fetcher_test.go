@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
@@ -90,7 +91,7 @@ func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {
 	reader, segment := v.services[0], v.services[0].env.getCatalog()[0]
 	require.NoError(t, reader.env.Bucket.Delete(reader.env.formatOwnKey(segment)))
 	for _, refusing := range v.services[1:3] {
-		refusing.server.quotas[0].paidUntil = 2 * readBurstTime
+		refusing.server.quotas[0].ChargeBytes(0, readquota.ClusterRate)
 	}
 	v.silentPeers.Add(3)
 	var fetchErr error
@@ -124,7 +125,7 @@ func TestRestorationFasterThanTheReadQuotaCompletes(t *testing.T) {
 	original := require.Value(bucket.Get(key))
 	require.NoError(t, bucket.Delete(key))
 	for _, service := range v.services {
-		service.server.quotas = make([]readQuota, clusterReadRate/2048) // Each peer's share is 2,048 bytes per second.
+		service.server.quotas[0].Quota = readquota.New(readquota.ClusterRate / 2048) // Each peer's share is 2,048 bytes per second.
 	}
 	restoreErr := errors.New("the restoration has not finished")
 	restoring.reconciler.restorer.restoreObject(segment, func(err error) { restoreErr = err })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -114,7 +115,7 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	}, func(size uint64, err error) {
 		if errors.Is(err, ErrUnavailable) && batchSize > 1 {
 			// The peers' read quotas may be exhausted. A restart of the object would exhaust them again.
-			r.env.Scheduler.RunAfter(readBurstTime, func() { r.runSteps(steps, 1) })
+			r.env.Scheduler.RunAfter(readquota.BurstTime, func() { r.runSteps(steps, 1) })
 			return
 		}
 		if err != nil {

@@ -5,18 +5,14 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
 	maxQueuedReads = 2 * maxActiveFetches
-	// clusterReadRate is the rate, in bytes per second, at which one validator can read from the object stores of
-	// all others together. Each grants an equal share, which can be saved up for readBurstTime.
-	clusterReadRate = 256 << 20
-	readBurstTime   = 2 * time.Second
 	// minReadLimit exceeds the row of any unit.
 	minReadLimit = 5 << 20
 )
@@ -33,6 +29,9 @@ func newServer(env *environment) *server {
 	log := env.Log
 	peers := log.ListPeers()
 	s := &server{env: env, quotas: make([]readQuota, len(peers))}
+	for peer := range peers {
+		s.quotas[peer].Quota = readquota.New(len(peers))
+	}
 	for start := log; start != nil; start = log.FindEpoch(start.GetEpoch() - 1) {
 		if index, isMember := start.FindValidatorByName(peers[env.Self].GetName()); isMember && !slices.Contains(s.ownIndexes, index) {
 			s.ownIndexes = append(s.ownIndexes, index)
@@ -43,8 +42,7 @@ func newServer(env *environment) *server {
 
 type readQuota struct {
 	queuedCount int
-	// paidUntil is the time by which the peer's share covers all its earlier reads.
-	paidUntil time.Duration
+	readquota.Quota
 }
 
 // serveRead calls respond once, and for this validator in a later turn of the loop. A peer over its limits gets an empty
@@ -54,7 +52,7 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
 	maxLength := max(2*s.env.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
 	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
-	if !isValid || quota.queuedCount >= maxQueuedReads || quota.paidUntil > now+readBurstTime {
+	if !isValid || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {
@@ -63,7 +61,7 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 		return
 	}
 	quota.queuedCount++
-	quota.paidUntil = max(quota.paidUntil, now) + time.Duration(request.GetLength())*time.Second/clusterReadRate*time.Duration(len(s.quotas))
+	quota.ChargeBytes(now, int(request.GetLength()))
 	scheduler.RunJob(runloop.PoolArchive, func() {
 		for _, index := range s.ownIndexes {
 			shardIndex := getShardIndex(index, request.GetShardCount())
