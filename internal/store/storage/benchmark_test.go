@@ -128,11 +128,16 @@ func BenchmarkOpenForSimulation(b *testing.B) {
 // BenchmarkFullIndex fills the index as the default hot window does at peak load, and prints CPU times per partition.
 func BenchmarkFullIndex(b *testing.B) {
 	const snapshotsPerPartition, decisionsPerSnapshot, keysPerDecision, lookupsPerSnapshot = 180, 20_000, 3, 200
-	index := require.Value(OpenPebbleIndex(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))).(*pebbleIndex)
-	defer index.close()
+	var index *pebbleIndex
+	path := b.TempDir()
+	openIndex := func() {
+		index = require.Value(OpenPebbleIndex(vfs.Default, path, DefaultHotBytes, slog.New(slog.DiscardHandler))).(*pebbleIndex)
+	}
+	openIndex()
 	random := newRandom()
 	drawKey := func(partitionNumber uint32) (key indexKey) {
 		binary.BigEndian.PutUint64(key[partitionNumberBytes:], random.Uint64())
+		binary.BigEndian.PutUint32(key[partitionNumberBytes+8:], random.Uint32())
 		return makePartitionKey(partitionNumber, key)
 	}
 	measureCPU := func(operation func()) time.Duration {
@@ -164,4 +169,7 @@ func BenchmarkFullIndex(b *testing.B) {
 		fmt.Printf("%d partitions: writing a decision's keys %v, lookup of an absent key %v\n", partitionNumber+1,
 			writeTime/(snapshotsPerPartition*decisionsPerSnapshot), lookupTime/(snapshotsPerPartition*lookupsPerSnapshot))
 	}
+	require.NoError(b, index.close())
+	fmt.Printf("opening %v, loading the filters in the background %v\n", measureCPU(openIndex), measureCPU(func() { index.filterLoader.Wait() }))
+	require.NoError(b, index.close())
 }

@@ -34,7 +34,8 @@ type Index interface {
 }
 
 // OpenIndexFunc opens the Index in the directory at path. It replaces a corrupt index by an empty one.
-type OpenIndexFunc func(fs vfs.FS, path string, logger *slog.Logger) (Index, error)
+// hotBytes is the size of the hot window.
+type OpenIndexFunc func(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logger) (Index, error)
 
 type keyKind byte
 

@@ -23,7 +23,7 @@ type memoryIndex struct {
 
 // OpenMemoryIndex opens an Index for simulations. It starts no goroutines and is crash-consistent,
 // but keeps all keys in memory and rewrites them at each snapshot.
-func OpenMemoryIndex(fs vfs.FS, path string, _ *slog.Logger) (Index, error) {
+func OpenMemoryIndex(fs vfs.FS, path string, _ uint64, _ *slog.Logger) (Index, error) {
 	index := &memoryIndex{directory: directory{fs, path}, values: map[indexKey]indexValue{}}
 	if err := index.directory.create(); err != nil {
 		return nil, err

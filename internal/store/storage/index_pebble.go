@@ -12,6 +12,7 @@ import (
 	"math"
 	"sort"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -28,17 +29,21 @@ type pebbleIndex struct {
 	guard         *pebbleGuard
 	writerOptions sstable.WriterOptions
 	isCorrupt     atomic.Bool
+	filters       *partitionFilters
+	// filterLoader runs until the filters are complete or isClosing is set.
+	filterLoader sync.WaitGroup
+	isClosing    atomic.Bool
 }
 
 // OpenPebbleIndex opens the production Index. Corruption that it finds later fails the store, and
 // closing the store then deletes the index, so that the next Open registers it as lost.
-func OpenPebbleIndex(fs vfs.FS, path string, logger *slog.Logger) (Index, error) {
+func OpenPebbleIndex(fs vfs.FS, path string, hotBytes uint64, logger *slog.Logger) (Index, error) {
 	index := &pebbleIndex{directory: directory{fs, path}}
-	err := index.openDatabase(logger)
+	err := index.openDatabase(hotBytes, logger)
 	if errno, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || errno == syscall.ENOENT) {
 		logger.Error("deleting the unreadable index", "path", path, "error", err)
 		if err = fs.RemoveAll(path); err == nil {
-			err = index.openDatabase(logger)
+			err = index.openDatabase(hotBytes, logger)
 		}
 	}
 	if err != nil {
@@ -47,7 +52,7 @@ func OpenPebbleIndex(fs vfs.FS, path string, logger *slog.Logger) (Index, error)
 	return index, nil
 }
 
-func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
+func (p *pebbleIndex) openDatabase(hotBytes uint64, logger *slog.Logger) (err error) {
 	guard := newPebbleGuard(p.directory.fs, logger)
 	p.guard = guard
 	p.isCorrupt.Store(false)
@@ -85,10 +90,52 @@ func (p *pebbleIndex) openDatabase(logger *slog.Logger) (err error) {
 	if p.db, err = pebble.Open(p.directory.path, options); err != nil {
 		return errors.Join(guard.getFailure(), err)
 	}
-	if err := guard.getFailure(); err != nil {
+	p.filters = newPartitionFilters(hotBytes)
+	if err = guard.getFailure(); err == nil {
+		err = p.startLoadingFilters()
+	}
+	if err != nil {
 		return errors.Join(err, p.db.Close())
 	}
 	return nil
+}
+
+// startLoadingFilters fills the filters of the stored partitions in the background, so that Open does not wait for them.
+// Lookups in a partition go to the tables until its filter is complete, and for good if a read fails.
+func (p *pebbleIndex) startLoadingFilters() error {
+	iterator, err := p.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	var firstKeys [][]byte
+	for isValid := iterator.First(); isValid; isValid = iterator.SeekGE(findPartitionEnd(iterator.Key())) {
+		firstKeys = append(firstKeys, bytes.Clone(iterator.Key()))
+		p.filters.getOrCreateFilter(iterator.Key()).isLoading.Store(true)
+	}
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	p.filterLoader.Go(func() {
+		for _, firstKey := range firstKeys {
+			if err := p.loadFilter(firstKey); err != nil {
+				p.guard.Errorf("load a key filter: %v", err)
+			}
+		}
+	})
+	return nil
+}
+
+func (p *pebbleIndex) loadFilter(firstKey []byte) error {
+	filter := p.filters.getOrCreateFilter(firstKey)
+	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: findPartitionEnd(firstKey)})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && !p.isClosing.Load(); iterator.Next() {
+		filter.addKey(iterator.Key())
+	}
+	filter.isLoading.Store(iterator.Valid() || iterator.Error() != nil)
+	return iterator.Close()
 }
 
 // removeEmptyLogs deletes the log files that Pebble creates despite DisableWAL. For each, pebble.Open would flush an
@@ -114,7 +161,10 @@ func (p *pebbleIndex) recordCorruption(cause error) error {
 }
 
 func (p *pebbleIndex) findValue(key indexKey) (indexValue, bool, error) {
-	stored, closer, err := p.db.Get(key[:])
+	if !p.filters.mayContainKey(key) {
+		return indexValue{}, false, nil
+	}
+	stored, closer, err := p.db.Get(bytes.Clone(key[:])) // The copy keeps key on the stack.
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return indexValue{}, false, nil
@@ -154,7 +204,9 @@ func (p *pebbleIndex) writeTable(path string, pairs []indexPair) error {
 		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.writerOptions)
+	filter := p.filters.getOrCreateFilter(pairs[0].key[:])
 	for i := 0; i < len(pairs) && err == nil; i++ {
+		filter.addKey(pairs[i].key[:])
 		err = writer.Merge(pairs[i].key[:], pairs[i].value[:])
 	}
 	return errors.Join(err, writer.Close()) // Close syncs the file.
@@ -168,6 +220,7 @@ func findPartitionEnd(key []byte) []byte {
 
 // removeBelow drops whole tables, and so frees their space without a compaction.
 func (p *pebbleIndex) removeBelow(end indexKey) error {
+	p.filters.removeBelow(end)
 	err := p.db.Excise(context.Background(), pebble.KeyRange{Start: make([]byte, len(end)), End: end[:]})
 	return errors.Join(p.guard.getFailure(), err)
 }
@@ -175,6 +228,8 @@ func (p *pebbleIndex) removeBelow(end indexKey) error {
 func (p *pebbleIndex) getFailure() error { return p.guard.getFailure() }
 
 func (p *pebbleIndex) close() error {
+	p.isClosing.Store(true)
+	p.filterLoader.Wait()
 	err := p.db.Close()
 	if p.isCorrupt.Load() {
 		err = errors.Join(err, p.directory.fs.RemoveAll(p.directory.path))

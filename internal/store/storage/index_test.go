@@ -15,9 +15,54 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
+// testIndexHotBytes gives filters of 4 KiB.
+const testIndexHotBytes = 16 << 20
+
+// TestFiltersHideNoKey looks up every key after each write and restart, before and after the filters are loaded.
+func TestFiltersHideNoKey(t *testing.T) {
+	const keysPerRun, partitionCount = 2000, 3
+	fs, random := vfs.NewMem(), newRandom()
+	drawKey := func() indexKey {
+		digest := makeDigest("key", random.Uint64())
+		return makePartitionKey(random.Uint32N(partitionCount), indexKey(digest[:]))
+	}
+	var written []indexPair
+	for range 4 {
+		index := require.Value(OpenPebbleIndex(fs, testDirectory, testIndexHotBytes, slog.New(slog.DiscardHandler))).(*pebbleIndex)
+		checkWritten := func() {
+			for _, pair := range written {
+				if _, isFound, err := index.findValue(pair.key); !isFound {
+					t.Fatalf("key %x is not found, error %v", pair.key, err)
+				}
+			}
+		}
+		checkWritten()
+		for range keysPerRun {
+			written = append(written, indexPair{key: drawKey()})
+		}
+		require.NoError(t, index.writeValues(sortPairs(written[len(written)-keysPerRun:])))
+		index.filterLoader.Wait()
+		checkWritten()
+		falsePositiveCount := 0
+		for range keysPerRun {
+			if index.filters.mayContainKey(drawKey()) {
+				falsePositiveCount++
+			}
+		}
+		if falsePositiveCount > keysPerRun/40 {
+			t.Errorf("the filters pass %d of %d absent keys, expected at most 2.5%%", falsePositiveCount, keysPerRun)
+		}
+		index.filters.removeBelow(makePartitionKey(partitionCount-1, indexKey{}))
+		if filterCount := len(index.filters.byPartition); filterCount != 1 {
+			t.Errorf("%d filters remain, expected 1", filterCount)
+		}
+		require.NoError(t, index.close())
+	}
+}
+
 func TestPebbleIndexSurvivesCrashDuringOpen(t *testing.T) {
 	openIndex := func(fs vfs.FS) Index {
-		index, err := OpenPebbleIndex(fs, testDirectory, slog.New(slog.DiscardHandler))
+		index, err := OpenPebbleIndex(fs, testDirectory, testIndexHotBytes, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		return index
 	}
@@ -59,7 +104,7 @@ func TestSortPairsKeepsTheSmallestValueOfEachKey(t *testing.T) {
 }
 
 func TestNoPebbleTableSpansTwoPartitions(t *testing.T) {
-	index := require.Value(OpenPebbleIndex(vfs.NewMem(), testDirectory, slog.New(slog.DiscardHandler))).(*pebbleIndex)
+	index := require.Value(OpenPebbleIndex(vfs.NewMem(), testDirectory, testIndexHotBytes, slog.New(slog.DiscardHandler))).(*pebbleIndex)
 	defer index.close()
 	checkTables := func() {
 		for _, table := range slices.Concat(require.Value(index.db.SSTables())...) {
@@ -81,7 +126,7 @@ func TestPebbleIndexOpensAfterTheDiskWasFull(t *testing.T) {
 	logger, pair := slog.New(slog.DiscardHandler), indexPair{indexKey{1}, indexValue{2}}
 	for allowedWriteCount, hasFailed := int64(0), true; hasFailed; allowedWriteCount++ {
 		fs := vfs.NewMem()
-		index := require.Value(OpenPebbleIndex(fs, testDirectory, logger))
+		index := require.Value(OpenPebbleIndex(fs, testDirectory, testIndexHotBytes, logger))
 		require.NoError(t, errors.Join(index.writeValues([]indexPair{pair}), index.close()))
 
 		// A full disk still creates, renames and removes files.
@@ -92,7 +137,7 @@ func TestPebbleIndexOpensAfterTheDiskWasFull(t *testing.T) {
 			}
 			return nil
 		}))
-		index, err := OpenPebbleIndex(full, testDirectory, logger)
+		index, err := OpenPebbleIndex(full, testDirectory, testIndexHotBytes, logger)
 		if err == nil {
 			err = errors.Join(index.writeValues([]indexPair{{indexKey{3}, indexValue{4}}}), index.removeBelow(indexKey{0, 1}), index.close())
 		}
@@ -100,7 +145,7 @@ func TestPebbleIndexOpensAfterTheDiskWasFull(t *testing.T) {
 			require.ErrorIs(t, err, syscall.ENOSPC)
 		}
 
-		index = require.Value(OpenPebbleIndex(fs, testDirectory, logger))
+		index = require.Value(OpenPebbleIndex(fs, testDirectory, testIndexHotBytes, logger))
 		if value, _, err := index.findValue(pair.key); value != pair.value {
 			t.Fatalf("after %d writes findValue = %v, %v; expected %v", allowedWriteCount, value, err, pair.value)
 		}

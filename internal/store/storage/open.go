@@ -175,7 +175,7 @@ func (s *Store) applyManifest(base *manifest) error {
 // loadIndex opens the index, and registers all history up to base as unindexed unless the index covers base.
 func (s *Store) loadIndex(options Options, base *manifest) error {
 	var err error
-	if s.index, err = options.OpenIndex(options.FS, options.FS.PathJoin(options.Directory, indexDirectoryName), s.logger); err != nil {
+	if s.index, err = options.OpenIndex(options.FS, options.FS.PathJoin(options.Directory, indexDirectoryName), s.hotBytes, s.logger); err != nil {
 		return err
 	}
 	switch value, err := s.findKey(keyGeneration, makeGenerationDigest(base.IndexIncarnation)); {
