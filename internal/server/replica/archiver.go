@@ -58,6 +58,7 @@ func newArchiver(config archiverConfig, service *archive.Service) *archiver {
 		a.settlement = &settlement{partitionNumber: number}
 	}
 	a.publishCatalog()
+	service.SetUploadHandler(a.requestAcknowledgement)
 	return a
 }
 
@@ -79,7 +80,11 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
 		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries,
 	})
-	if a.findUnsent() != nil {
+	a.requestAcknowledgement()
+}
+
+func (a *archiver) requestAcknowledgement() {
+	if a.config.IsParticipating() && a.findUnsent() != nil {
 		a.config.Outbox.RequestBallot()
 	}
 }

@@ -35,6 +35,7 @@ type sealer struct {
 	rationales *rationaleSource
 	// requestRestore takes the sealed segments that local data does not suffice for.
 	requestRestore func(numberRange)
+	onUpload       func()
 
 	nextNumber uint64
 	// archived is the history before segment nextNumber, once that is known.
@@ -262,6 +263,7 @@ func (s *sealer) uploadObject() {
 			return
 		}
 		s.object, s.isUploaded, s.skipCount = nil, true, 1
+		s.onUpload()
 		s.resumeAfter(0)
 	})
 }

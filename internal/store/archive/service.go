@@ -80,7 +80,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.reconciler = newReconciler(env, s.readers, s.writer, progress, func() uint64 { return s.sealer.nextNumber })
 	s.sealer = &sealer{
 		env: env, readers: s.readers, writer: s.writer, rationales: s.rationales, requestRestore: s.reconciler.addUnverified,
-		nextNumber: progress.GetNextSegment(), skipCount: 1,
+		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
 	}
 	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
 	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
@@ -98,7 +98,15 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 }
 
 // SetCatalog publishes the ledger's catalog, which the caller must not modify.
-func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
+func (s *Service) SetCatalog(catalog Catalog) {
+	s.env.catalog.Store(&catalog)
+	if s.sealer.isUploaded {
+		s.sealer.runStep()
+	}
+}
+
+// SetUploadHandler makes the service call onUpload whenever GetAcknowledgement may have a new result.
+func (s *Service) SetUploadHandler(onUpload func()) { s.sealer.onUpload = onUpload }
 
 // SetCorrectionIndexes publishes the result of Ledger.ListCorrectionIndexes.
 func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionIndexes.Store(&indexes) }
