@@ -34,6 +34,8 @@ type simulation struct {
 	judge        *simulated.Judge
 	interceptors []connect.Interceptor
 	faults       atomic.Pointer[faults]
+	// replicaCallCount is the number of the judge's calls in progress that only the replica's loop can end.
+	replicaCallCount atomic.Int64
 }
 
 func (h *host) newSimulation(log *genesis.Log, record *pb.Validator, logger *slog.Logger) (node.Simulation, error) {
@@ -85,7 +87,7 @@ func (s *simulation) SetFaults(request *pb.Faults) error {
 func (s *simulation) WrapReplica(config *replica.Config) (func(transport.Handler) transport.Handler, error) {
 	scheduler := config.Scheduler
 	if config.Judge == nil {
-		config.Judge = newJudgeFunc(scheduler, s.judge)
+		config.Judge = s.newJudgeFunc(scheduler)
 		// A probe of a simulated judge fails only by an injected fault.
 		config.ProbeJudge = func(_ *justification.Case, done func(judge.Judgment, error)) { endCall(scheduler, done, nil) }
 	}
@@ -130,20 +132,25 @@ func endCall(scheduler runloop.Scheduler, done func(judge.Judgment, error), err 
 }
 
 // newJudgeFunc computes judgments on PoolEvidence. The judge's latency is a timer and occupies no worker.
-func newJudgeFunc(scheduler runloop.Scheduler, simulatedJudge *simulated.Judge) voting.JudgeFunc {
+func (s *simulation) newJudgeFunc(scheduler runloop.Scheduler) voting.JudgeFunc {
+	for range s.replicaCallCount.Swap(0) { // The previous replica has stopped.
+		s.judge.EndCall()
+	}
 	batcher := runloop.NewBatcher(scheduler, runloop.PoolEvidence)
 	return func(c *justification.Case, done func(judge.Judgment, error)) {
-		if err := simulatedJudge.StartCall(); err != nil {
+		if err := s.judge.StartCall(); err != nil {
 			endCall(scheduler, done, err)
 			return
 		}
 		var judgment judge.Judgment
 		var latency time.Duration
+		s.replicaCallCount.Add(1)
 		finishCall := func() {
-			simulatedJudge.EndCall()
+			s.replicaCallCount.Add(-1)
+			s.judge.EndCall()
 			done(judgment, nil)
 		}
-		batcher.RunJob(func() { judgment, latency = simulatedJudge.Decide(c) }, func() {
+		batcher.RunJob(func() { judgment, latency = s.judge.Decide(c) }, func() {
 			if latency == 0 {
 				finishCall()
 			} else {
