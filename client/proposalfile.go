@@ -23,7 +23,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// proposalFile is the format that docs/cli.md describes.
+// proposalFile is the format that docs/reference/cli.md describes.
 type proposalFile struct {
 	IdempotencyKey string    `json:"idempotency_key,omitempty"`
 	CreatedAt      time.Time `json:"created_at,omitzero"`

@@ -1,4 +1,4 @@
-# Prometheus alert rules for validators that are scraped with job="declog". docs/monitoring.md has a runbook for each.
+# Prometheus alert rules for validators that are scraped with job="declog". docs/operations/monitoring.md has a runbook for each.
 # Every validator reports the state of the whole log. Rules on those gauges take the median, which ignores an outlier.
 groups:
   - name: declog
@@ -9,14 +9,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Most validators are down or not ready, so nothing commits"
-          runbook: "docs/monitoring.md#declogstalled"
+          runbook: "docs/operations/monitoring.md#declogstalled"
       - alert: DeclogQuorumAtRisk
         expr: quantile by (job) (0.5, declog_quorum_margin_validators) <= 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "One more failed validator stops the log"
-          runbook: "docs/monitoring.md#declogquorumatrisk"
+          runbook: "docs/operations/monitoring.md#declogquorumatrisk"
       - alert: DeclogDomainNotCommitting
         expr: |
           topk by (job, domain) (1, sum by (job, domain, state) (avg_over_time(declog_domain_state{state!="active"}[10m])))
@@ -25,77 +25,77 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Domain {{ $labels.domain }} is {{ $labels.state }}"
-          runbook: "docs/monitoring.md#declogdomainnotcommitting"
+          runbook: "docs/operations/monitoring.md#declogdomainnotcommitting"
       - alert: DeclogLineageDeviating
         expr: quantile by (job, lineage) (0.5, declog_lineage_deviating) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Lineage {{ $labels.lineage }} endorses harmful cases far more often than calibrated"
-          runbook: "docs/monitoring.md#decloglineagedeviating"
+          runbook: "docs/operations/monitoring.md#decloglineagedeviating"
       - alert: DeclogLineageWaived
         expr: quantile by (job, domain) (0.5, declog_domain_waived_lineages) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "Domain {{ $labels.domain }} commits without the veto of a lineage"
-          runbook: "docs/monitoring.md#decloglineagewaived"
+          runbook: "docs/operations/monitoring.md#decloglineagewaived"
       - alert: DeclogLineageOutage
         expr: quantile by (job, lineage) (0.5, declog_lineage_outage) > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Lineage {{ $labels.lineage }} has an outage, and automatic waivers last one hour a day"
-          runbook: "docs/monitoring.md#decloglineageoutage"
+          runbook: "docs/operations/monitoring.md#decloglineageoutage"
       - alert: DeclogHotWindowFull
         expr: declog_hot_window_full == 1
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} admits no proposal, because its hot window is full"
-          runbook: "docs/monitoring.md#decloghotwindowfull"
+          runbook: "docs/operations/monitoring.md#decloghotwindowfull"
       - alert: DeclogRedundancyLow
         expr: quantile by (job) (0.5, declog_least_redundancy_shards) < 1
         for: 10m
         labels: {severity: page}
         annotations:
           summary: "One more lost disk can destroy data"
-          runbook: "docs/monitoring.md#declogredundancylow"
+          runbook: "docs/operations/monitoring.md#declogredundancylow"
       - alert: DeclogValidatorDown
         expr: up{job="declog"} == 0 or declog_ready == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
-          runbook: "docs/monitoring.md#declogvalidatordown"
+          runbook: "docs/operations/monitoring.md#declogvalidatordown"
       - alert: DeclogDomainMarginLow
         expr: quantile by (job, domain) (0.5, declog_domain_margin_ratio) < (1 - quantile by (job, domain) (0.5, declog_domain_threshold_ratio)) / 2
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Domain {{ $labels.domain }} has used over half of its margin"
-          runbook: "docs/monitoring.md#declogdomainmarginlow"
+          runbook: "docs/operations/monitoring.md#declogdomainmarginlow"
       - alert: DeclogProfileExpiring
         expr: quantile by (job, domain) (0.5, declog_domain_profile_expiry_timestamp_seconds) - time() < 14 * 86400
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The profile of domain {{ $labels.domain }} expires within 14 days"
-          runbook: "docs/monitoring.md#declogprofileexpiring"
+          runbook: "docs/operations/monitoring.md#declogprofileexpiring"
       - alert: DeclogDriftRising
         expr: quantile by (job, domain) (0.5, declog_domain_drift_ratio) >= 0.5
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "Domain {{ $labels.domain }} is halfway to a suspension for drift"
-          runbook: "docs/monitoring.md#declogdriftrising"
+          runbook: "docs/operations/monitoring.md#declogdriftrising"
       - alert: DeclogLineageDown
         expr: quantile by (job, lineage) (0.5, declog_lineage_responsive_validators) == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "No validator of lineage {{ $labels.lineage }} responds"
-          runbook: "docs/monitoring.md#decloglineagedown"
+          runbook: "docs/operations/monitoring.md#decloglineagedown"
       - alert: DeclogLineageAbstaining
         expr: |
           sum by (job, lineage) (rate(declog_votes_total{verdict="abstain"}[5m]))
@@ -104,7 +104,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Lineage {{ $labels.lineage }} abstains in over 20% of its votes"
-          runbook: "docs/monitoring.md#decloglineageabstaining"
+          runbook: "docs/operations/monitoring.md#decloglineageabstaining"
       - alert: DeclogEscalationsHigh
         expr: |
           sum by (job, domain) (rate(declog_decisions_total{outcome="escalated"}[5m]))
@@ -114,14 +114,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ if $labels.domain }}Domain {{ $labels.domain }} escalates over 5% of its proposals{{ else }}Over 5% of all proposals escalate because no domain covers them{{ end }}"
-          runbook: "docs/monitoring.md#declogescalationshigh"
+          runbook: "docs/operations/monitoring.md#declogescalationshigh"
       - alert: DeclogLeaderChanges
         expr: quantile by (job) (0.5, changes(declog_term[10m])) > 5
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "The leader keeps changing"
-          runbook: "docs/monitoring.md#declogleaderchanges"
+          runbook: "docs/operations/monitoring.md#declogleaderchanges"
       - alert: DeclogOverloaded
         expr: |
           sum by (job) (rate(declog_requests_total{method="Submit", code="resource_exhausted"}[5m]))
@@ -130,32 +130,32 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Over 5% of submissions are refused because of load"
-          runbook: "docs/monitoring.md#declogoverloaded"
+          runbook: "docs/operations/monitoring.md#declogoverloaded"
       - alert: DeclogFsyncSlow
         expr: histogram_quantile(0.99, rate(declog_wal_fsync_duration_seconds_bucket[5m])) > 0.256
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The 99th percentile of fsync on {{ $labels.instance }} exceeds 256 ms"
-          runbook: "docs/monitoring.md#declogfsyncslow"
+          runbook: "docs/operations/monitoring.md#declogfsyncslow"
       - alert: DeclogArchiveFailing
         expr: declog_archive_write_failing == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its object store"
-          runbook: "docs/monitoring.md#declogarchivefailing"
+          runbook: "docs/operations/monitoring.md#declogarchivefailing"
       - alert: DeclogHistoryIncomplete
         expr: declog_history_complete == 0
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has lacked history for an hour"
-          runbook: "docs/monitoring.md#decloghistoryincomplete"
+          runbook: "docs/operations/monitoring.md#decloghistoryincomplete"
       - alert: DeclogClockSkew
         expr: abs(declog_clock_skew_seconds) > 5 and declog_ready == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from ledger time by over 5 s"
-          runbook: "docs/monitoring.md#declogclockskew"
+          runbook: "docs/operations/monitoring.md#declogclockskew"

@@ -1,6 +1,6 @@
 # Archive
 
-Figures come from a 32-vCPU AMD EPYC VM with ext4, at a load average of 50 to 200 from other work. The current ones are in docs/archive.md.
+Figures come from a 32-vCPU AMD EPYC VM with ext4, at a load average of 50 to 200 from other work. The current ones are in docs/operations/archive.md.
 
 ## Problem
 
@@ -47,7 +47,7 @@ all lying validators that answered. The log's stripes keep their proofs, because
 
 The dangerous record is a shard: it is written before its entry exists, and the wait is unbounded, because deadlines pause in an outage.
 Worse, a validator acknowledged a retried attempt from a stored shard of any age. Copying live shards forward would scan all unsealed entries at each
-eviction. Instead such a shard is now appended again, and a partition is deleted only behind a barrier (docs/storage.md).
+eviction. Instead such a shard is now appended again, and a partition is deleted only behind a barrier (docs/internals/storage.md).
 
 Deleting old keys from Pebble one by one conflicts with the index's minimum merge: a stale key would hide its reuse and then be deleted with it.
 Keys now begin with their partition's number, and `Excise` drops a range without a compaction.

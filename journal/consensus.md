@@ -1,7 +1,7 @@
 # Consensus: a stable leader, untrusted disks and capped timers
 
 The problem: two-chain HotStuff has to keep its leader, survive old or empty disks without knowing about them, resume within
-10 s after five faulty leaders, and not change leaders under load. `docs/protocol.md` has the result.
+10 s after five faulty leaders, and not change leaders under load. `docs/internals/protocol.md` has the result.
 
 Times are simulated, from the package's scenario tests at one seed (network delay up to 2 ms, fsync up to 8 ms). Each
 alternative was measured by changing that one rule and running the same test. "Reasoned" marks options that were not built.

@@ -5,7 +5,7 @@
 The simulator and the unit tests check the product with the product's own code, on simulated disks and networks. An error in
 `policy` or `verify` would be repeated in the check, and nothing showed the promises on separate machines at peak load.
 The checker was written by a model that wrote none of the product, from the docs, the schemas and the source.
-`docs/chaos.md` has the measured results; this file has the choices and what went wrong.
+`docs/internals/chaos.md` has the measured results; this file has the choices and what went wrong.
 
 ## Choices
 
@@ -177,7 +177,7 @@ about 3,500 a second were decided without a leader change, and p99 was 330 ms fr
 ## After the replacement of slow leaders and the read barrier
 
 A fifth model, which wrote none of the product, repeated the run once at `6cf309b`, with the same plan and seed on other VMs. All 16 requirements held in 817,231 entries;
-`docs/chaos.md` has the figures. With one run of each commit, the differences below cannot be attributed to the code.
+`docs/internals/chaos.md` has the figures. With one run of each commit, the differences below cannot be attributed to the code.
 
 | | `d19baba` | `6cf309b` |
 |---|---|---|

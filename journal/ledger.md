@@ -8,7 +8,7 @@ else, and a snapshot in 1 to 2 ms. The first two were missed, and the third hold
 
 All figures come from `BenchmarkSteadyLoad` on a 32-core AMD EPYC VM at load averages of 20 to 60. Unchanged code varied by a factor
 of up to 2 between runs, so the versions ran alternately, three times each, and are compared as ratios to the stateless checks of the same run, whose
-code did not change and which took 7 to 14 us. `docs/ledger.md` has the current absolute figures.
+code did not change and which took 7 to 14 us. `docs/internals/ledger.md` has the current absolute figures.
 
 ## Applying votes
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The archive and membership changes had passed in the simulator and in one process. Running them with the shipped commands, first on one
-32-vCPU VM and then on 8 and 64 VMs, showed the defects below. docs/archive.md and docs/membership.md have the resulting figures.
+32-vCPU VM and then on 8 and 64 VMs, showed the defects below. docs/operations/archive.md and docs/operations/membership.md have the resulting figures.
 
 ## Rejoining
 

@@ -47,7 +47,7 @@ When membership changes were added, the vectors failed as intended, on a new cer
 
 ## From a clone to a gated plan
 
-The three commands of docs/terraform.md against `declog dev --validators 8`, on 2 cores of a shared machine under other load, with the modules downloaded
+The three commands of docs/guide/terraform.md against `declog dev --validators 8`, on 2 cores of a shared machine under other load, with the modules downloaded
 and an empty build cache, took 159 s in one run: 157 s to clone and build, and 2 s for the rest.
 
 ## Review against the tools

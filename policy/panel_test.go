@@ -144,7 +144,7 @@ func TestReachCoversEveryPathAndByzantinePlacement(t *testing.T) {
 	}
 }
 
-// commitsByPanelReference restates docs/commit-rule.md: the panel must pass however the awaited validators vote.
+// commitsByPanelReference restates docs/reference/commit-rule.md: the panel must pass however the awaited validators vote.
 func commitsByPanelReference(rule *Rule, validators []*pb.Validator, states []voteState, tally Tally) bool {
 	var endorsing uint64
 	for index, lineage := range rule.Lineages {

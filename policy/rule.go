@@ -1,6 +1,6 @@
 // Package policy implements the commit rule: effective weights, the budgets and threshold that follow from
 // a calibration profile, and the evaluation of a tally. Its results are identical on every platform.
-// docs/commit-rule.md is the specification.
+// docs/reference/commit-rule.md is the specification.
 package policy
 
 import (

@@ -99,7 +99,7 @@ const (
 	stateAbstained
 )
 
-// evaluateReference restates docs/commit-rule.md with one vote per validator and no sets.
+// evaluateReference restates docs/reference/commit-rule.md with one vote per validator and no sets.
 func evaluateReference(rule *Rule, validators []*pb.Validator, states []voteState, isPastDeadline bool) Result {
 	sumWeights := func(weights []uint64, lineage string, included ...voteState) (sum uint64) {
 		for index, state := range states {

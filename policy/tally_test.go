@@ -140,7 +140,7 @@ func TestCommitConditionIsMonotone(t *testing.T) {
 	}
 }
 
-// evaluateFinalReference restates the decision table of docs/commit-rule.md past the deadline, validator by validator.
+// evaluateFinalReference restates the decision table of docs/reference/commit-rule.md past the deadline, validator by validator.
 func evaluateFinalReference(rule *Rule, tally Tally) (outcome pb.Outcome, reason pb.EscalationReason, lineages []string) {
 	sumCommon := func(weights []uint64, sets ...validatorset.Set) (sum uint64) {
 		for validator, weight := range weights {

@@ -16,7 +16,7 @@ function readJSONFile(path) {
 }
 
 /**
- * Reads the proofs of the epoch store that docs/membership.md describes.
+ * Reads the proofs of the epoch store that docs/operations/membership.md describes.
  * @param {string} directory
  */
 function readEpochs(directory) {

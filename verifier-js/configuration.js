@@ -1,4 +1,4 @@
-// The section "Configurations" of docs/formats.md.
+// The section "Configurations" of docs/reference/formats.md.
 import {identifyMembership} from './epochs.js';
 import {buildSignedMessage, decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
 import {encodeMessage} from './protobuf.js';

@@ -1,4 +1,4 @@
-// Selects the policy of a change, as docs/policies.md describes.
+// Selects the policy of a change, as docs/guide/policies.md describes.
 import {isIP} from 'node:net';
 import {Environment, EvaluationError} from '@marcbachmann/cel-js';
 import {hashMessage, requireCondition} from './primitives.js';

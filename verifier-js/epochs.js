@@ -1,4 +1,4 @@
-// The section "Epochs" of docs/formats.md.
+// The section "Epochs" of docs/reference/formats.md.
 import {isDeepStrictEqual} from 'node:util';
 import {buildSignedMessage, decodeBitmap, hashMessage, requireCondition, verifySignature} from './primitives.js';
 

@@ -1,4 +1,4 @@
-// Digests, signatures, bitmaps and Merkle proofs of docs/formats.md.
+// Digests, signatures, bitmaps and Merkle proofs of docs/reference/formats.md.
 import {createHash} from 'node:crypto';
 import {ed25519} from '@noble/curves/ed25519.js';
 import {encodeMessage} from './protobuf.js';

@@ -103,7 +103,7 @@ function encodeVarint(value) {
 }
 
 /**
- * Returns enc(message) of docs/formats.md. A message that is null has no bytes.
+ * Returns enc(message) of docs/reference/formats.md. A message that is null has no bytes.
  * @param {string} type
  * @param {Message | null} message
  * @returns {Buffer}

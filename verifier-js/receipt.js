@@ -1,4 +1,4 @@
-// The section "Verifying a receipt" of docs/formats.md.
+// The section "Verifying a receipt" of docs/reference/formats.md.
 import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';

@@ -1,4 +1,4 @@
-// The commit rule of docs/commit-rule.md.
+// The commit rule of docs/reference/commit-rule.md.
 import {decodeBitmap, requireCondition} from './primitives.js';
 
 /**

@@ -49,7 +49,7 @@ func newVectorSet(t *testing.T, fixture *genesistest.Fixture) *vectorSet {
 		command.Stdin = &s.lines
 		output, err := command.CombinedOutput()
 		if expected := fmt.Sprintf("%d vectors agree\n", s.total); err != nil || string(output) != expected {
-			t.Errorf("expected %q, error is %v; update docs/formats.md, then verifier-js (it needs 'npm ci')\n%.6000s", expected, err, output)
+			t.Errorf("expected %q, error is %v; update docs/reference/formats.md, then verifier-js (it needs 'npm ci')\n%.6000s", expected, err, output)
 		}
 		t.Logf("%d vectors: %v", s.total, s.counts)
 	})

@@ -1,5 +1,5 @@
 // Package verify checks certificates and log entries offline, trusting only genesis.
-// docs/certificates.md lists the checks.
+// docs/reference/certificates.md lists the checks.
 package verify
 
 import (

@@ -18,7 +18,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// TestHostByHostDeployment follows docs/deployment.md. Each host is a directory with the shipped node.toml,
+// TestHostByHostDeployment follows docs/operations/deployment.md. Each host is a directory with the shipped node.toml,
 // on loopback ports, and all share one agent.
 func TestHostByHostDeployment(t *testing.T) {
 	t.Parallel()

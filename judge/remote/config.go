@@ -1,5 +1,5 @@
 // Package remote connects a validator to agents that implement JudgeService, and serves a judge as such an agent.
-// docs/judges.md describes the protocol.
+// docs/guide/judges.md describes the protocol.
 package remote
 
 import (

@@ -19,7 +19,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// fixture is a change with one record for each obligation, in the formats of docs/policies.md.
+// fixture is a change with one record for each obligation, in the formats of docs/guide/policies.md.
 type fixture struct {
 	action, resource, content string
 	// record supports the domain's own obligation. CONTENT stands for the change's content.

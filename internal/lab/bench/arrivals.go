@@ -59,7 +59,7 @@ type Load struct {
 	HasController bool
 }
 
-// GenerateArrivals returns this generator's part of the reference load, which docs/benchmarks.md describes.
+// GenerateArrivals returns this generator's part of the reference load, which docs/reference/benchmarks.md describes.
 func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.Seq[Arrival], error) {
 	injection, err := load.Scenario.BuildErrorInjection(log)
 	if err != nil {

@@ -22,7 +22,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// traceLine is one line of a trace file; docs/benchmarks.md describes it.
+// traceLine is one line of a trace file; docs/reference/benchmarks.md describes it.
 type traceLine struct {
 	AtMs           float64 `json:"at_ms"`
 	Client         string  `json:"client"`

@@ -1,5 +1,5 @@
 // Package devnet creates the keys, calibrated profiles and configuration of a simulation log,
-// and runs its validators as child processes. docs/clusters.md describes the directory layout.
+// and runs its validators as child processes. docs/guide/clusters.md describes the directory layout.
 package devnet
 
 import (

@@ -1,5 +1,5 @@
 // Package evaluation measures how many harmful and valid changes the commit rule and its alternatives commit,
-// on cases that calibration has not seen. docs/evaluation.md describes the method and the results.
+// on cases that calibration has not seen. docs/reference/evaluation.md describes the method and the results.
 package evaluation
 
 import (

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// FormatMarkdown returns the tables of docs/evaluation.md.
+// FormatMarkdown returns the tables of docs/reference/evaluation.md.
 func (r *Report) FormatMarkdown() string {
 	var text strings.Builder
 	startTable := func(title string, columns ...string) {

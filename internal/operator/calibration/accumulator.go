@@ -1,5 +1,5 @@
 // Package calibration measures a domain's budgets from labelled cases that all validators judged,
-// and produces its profile. docs/calibration.md describes the procedure.
+// and produces its profile. docs/guide/calibration.md describes the procedure.
 package calibration
 
 import (

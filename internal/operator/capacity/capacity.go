@@ -1,5 +1,5 @@
 // Package capacity estimates the disk, object storage and network that a load needs. It measures the bytes of a sample
-// of generated proposals with the encoders, the ledger and the store of a validator. docs/capacity.md has the model.
+// of generated proposals with the encoders, the ledger and the store of a validator. docs/operations/capacity.md has the model.
 package capacity
 
 import (

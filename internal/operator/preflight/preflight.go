@@ -1,4 +1,4 @@
-// Package preflight checks a host before its validator starts. docs/deployment.md lists the checks.
+// Package preflight checks a host before its validator starts. docs/operations/deployment.md lists the checks.
 package preflight
 
 import (

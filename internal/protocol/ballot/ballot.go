@@ -1,5 +1,5 @@
 // Package ballot encodes, signs and decodes ballots, the only records that consensus orders, and the block
-// payloads that carry them. docs/formats.md specifies the bytes.
+// payloads that carry them. docs/reference/formats.md specifies the bytes.
 package ballot
 
 import (

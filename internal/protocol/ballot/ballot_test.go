@@ -34,7 +34,7 @@ var (
 	}
 )
 
-// listExampleStatements returns the example of docs/formats.md.
+// listExampleStatements returns the example of docs/reference/formats.md.
 func listExampleStatements() []Statement {
 	endorsement := &pb.Vote{Verdict: endorse, Citations: []*pb.Citation{{Obligation: 1, Item: 2, Location: "/a"}, {Obligation: 2, Item: 3, Location: "L7"}}}
 	return []Statement{

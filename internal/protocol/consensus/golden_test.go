@@ -6,7 +6,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// Stored safety states hold signatures on these messages. docs/formats.md defines them.
+// Stored safety states hold signatures on these messages. docs/reference/formats.md defines them.
 func TestGoldenSignedMessages(t *testing.T) {
 	committee := &signing.Committee{Scope: signing.Scope{LogID: signing.Digest{1}, Epoch: 2}}
 	for expected, actual := range map[string]signing.Digest{

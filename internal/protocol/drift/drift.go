@@ -1,5 +1,5 @@
 // Package drift tests, after every case, whether validators endorse harmful cases more often than their profile says.
-// It uses only integers, so all replicas get the same result. docs/drift.md is the specification.
+// It uses only integers, so all replicas get the same result. docs/operations/drift.md is the specification.
 package drift
 
 import (

@@ -2,7 +2,7 @@
 // for the blocks after its last snapshot, whose entries may have receipts although no disk holds them.
 //
 // The package is frozen: no change may alter an entry or a snapshot that it produces. It repeats logic of package ledger,
-// its only user, so that the latter can change freely. docs/upgrading.md describes the handover.
+// its only user, so that the latter can change freely. docs/operations/upgrading.md describes the handover.
 package version1
 
 import (

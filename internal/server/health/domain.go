@@ -11,7 +11,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// States of a Domain. Only DomainActive commits. docs/monitoring.md defines them.
+// States of a Domain. Only DomainActive commits. docs/operations/monitoring.md defines them.
 const (
 	DomainActive         = "active"
 	DomainBlocked        = "blocked"

@@ -1,4 +1,4 @@
-// Package monitoring serves a validator's Prometheus metrics and health checks. docs/monitoring.md lists them.
+// Package monitoring serves a validator's Prometheus metrics and health checks. docs/operations/monitoring.md lists them.
 //
 // Label values come from the configuration and from enumerations, never from a proposal or a caller.
 package monitoring

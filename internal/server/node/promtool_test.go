@@ -33,7 +33,7 @@ func TestMetricsAlertsAndRunbooksAgree(t *testing.T) {
 		require.NoError(t, err)
 		return string(content)
 	}
-	alerts, tests, manual := readFile("deploy/alerts.yml"), readFile("deploy/alerts_test.yml"), readFile("docs/monitoring.md")
+	alerts, tests, manual := readFile("deploy/alerts.yml"), readFile("deploy/alerts_test.yml"), readFile("docs/operations/monitoring.md")
 	for _, check := range []struct{ source, pattern, target, prefix, problem string }{
 		{alerts, `(declog_\w+)`, metrics, "\n", "is in an alert but not exported"},
 		{metrics, `# TYPE (declog_\w+)`, manual, "`", "is not documented"},

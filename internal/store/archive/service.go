@@ -1,6 +1,6 @@
 // Package archive is the cold tier. It seals runs of history into erasure-coded segments, keeps this validator's shard
 // of each in an object store, restores any part of history from t+1 shards, and scrubs, repairs and prunes its objects.
-// docs/archive.md has the formats and the safety argument.
+// docs/operations/archive.md has the formats and the safety argument.
 //
 // A Service runs on the replica's loop, and does all I/O and computation in jobs.
 package archive

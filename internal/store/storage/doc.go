@@ -12,5 +12,5 @@
 //  3. Every read is verified by a checksum that covers the position of the data.
 //  4. The first write error fails every later Sync, Flush, SaveSnapshot and repair.
 //
-// docs/storage.md describes the formats and the recovery rules.
+// docs/internals/storage.md describes the formats and the recovery rules.
 package storage

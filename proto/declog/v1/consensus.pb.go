@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ConsensusMessage is one message of the ordering protocol (docs/protocol.md). The connection authenticates
+// ConsensusMessage is one message of the ordering protocol (docs/internals/protocol.md). The connection authenticates
 // the sender, so only what goes into a certificate is signed.
 type ConsensusMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// DriftEvidence summarizes the drift test of one domain. docs/drift.md defines it.
+// DriftEvidence summarizes the drift test of one domain. docs/operations/drift.md defines it.
 type DriftEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The harmful cases that the test has seen since its reset.

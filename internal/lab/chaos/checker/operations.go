@@ -8,7 +8,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// applyOperations returns the configuration that docs/governance.md prescribes after a change.
+// applyOperations returns the configuration that docs/operations/governance.md prescribes after a change.
 func applyOperations(current *pb.Configuration, operations []*pb.Operation) *pb.Configuration {
 	next := proto.CloneOf(current)
 	for _, operation := range operations {

@@ -44,7 +44,7 @@ func newRule(c *configuration, profile *pb.Profile, policy *pb.Policy) (*rule, e
 	return r, r.checkPanels(profile.GetPanels())
 }
 
-// deriveWeights applies the share budget as docs/commit-rule.md defines it. It lowers the limit until it is a fixed point.
+// deriveWeights applies the share budget as docs/reference/commit-rule.md defines it. It lowers the limit until it is a fixed point.
 func (r *rule) deriveWeights() {
 	for _, validator := range r.validators {
 		weight := uint64(validator.GetWeight())
