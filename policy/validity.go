@@ -15,27 +15,29 @@ type CitationSupport struct {
 
 // IsConfirmed reports whether more than byzantineCount validators, and thus an honest one, checked the citation.
 func (c *CitationSupport) IsConfirmed(byzantineCount int) bool {
-	return c.CitedBy.Union(c.ConfirmedBy).Count() > byzantineCount
+	return c.CitedBy.CountUnion(&c.ConfirmedBy) > byzantineCount
 }
+
+// typicalObligationCount is the number of obligations up to which FindValidVoters does not allocate.
+const typicalObligationCount = 8
 
 // FindValidVoters returns the voters whose justifications are confirmed: an endorser needs a confirmed
 // citation for each obligation, and a rejecter needs one confirmed citation.
 func FindValidVoters(endorsedBy, rejectedBy validatorset.Set, citations []CitationSupport, obligationCount, byzantineCount int) (endorsers, rejecters validatorset.Set) {
-	endorsers = endorsedBy
-	for obligation := range uint32(obligationCount) {
-		var covered validatorset.Set
-		for index := range citations {
-			citation := &citations[index]
-			if citation.Verdict == pb.Verdict_VERDICT_ENDORSE && citation.Obligation == obligation+1 && citation.IsConfirmed(byzantineCount) {
-				covered = covered.Union(citation.CitedBy)
-			}
-		}
-		endorsers = endorsers.Intersect(covered)
-	}
+	// covered has the validators with a confirmed citation, by obligation.
+	covered := append(make([]validatorset.Set, 0, typicalObligationCount), make([]validatorset.Set, obligationCount)...)
 	for index := range citations {
-		if citation := &citations[index]; citation.Verdict == pb.Verdict_VERDICT_REJECT && citation.IsConfirmed(byzantineCount) {
-			rejecters = rejecters.Union(citation.CitedBy)
+		switch citation := &citations[index]; {
+		case !citation.IsConfirmed(byzantineCount):
+		case citation.Verdict == pb.Verdict_VERDICT_REJECT:
+			rejecters.AddAll(&citation.CitedBy)
+		case citation.Verdict == pb.Verdict_VERDICT_ENDORSE && citation.Obligation >= 1 && citation.Obligation <= uint32(obligationCount):
+			covered[citation.Obligation-1].AddAll(&citation.CitedBy)
 		}
+	}
+	endorsers = endorsedBy
+	for index := range covered {
+		endorsers = endorsers.Intersect(covered[index])
 	}
 	return endorsers, rejecters.Intersect(rejectedBy)
 }

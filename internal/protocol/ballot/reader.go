@@ -201,7 +201,10 @@ func (r *Reader) readItemAndLocation(verdict pb.Verdict, obligation uint32) {
 		return
 	}
 	location := &r.locations[index]
-	r.citations = append(r.citations, Citation{Verdict: verdict, Obligation: obligation, Item: item, LocationHash: location.hash, location: location.span})
+	// A composite literal would be built on the stack and then copied, which stalls on store forwarding.
+	r.citations = append(r.citations, Citation{})
+	citation := &r.citations[len(r.citations)-1]
+	citation.Verdict, citation.Obligation, citation.Item, citation.LocationHash, citation.location = verdict, obligation, item, location.hash, location.span
 }
 
 func (r *Reader) readSpan(length uint32) span {

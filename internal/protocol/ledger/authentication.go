@@ -60,17 +60,67 @@ func (v *AttemptVerifier) ListErrors(verifier signing.Verifier) []error {
 	return v.errs
 }
 
-// authenticateAttempts examines pending attempts, and removes the proposals of the forged ones without a trace.
-func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
-	if len(attempts) == 0 {
+// authenticitySubject is an attempt with the configuration that it names.
+type authenticitySubject struct {
+	log        *genesis.Log
+	proposalID signing.Digest
+	attempt    *pb.Attempt
+}
+
+// authenticityKey holds all that an attempt's authenticity depends on. The encoding and the panel are not part of it.
+type authenticityKey struct {
+	proposalID              signing.Digest
+	expiresAtMs             int64
+	configurationSequence   uint64
+	signature, policyDigest string
+}
+
+// authenticityCache holds the results of AttemptVerifier for one block.
+type authenticityCache map[authenticityKey]error
+
+func (a *Attempt) getSubject() authenticitySubject {
+	return authenticitySubject{log: a.proposal.configuration.Log, proposalID: a.ProposalID, attempt: a.Header}
+}
+
+func (s authenticitySubject) getKey() authenticityKey {
+	signed := s.attempt.GetSignedProposal()
+	return authenticityKey{
+		proposalID: s.proposalID, expiresAtMs: signed.GetExpiresAtMs(), configurationSequence: s.log.Sequence,
+		signature: string(signed.GetSignature()), policyDigest: string(s.attempt.GetPolicyDigest()),
+	}
+}
+
+// verifySubjects adds the results that l.authenticity lacks.
+func (l *Ledger) verifySubjects(subjects ...authenticitySubject) {
+	if len(subjects) == 0 {
 		return
 	}
+	if l.authenticity == nil {
+		l.authenticity = authenticityCache{}
+	}
 	var verifier AttemptVerifier
-	for _, attempt := range attempts {
-		verifier.AddAttempt(attempt.proposal.configuration.Log, attempt.Header)
+	var keys []authenticityKey
+	for _, subject := range subjects {
+		key := subject.getKey()
+		if _, isCached := l.authenticity[key]; !isCached {
+			verifier.AddAttempt(subject.log, subject.attempt)
+			keys, l.authenticity[key] = append(keys, key), errClientSignature
+		}
 	}
 	for index, err := range verifier.ListErrors(l.log.Committee.Verifier) {
-		attempt := attempts[index]
+		l.authenticity[keys[index]] = err
+	}
+}
+
+// authenticateAttempts examines pending attempts, and removes the proposals of the forged ones without a trace.
+func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
+	subjects := make([]authenticitySubject, len(attempts))
+	for index, attempt := range attempts {
+		subjects[index] = attempt.getSubject()
+	}
+	l.verifySubjects(subjects...)
+	for index, attempt := range attempts {
+		err := l.authenticity[subjects[index].getKey()]
 		if attempt.isVerified = err == nil; attempt.isVerified {
 			continue
 		}
@@ -99,14 +149,40 @@ func (l *Ledger) authenticateOlderThan(ageMs int64) {
 }
 
 // authenticateRival is called if a new attempt has the key of p. It examines both, and may remove p.
-func (l *Ledger) authenticateRival(p *proposal, ordered *BatchAttempt) error {
+func (l *Ledger) authenticateRival(p *proposal, subject authenticitySubject) error {
 	if !l.hasAuthenticAttempts(p) {
 		l.authenticateAttempts(p.attempts)
 	}
-	if l.attempts[ordered.ID] != nil {
+	if p.hasEquivalentAttempt(subject) {
 		return nil
 	}
-	var verifier AttemptVerifier
-	verifier.AddAttempt(l.log, ordered.Attempt)
-	return verifier.ListErrors(l.log.Committee.Verifier)[0]
+	l.verifySubjects(subject)
+	return l.authenticity[subject.getKey()]
+}
+
+// hasEquivalentAttempt reports whether an attempt of p is authentic exactly if subject is, as after a client's hedged request.
+func (p *proposal) hasEquivalentAttempt(subject authenticitySubject) bool {
+	key := subject.getKey()
+	return slices.ContainsFunc(p.attempts, func(attempt *Attempt) bool { return attempt.getSubject().getKey() == key })
+}
+
+// verifyRivals verifies, in one batch, what authenticateRival is going to need for the block.
+func (l *Ledger) verifyRivals(batch *Batch) {
+	var subjects []authenticitySubject
+	candidates := batch.listCandidates(l.log)
+	for offset := range candidates {
+		candidate := &candidates[offset]
+		rival := l.proposals[candidate.keyID]
+		if candidate.err != nil || rival == nil {
+			continue
+		}
+		if !l.hasAuthenticAttempts(rival) {
+			subjects = append(subjects, rival.attempts[0].getSubject())
+		}
+		if subject := (authenticitySubject{l.log, candidate.id, batch.Attempts[offset].Attempt}); !rival.hasEquivalentAttempt(subject) {
+			subjects = append(subjects, subject)
+		}
+	}
+	l.authenticity = nil // Proposed blocks that are never executed must not accumulate results.
+	l.verifySubjects(subjects...)
 }

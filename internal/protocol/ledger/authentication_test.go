@@ -90,3 +90,44 @@ func TestForgedAttemptsAreRemovedBeforeCountsAreHalved(t *testing.T) {
 	h.executeBlock(authenticationDelayMs)
 	requireEqual(t, "admitted count", h.ledger.throttle.clients[newProposal("", "").GetClient()].admittedCount, 4)
 }
+
+// countingVerifier counts the signatures under one key.
+type countingVerifier struct {
+	signing.Verifier
+	key        *signing.PublicKey
+	claimCount int
+}
+
+func (v *countingVerifier) Verify(claims ...signing.Claim) []bool {
+	for _, claim := range claims {
+		if bytes.Equal(claim.Key.Bytes, v.key.Bytes) {
+			v.claimCount++
+		}
+	}
+	return v.Verifier.Verify(claims...)
+}
+
+func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing.T) {
+	fixture := newFixture(validatorCount)
+	proposal := newProposal("key", "network")
+	verifier := &countingVerifier{Verifier: fixture.Log.Committee.Verifier, key: fixture.Log.FindClient(proposal.GetClient()).Key}
+	fixture.Log.Committee.Verifier = verifier
+	h := startHarness(t, fixture)
+	for ingress, step := range []struct {
+		name          string
+		lifetimeMs    int64
+		expectedCount int
+	}{{"first attempt", 60_000, 0}, {"same signature", 60_000, 1}, {"same signature again", 60_000, 0}, {"new signature", 61_000, 1}} {
+		attempt := h.newAttempt(proposal, step.lifetimeMs)
+		attempt.Encoding.PackedSize += uint64(ingress)
+		id := h.queueAttempt(ingress, attempt)
+		header, payload := h.buildBlock(0)
+		batch := DecodeBatch(payload)
+		batch.VerifySignatures(fixture.Log)
+		verifier.claimCount = 0
+		h.ledger.Prepare(header.GetHeight(), batch)
+		requireEqual(t, step.name+": signatures verified by Prepare", verifier.claimCount, step.expectedCount)
+		requireIDs(t, "admitted", h.ledger.Execute(header, batch).Admitted, id)
+		requireEqual(t, step.name+": signatures verified in all", verifier.claimCount, step.expectedCount)
+	}
+}

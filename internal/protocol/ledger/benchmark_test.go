@@ -119,7 +119,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 				l.buildSnapshot()
 				durations["snapshot"] += time.Since(start)
 			}
-			for _, stage := range []string{"decode", "inspect", "statements", "rest"} {
+			for _, stage := range []string{"decode", "inspect", "prepare", "execute"} {
 				b.ReportMetric(durations[stage].Seconds()*1e6/float64(b.N*measuredBlocks*attemptsPerBlock), stage+"-us/proposal")
 			}
 			b.ReportMetric(durations["snapshot"].Seconds()*1e3/float64(b.N), "snapshot-ms")
@@ -129,7 +129,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 	}
 }
 
-// executeInStages applies a block's statements ahead of Execute, so that their time is measured separately.
+// executeInStages adds the time of each stage to durations. Only the last stage needs the loop.
 func executeInStages(l *Ledger, block testBlock, durations map[string]time.Duration) {
 	measureStage := func(stage string, run func()) {
 		start := time.Now()
@@ -139,14 +139,8 @@ func executeInStages(l *Ledger, block testBlock, durations map[string]time.Durat
 	var batch *Batch
 	measureStage("decode", func() { batch = DecodeBatch(block.payload) })
 	measureStage("inspect", func() { batch.VerifySignatures(l.log) })
-	measureStage("statements", func() {
-		l.result = &Result{}
-		for _, record := range batch.Ballots {
-			l.applyStatements(record.Ballot)
-			record.Ballot.Statements = nil
-		}
-	})
-	measureStage("rest", func() { l.Execute(block.header, batch) })
+	measureStage("prepare", func() { l.Prepare(block.header.GetHeight(), batch) })
+	measureStage("execute", func() { l.Execute(block.header, batch) })
 }
 
 // BenchmarkDuplicateWindow reports the time per key and the heap of a full window at 2,000 decisions/s.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -185,6 +186,8 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 	h.t.Helper()
 	header, payload := h.buildBlock(stepMs)
 	batch := DecodeBatch(payload)
+	batch.VerifySignatures(h.ledger.log)
+	h.prepareBlock(header.GetHeight(), batch)
 	result := h.ledger.Execute(header, batch)
 	if actual, expected := formatResult(h.restored, h.restored.Execute(header, batch)), formatResult(h.ledger, result); actual != expected {
 		h.t.Fatalf("block %d after a restore gives\n%s\nexpected\n%s", h.height, actual, expected)
@@ -222,6 +225,29 @@ func (h *harness) executeBlock(stepMs int64) *Result {
 		}
 	}
 	return result
+}
+
+// prepareBlock makes h.ledger, unlike h.restored, prepare the block. Every fourth block also has an orphan with its ballots
+// in reverse order, which is prepared before or after it, while the whole state is being read.
+func (h *harness) prepareBlock(height uint64, batch *Batch) {
+	h.ledger.Prepare(height, batch)
+	if height%4 != 0 || h.ledger.checkpoint.GetSnapshotHeight() != height-1 {
+		return
+	}
+	var reversed []*pb.SignedBallot
+	for _, record := range slices.Backward(batch.Ballots) {
+		reversed = append(reversed, record.Signed)
+	}
+	orphan := DecodeBatch(ballot.EncodePayload(reversed))
+	orphan.VerifySignatures(h.ledger.log)
+	var group sync.WaitGroup
+	group.Go(func() { h.ledger.Prepare(height, orphan) })
+	digest := h.ledger.buildSnapshot().Digest
+	group.Wait()
+	requireEqual(h.t, "snapshot digest after Prepare", digest, h.restored.buildSnapshot().Digest)
+	if height%8 == 0 {
+		h.ledger.Prepare(height, batch)
+	}
 }
 
 // formatResult covers everything that a caller can observe. The checkpoint covers the entries and the snapshot.

@@ -49,12 +49,20 @@ func (a *Attempt) GetIngress() int {
 	return 0
 }
 
-// recordVoteLatency ignores the validators that a widening has added, because they started later.
-func (l *Ledger) recordVoteLatency(validator int, attempt *Attempt) {
-	if p := attempt.proposal; p.widenedAtMs == 0 || p.panel.Members.Contains(validator) {
-		sumMs := &l.validators[validator].voteLatencySumMs
-		*sumMs += l.evidenceMs - attempt.admittedAtMs - *sumMs/voteLatencyWindow
-	}
+// timedVote is a vote on an attempt that was admitted at admittedAtMs.
+type timedVote struct {
+	validator    int
+	admittedAtMs int64
+}
+
+// measuresLatencyOf is false for the validators that a widening has added, because they started later.
+func (s *stage) measuresLatencyOf(validator int) bool {
+	return s.widenedAtMs == 0 || s.panel.Members.Contains(validator)
+}
+
+func (l *Ledger) recordVoteLatency(vote timedVote) {
+	sumMs := &l.validators[vote.validator].voteLatencySumMs
+	*sumMs += l.evidenceMs - vote.admittedAtMs - *sumMs/voteLatencyWindow
 }
 
 // getLineageTimeoutMs returns the vote timeout of the slowest working member but f, so that liars cannot raise it.

@@ -1,14 +1,16 @@
 // Package ledger is the deterministic state machine that turns finalized blocks into log entries.
 // It does no I/O and reads no clock. docs/ledger.md specifies its rules.
 //
-// A Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
+// Except for Prepare, a Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
 package ledger
 
 import (
 	"container/list"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -16,7 +18,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
-	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
 	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -24,8 +25,8 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// snapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
-const snapshotIntervalEntries = 1 << 15
+// minSnapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
+const minSnapshotIntervalEntries = 1 << 14
 
 // Ledger is the replicated state after the last executed block.
 type Ledger struct {
@@ -78,13 +79,16 @@ type Ledger struct {
 	wideningTimers wideningTimers
 
 	// The remaining fields carry nothing from one block to the next.
-	result       *Result
-	changed      []*proposal
-	reader       ballot.Reader
-	writer       wire.Writer
-	attemptIDs   []signing.Digest
-	preloadedSum uint64
-	targets      []*Attempt
+	result  *Result
+	changed []*proposal
+	writer  wire.Writer
+
+	// writerMutex excludes Prepare and Execute from each other, and guards the following fields. Readers do not take it.
+	writerMutex sync.Mutex
+	// preparedBatch is the batch whose statements Prepare has staged on the current state, or nil.
+	preparedBatch *Batch
+	staged        stagedStatements
+	authenticity  authenticityCache
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
@@ -142,6 +146,19 @@ func New(log *genesis.Log) *Ledger {
 	return l
 }
 
+// Prepare does the read-only part of Execute in advance, for a proposed block at height. It has no effect on any result,
+// and does nothing unless height is the next one. It may run on any goroutine, concurrently with all other methods.
+// The batch's signatures must have been verified.
+func (l *Ledger) Prepare(height uint64, batch *Batch) {
+	l.writerMutex.Lock()
+	defer l.writerMutex.Unlock()
+	if l.legacy == nil && height == l.checkpoint.GetHeight()+1 {
+		l.stageStatements(batch)
+		l.verifyRivals(batch)
+		l.preparedBatch = batch
+	}
+}
+
 // Execute applies the block at the next height, whose payload decodes to batch.
 // It verifies the batch's signatures unless the caller has done so.
 func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
@@ -149,6 +166,8 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 		panic(fmt.Sprintf("ledger received block %d, expected block %d", header.GetHeight(), expected))
 	}
 	batch.VerifySignatures(l.log)
+	l.writerMutex.Lock()
+	defer l.writerMutex.Unlock()
 	if l.legacy != nil {
 		return l.executeLegacy(header, batch)
 	}
@@ -159,11 +178,11 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	l.advanceTime(batch)
 	l.applyActions(batch)
 	l.updateOutages(l.timeMs - previousTimeMs)
-	for _, record := range batch.Ballots {
-		if record.IsValid {
-			l.applyStatements(record.Ballot)
-		}
+	// The steps above change a pending proposal only together with an entry or a closed attempt.
+	if l.preparedBatch != batch || len(result.Entries) > 0 || len(result.Closed) > 0 {
+		l.stageStatements(batch)
 	}
+	l.applyStatements()
 	l.recordAcknowledgers()
 	l.admitAttempts(batch)
 	l.fireTimers()
@@ -183,14 +202,16 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 		result.Snapshot, l.archive.sealRequests = l.buildSnapshot(), validatorset.Set{}
 	}
 	l.updateCheckpoint(result.Snapshot)
-	result.Checkpoint, l.result = l.checkpoint, nil
+	result.Checkpoint, l.result, l.preparedBatch, l.authenticity = l.checkpoint, nil, nil, nil
 	return result
 }
 
 // isSnapshotDue is called at the end of a block, before the checkpoint is updated.
 func (l *Ledger) isSnapshotDue() bool {
+	// A snapshot encodes each undecided proposal. With a power of two above their number, that is at most one per entry.
+	intervalEntries := max(minSnapshotIntervalEntries, uint64(1)<<bits.Len(uint(len(l.proposals))))
 	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil || l.checkpoint.GetEndsSegment() ||
-		l.frontier.End()/snapshotIntervalEntries != l.checkpoint.GetLogSize()/snapshotIntervalEntries
+		l.frontier.End()/intervalEntries != l.checkpoint.GetLogSize()/intervalEntries
 }
 
 // updateCheckpoint replaces the checkpoint with that of l.header. snapshot is nil unless that block made one.

@@ -15,7 +15,9 @@ type Attempt struct {
 	proposal    *proposal
 	isAvailable bool
 	// isVerified is set if the ledger itself has found the attempt authentic.
-	isVerified          bool
+	isVerified bool
+	// stagedNumber is one more than the index in stagedStatements.attempts, or 0. Ledger.writerMutex guards it.
+	stagedNumber        uint32
 	StoredBy, CheckedBy validatorset.Set
 
 	ID, ProposalID signing.Digest
@@ -68,7 +70,9 @@ type proposal struct {
 	bypassReason pb.EscalationReason
 	// abortReason is set if governance made the proposal escalate, whatever its votes, after its admission.
 	abortReason pb.EscalationReason
-	votes       voteTable
+	// stagedNumber is one more than the index in stagedStatements.votes, or 0. Ledger.writerMutex guards it.
+	stagedNumber uint32
+	votes        voteTable
 
 	// available is the attempt that became available first, at availableAtMs by the domain's vote clock.
 	// Widening resets that time.

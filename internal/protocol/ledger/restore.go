@@ -224,7 +224,7 @@ func (l *Ledger) restoreAttempts(attempts []*Attempt) {
 	var voting []*proposal
 	for _, attempt := range attempts {
 		l.addAttempt(attempt)
-		attempt.isAvailable = l.hasDurableEvidence(attempt)
+		attempt.isAvailable = l.hasDurableEvidence(&attempt.StoredBy, &attempt.CheckedBy)
 		for ingress := range attempt.ingresses.All() {
 			l.attemptsByIngress[ingress]++
 		}

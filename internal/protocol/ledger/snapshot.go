@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -12,7 +13,12 @@ import (
 // MaxSnapshotPartBytes is the size limit of one part of a snapshot.
 const MaxSnapshotPartBytes = 4 << 20
 
-const typicalSnapshotProposalBytes = 800
+const (
+	// proposalsPerSnapshotChunk proposals are encoded and hashed by one goroutine. Each chunk starts a new part.
+	proposalsPerSnapshotChunk = 2048
+	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form.
+	typicalVoteStateBytes = 512
+)
 
 // Snapshot is the complete state of a ledger. All replicas produce the same bytes.
 type Snapshot struct {
@@ -81,17 +87,12 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 		addBucket(&state.AuthorizationBuckets, b)
 	}
 
-	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:]}
+	stateParts := l.encodeState(state)
+	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:], StatePartCount: uint32(len(stateParts))}
 	parts := make([][]byte, 1)
-	addPart := func(part []byte, digest signing.Digest) {
-		parts, index.PartDigests = append(parts, slices.Clip(part)), append(index.PartDigests, digest[:])
-	}
-	for part := range slices.Chunk(l.encodeState(state), MaxSnapshotPartBytes) {
-		addPart(part, HashSnapshotPart(part))
-		index.StatePartCount++
-	}
-	for _, b := range buckets {
-		addPart(b.data, b.getDigest())
+	for _, b := range append(stateParts, buckets...) {
+		digest := b.getDigest()
+		parts, index.PartDigests = append(parts, slices.Clip(b.data)), append(index.PartDigests, digest[:])
 	}
 	parts[0] = signing.Marshal(index)
 	return l.wrapSnapshotParts(parts)
@@ -128,13 +129,39 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 	return state
 }
 
-// encodeState appends the proposals, which can be many thousands, to the result of buildState.
-func (l *Ledger) encodeState(state *pb.SnapshotState) []byte {
-	w := wire.Writer{Encoded: slices.Grow(signing.Marshal(state), len(l.proposals)*typicalSnapshotProposalBytes)}
-	for _, p := range l.listProposals() {
+// encodeState appends the proposals, which can be many thousands, to the result of buildState, and returns hashed parts.
+// Every validator stops ordering for this at the same block, so it uses all cores.
+func (l *Ledger) encodeState(state *pb.SnapshotState) []*bucket {
+	proposals := l.listProposals()
+	chunks := make([][]*bucket, len(proposals)/proposalsPerSnapshotChunk+1)
+	var group sync.WaitGroup
+	for index := range chunks {
+		group.Go(func() {
+			var prefix []byte
+			if index == 0 {
+				prefix = signing.Marshal(state)
+			}
+			start := index * proposalsPerSnapshotChunk
+			chunks[index] = encodeProposals(prefix, proposals[start:min(start+proposalsPerSnapshotChunk, len(proposals))])
+		})
+	}
+	group.Wait()
+	return slices.Concat(chunks...)
+}
+
+func encodeProposals(prefix []byte, proposals []*proposal) (parts []*bucket) {
+	byteCount := len(proposals) * typicalVoteStateBytes
+	for _, p := range proposals {
+		byteCount += len(p.encodedSigned)
+	}
+	w := wire.Writer{Encoded: slices.Grow(prefix, byteCount)}
+	for _, p := range proposals {
 		p.writeMessage(&w)
 	}
-	return w.Encoded
+	for data := range slices.Chunk(w.Encoded, MaxSnapshotPartBytes) {
+		parts = append(parts, &bucket{data: data, digest: HashSnapshotPart(data), hashedLength: len(data)})
+	}
+	return parts
 }
 
 // writeMessage encodes an element of SnapshotState.proposals. The numbers are those of snapshot.proto.

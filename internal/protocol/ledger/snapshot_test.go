@@ -96,3 +96,16 @@ func FuzzRestore(f *testing.F) {
 		requireEqual(t, "height", result.Checkpoint.GetHeight(), snapshot.Height+1)
 	})
 }
+
+func TestEachChunkOfProposalsIsAPart(t *testing.T) {
+	const proposalCount = proposalsPerSnapshotChunk + 1
+	h := startHarness(t, newFixture(32))
+	for index := range proposalCount {
+		h.queueAttempt(index%32, h.newAttempt(newProposal(fmt.Sprint(index), fmt.Sprint("network/", index)), 60_000))
+	}
+	index, _, err := decodeSnapshotIndex(h.executeBlock(20).Snapshot.Parts[0])
+	require.NoError(t, err)
+	requireEqual(t, "state part count", index.GetStatePartCount(), 2)
+	h.executeBlock(20)
+	requireEqual(t, "restored pending count", h.restored.CountPending(), proposalCount)
+}

@@ -30,6 +30,14 @@ type abstention struct {
 	validators        validatorset.Set
 }
 
+// copyFrom reuses the table's own memory for the rows that votes modify. It shares the slices that only grow,
+// so only one of the two tables may take further votes.
+func (t *voteTable) copyFrom(source *voteTable) {
+	supports, abstentions := append(t.supports[:0], source.supports...), append(t.abstentions[:0], source.abstentions...)
+	*t = *source
+	t.supports, t.abstentions = supports, abstentions
+}
+
 // applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
 func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {

@@ -19,10 +19,11 @@ type Executor struct {
 	speculative *SpeculativeLedger
 	finalized   *FinalizedLedger
 	prefetcher  prefetcher
-	// decoded holds proposed blocks, so that each is decoded and verified once, ahead of its execution.
-	decoded map[signing.Digest]ProposedBlock
-	// undecoded holds the unfinalized blocks that were added since the last DecodeProposed.
-	undecoded []storedBlock
+	// proposed holds the unfinalized blocks in the order of their storage, so the decoded ones come first.
+	proposed []*storedBlock
+	// afterDecoding holds the callbacks that wait for decodingCount jobs.
+	decodingCount int
+	afterDecoding []func()
 	// contentHeight is the highest block with attempts or statements.
 	contentHeight uint64
 }
@@ -41,7 +42,7 @@ func New(environment *environment.Environment) *Executor {
 	finalized := &FinalizedLedger{environment: environment, speculative: speculative}
 	return &Executor{
 		environment: environment, speculative: speculative, finalized: finalized,
-		prefetcher: prefetcher{scheduler: environment.Scheduler, finalized: finalized}, decoded: map[signing.Digest]ProposedBlock{},
+		prefetcher: prefetcher{scheduler: environment.Scheduler, finalized: finalized},
 	}
 }
 
@@ -67,10 +68,7 @@ func (e *Executor) GetSpeculated() *ExecutedBlock { return e.finalized.speculate
 
 // Speculate executes the certified child of the last finalized block.
 func (e *Executor) Speculate(id signing.Digest, block *pb.Block) *ExecutedBlock {
-	executed := &ExecutedBlock{parent: e.finalized.GetBase(), Batch: e.decoded[id].Batch}
-	if executed.Batch == nil {
-		executed.Batch = e.prefetcher.takeBatch(block)
-	}
+	executed := &ExecutedBlock{parent: e.finalized.GetBase(), Batch: e.takeBatch(id, block)}
 	executed.Result = e.speculative.Execute(block.GetHeader(), executed.Batch)
 	e.finalized.speculated = executed
 	return executed

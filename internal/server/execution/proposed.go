@@ -1,22 +1,21 @@
 package execution
 
 import (
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// A proposed block is decoded, verified and prepared in jobs, while the replica waits for the disk and for the block's
+// certificate. The loop is left with the changes to the ledger. If it needs a result first, it computes that itself.
+
 // maxDecodedBlocks bounds the unfinalized blocks that are kept in decoded form.
 const maxDecodedBlocks = 16
-
-type storedBlock struct {
-	id    signing.Digest
-	block *pb.Block
-}
 
 // ProposedBlock is the decoded payload of a block that is not yet finalized.
 type ProposedBlock struct {
@@ -25,30 +24,97 @@ type ProposedBlock struct {
 	Batch  *ledger.Batch
 }
 
+type storedBlock struct {
+	id      signing.Digest
+	height  uint64
+	payload []byte
+	// getBatch is nil until decoding starts. Whichever of the job and the loop calls it first does the work.
+	getBatch   func() *ledger.Batch
+	isPrepared bool
+}
+
 // AddProposed queues a stored block for DecodeProposed.
 func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
-	e.undecoded = append(e.undecoded, storedBlock{id: id, block: block})
+	e.proposed = append(e.proposed, &storedBlock{id: id, height: block.GetHeader().GetHeight(), payload: block.GetPayload()})
 }
 
 // DropUndecoded empties the queue of AddProposed. It is called when those blocks may be orphaned.
-func (e *Executor) DropUndecoded() { e.undecoded = nil }
+func (e *Executor) DropUndecoded() {
+	e.proposed = slices.DeleteFunc(e.proposed, func(stored *storedBlock) bool { return stored.getBatch == nil })
+}
 
-// DecodeProposed decodes the queued blocks ahead of their execution, up to maxDecodedBlocks, and returns them.
-func (e *Executor) DecodeProposed() (blocks []ProposedBlock) {
-	for _, stored := range e.undecoded {
-		height := stored.block.GetHeader().GetHeight()
-		if len(e.decoded) >= maxDecodedBlocks {
-			e.contentHeight = max(e.contentHeight, height)
-			continue
-		}
-		decoded := ProposedBlock{ID: stored.id, Height: height, Batch: ledger.DecodeBatch(stored.block.GetPayload())}
-		e.decoded[stored.id], blocks = decoded, append(blocks, decoded)
-		if slices.ContainsFunc(decoded.Batch.Ballots, func(included ledger.BatchBallot) bool { return ballot.HasContent(included.Ballot) }) {
-			e.contentHeight = max(e.contentHeight, height)
+// DecodeProposed decodes the queued blocks, up to maxDecodedBlocks, and passes each to handle unless it is finalized by then.
+func (e *Executor) DecodeProposed(handle func(ProposedBlock)) {
+	for index, stored := range e.proposed {
+		if index >= maxDecodedBlocks {
+			e.contentHeight = max(e.contentHeight, stored.height)
+		} else if stored.getBatch == nil {
+			e.startDecoding(stored, handle)
 		}
 	}
-	e.undecoded = nil
-	return blocks
+	e.DropUndecoded()
+}
+
+func (e *Executor) startDecoding(stored *storedBlock, handle func(ProposedBlock)) {
+	stored.getBatch = sync.OnceValue(func() *ledger.Batch { return ledger.DecodeBatch(stored.payload) })
+	e.decodingCount++
+	e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() { stored.getBatch() }, func() {
+		if stored.height > e.finalized.GetHeight() {
+			e.recordContent(stored.height, stored.getBatch())
+			handle(ProposedBlock{ID: stored.id, Height: stored.height, Batch: stored.getBatch()})
+		}
+		if e.decodingCount--; e.decodingCount == 0 {
+			callbacks := e.afterDecoding
+			e.afterDecoding = nil
+			for _, callback := range callbacks {
+				callback()
+			}
+		}
+	})
+}
+
+// RunAfterDecoding runs the callbacks in the order of the calls, once DecodeProposed has no block in progress.
+func (e *Executor) RunAfterDecoding(callback func()) {
+	if e.decodingCount == 0 {
+		callback()
+	} else {
+		e.afterDecoding = append(e.afterDecoding, callback)
+	}
+}
+
+// PrepareProposed starts ledger.Ledger.Prepare, once, for the latest decoded block at the ledger's next height.
+func (e *Executor) PrepareProposed() {
+	state, log := e.speculative.Ledger, e.finalized.GetGovernance().Log
+	for _, stored := range slices.Backward(e.proposed) {
+		if stored.getBatch == nil || stored.height != state.GetCheckpoint().GetHeight()+1 {
+			continue
+		}
+		if !stored.isPrepared {
+			stored.isPrepared = true
+			e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() {
+				stored.getBatch().VerifySignatures(log)
+				state.Prepare(stored.height, stored.getBatch())
+			}, func() {})
+		}
+		return
+	}
+}
+
+// takeBatch returns the decoded payload of the next block to execute.
+func (e *Executor) takeBatch(id signing.Digest, block *pb.Block) *ledger.Batch {
+	for _, stored := range e.proposed[:min(len(e.proposed), maxDecodedBlocks)] {
+		if stored.id == id && stored.getBatch != nil {
+			e.recordContent(stored.height, stored.getBatch())
+			return stored.getBatch()
+		}
+	}
+	return e.prefetcher.takeBatch(block)
+}
+
+func (e *Executor) recordContent(height uint64, batch *ledger.Batch) {
+	if slices.ContainsFunc(batch.Ballots, func(included ledger.BatchBallot) bool { return ballot.HasContent(included.Ballot) }) {
+		e.contentHeight = max(e.contentHeight, height)
+	}
 }
 
 // GetContentHeight returns the height of the highest proposed block that has more than heartbeats.
@@ -61,6 +127,5 @@ func (e *Executor) PrefetchBlocks(blocks []*pb.Block) { e.prefetcher.addBlocks(b
 func (e *Executor) DropPrefetched() { e.prefetcher.queue = nil }
 
 func (e *Executor) dropProposed(finalizedHeight uint64) {
-	maps.DeleteFunc(e.decoded, func(_ signing.Digest, other ProposedBlock) bool { return other.Height <= finalizedHeight })
-	e.undecoded = slices.DeleteFunc(e.undecoded, func(other storedBlock) bool { return other.block.GetHeader().GetHeight() <= finalizedHeight })
+	e.proposed = slices.DeleteFunc(e.proposed, func(stored *storedBlock) bool { return stored.height <= finalizedHeight })
 }

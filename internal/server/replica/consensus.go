@@ -102,18 +102,17 @@ func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
 	r.snapshots.RunWhenDurable(func() {
 		r.prober.recordSync()
 		r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-		r.voter.RunAfterVerdicts(func() {
-			// The ballot precedes the block vote, so that the leader has it before it can build the next block.
-			r.outbox.SendBallot()
-			r.core.HandlePersisted(r.environment.GetElapsed(), token)
-			r.Tick()
-		})
+		r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(token) }) })
 	})
-	for _, block := range r.executor.DecodeProposed() {
-		if r.IsParticipating() {
-			r.voter.HandleProposed(block)
-		}
-	}
+	r.decodeProposed()
+}
+
+func (r *Replica) sendVote(token uint64) {
+	// The ballot precedes the block vote, so that the leader has it before it can build the next block.
+	r.outbox.SendBallot()
+	r.core.HandlePersisted(r.environment.GetElapsed(), token)
+	r.Tick()
+	r.executor.PrepareProposed()
 }
 
 // hasWork includes content in the last finalized block, because followers learn of its

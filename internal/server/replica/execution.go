@@ -2,10 +2,23 @@ package replica
 
 import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
+
+// decodeProposed starts the work on stored blocks that does not need their certificates.
+func (r *Replica) decodeProposed() {
+	r.executor.DecodeProposed(func(block execution.ProposedBlock) {
+		if r.IsParticipating() {
+			r.voter.HandleProposed(block)
+			if !r.config.HasSingleCore { // Otherwise it would delay the vote, after which it starts.
+				r.executor.PrepareProposed()
+			}
+		}
+	})
+}
 
 // executeBlock executes a certified block, and starts only work that does no harm if the block is orphaned.
 func (r *Replica) executeBlock(id signing.Digest, block *pb.Block) *pb.Checkpoint {
