@@ -10,10 +10,8 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -26,7 +24,6 @@ const searchHedgeDelay = 2 * baseHedgeDelay
 var ErrIncompleteSearch = errors.New("search is incomplete")
 
 type searchPage struct {
-	source              *endpoint
 	decisions           []*verify.Decision
 	nextIndex, endIndex uint64
 	firstRetainedIndex  uint64
@@ -68,7 +65,12 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 				return
 			}
 			merged := mergeSearchPages(pages)
-			for _, decision := range merged.decisions {
+			decisions, err := c.removeOtherDomains(ctx, merged.decisions, query.GetDomain())
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, decision := range decisions {
 				if !yield(decision, nil) {
 					return
 				}
@@ -100,34 +102,31 @@ func mergeSearchPages(pages []searchPage) searchPage {
 	return merged
 }
 
-// fetchSearchPages returns the answers of more distinct validators than may lie, which it asks in parallel.
+// fetchSearchPages returns the answers of more distinct validators than may lie.
 func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest, knownLogSize uint64) ([]searchPage, error) {
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (searchPage, error) {
-		return c.requestSearchPage(ctx, target, request, knownLogSize)
-	}
 	pages := map[*endpoint]searchPage{}
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		op := operation[searchPage]{send: send, hedgeDelay: searchHedgeDelay, avoided: slices.Collect(maps.Keys(pages))}
-		received := make([]searchPage, max(c.pool.getClaimQuorum()-len(pages), 0))
-		group, groupCtx := errgroup.WithContext(ctx)
-		for index := range received {
-			group.Go(func() (err error) {
-				received[index], err = execute(groupCtx, c.pool, op)
-				return err
-			})
+	err := collectAnswers(ctx, c.pool, pages, c.pool.getClaimQuorum, searchHedgeDelay, func(ctx context.Context, target *endpoint) (searchPage, error) {
+		return c.requestSearchPage(ctx, target, request, knownLogSize)
+	})
+	return slices.Collect(maps.Values(pages)), err
+}
+
+// removeOtherDomains removes the resolutions whose escalation is not in the domain, unless that is empty.
+func (c *Client) removeOtherDomains(ctx context.Context, decisions []*verify.Decision, domain string) ([]*verify.Decision, error) {
+	var kept []*verify.Decision
+	for _, decision := range decisions {
+		if resolution := decision.GetAction().GetResolution(); resolution != nil && domain != "" {
+			// If retention has deleted the escalation, the resolution may match.
+			escalation, err := c.GetByIndex(ctx, resolution.GetEscalationIndex())
+			if err != nil && !errors.Is(err, ErrNotFound) {
+				return nil, err
+			} else if err == nil && escalation.Entry.GetDecision().GetDomain() != domain {
+				continue
+			}
 		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		for _, page := range received {
-			pages[page.source] = page
-		}
-		if quorum := c.pool.getClaimQuorum(); len(pages) >= quorum {
-			return slices.Collect(maps.Values(pages)), nil
-		} else if !clock.Sleep(ctx, backoff) {
-			return nil, fmt.Errorf("%w; %d validators answered the search, expected %d", ctx.Err(), len(pages), quorum)
-		}
+		kept = append(kept, decision)
 	}
+	return kept, nil
 }
 
 func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, request *pb.SearchRequest, knownLogSize uint64) (searchPage, error) {
@@ -141,7 +140,7 @@ func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, reques
 	if err != nil {
 		return searchPage{}, err
 	}
-	page := searchPage{source: target, nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex(), firstRetainedIndex: response.GetFirstRetainedIndex()}
+	page := searchPage{nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex(), firstRetainedIndex: response.GetFirstRetainedIndex()}
 	if page.nextIndex < page.endIndex && page.nextIndex <= request.GetFirstIndex() {
 		return page, newVerificationError("next_index is %d, expected more than first_index %d", page.nextIndex, request.GetFirstIndex())
 	}

@@ -31,11 +31,11 @@ func (s State) DraftSuspension(reason, domain string) (*pb.SignedAction, error) 
 
 // DraftResolution returns the unsigned action that resolves an escalation, which must come with its receipt.
 func (s State) DraftResolution(reason string, escalation *verify.Decision, isApproved bool) (*pb.SignedAction, error) {
-	resolution := &pb.Resolution{EscalationIndex: escalation.Index, Proposal: escalation.GetProposal(), Approved: isApproved}
-	if _, err := VerifyEscalation(s.Log, resolution, escalation.Certificate); err != nil {
+	action := buildResolution(reason, escalation, isApproved)
+	if _, err := VerifyEscalation(s.Log, action.GetResolution(), escalation.Certificate); err != nil {
 		return nil, err
 	}
-	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Resolution{Resolution: resolution}}, escalation.Certificate)
+	return s.wrapAction(action, escalation.Certificate)
 }
 
 func (s State) wrapAction(action *pb.Action, receipt *pb.Certificate) (*pb.SignedAction, error) {
@@ -48,7 +48,15 @@ func (s State) wrapAction(action *pb.Action, receipt *pb.Certificate) (*pb.Signe
 }
 
 // Sign adds the signature of the operator who has key in log, or replaces that operator's earlier one.
+// A group of resolutions needs Draft.Sign.
 func Sign(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
+	if signing.IsGroupMember(signed.GetAction()) {
+		return errIncompleteGroup
+	}
+	return addSignature(log, signed, key)
+}
+
+func addSignature(log *genesis.Log, signed *pb.SignedAction, key signing.PrivateKey) error {
 	name, isOperator := log.FindOperatorByKey(key.GetPublicKey())
 	if !isOperator {
 		return fmt.Errorf("key %x is not an operator's key in configuration %d", key.GetPublicKey(), log.Sequence)

@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -21,11 +22,17 @@ type Draft struct {
 	Before, After State
 	// Escalation is the verified decision that a resolution answers, or nil.
 	Escalation *verify.Decision
+	// Group holds the other escalations that the signatures resolve in the same way, in ascending order of index.
+	Group []*verify.Decision
 }
 
 // NewDraft checks that the action applies to the state and that each signature so far is valid.
 // An operator who signs a draft therefore signs the configuration that its operations give.
 func NewDraft(state State, signed *pb.SignedAction) (*Draft, error) {
+	return newDraft(state, signed, nil)
+}
+
+func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certificate) (*Draft, error) {
 	err := state.checkForm(signed)
 	if err != nil {
 		return nil, err
@@ -42,6 +49,9 @@ func NewDraft(state State, signed *pb.SignedAction) (*Draft, error) {
 		draft.After, err = state.applyRedaction(body.Redaction, 0)
 	case *pb.Action_Label:
 		_, err = verifyLabelled(state.Log, body.Label, signed.GetReceipt())
+	}
+	if err == nil {
+		err = draft.openGroup(groupReceipts)
 	}
 	if err != nil {
 		return nil, err
@@ -70,7 +80,7 @@ func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
 	base, err := log.OpenVersion(message.GetBase())
 	var draft *Draft
 	if err == nil {
-		draft, err = NewDraft(State{Log: base, Suspensions: message.GetSuspensions()}, message.GetSignedAction())
+		draft, err = newDraft(State{Log: base, Suspensions: message.GetSuspensions()}, message.GetSignedAction(), message.GetGroupReceipts())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("draft %s is invalid: %w", path, err)
@@ -80,8 +90,13 @@ func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
 
 // WriteFile stores the draft as JSON.
 func (d *Draft) WriteFile(path string) error {
-	return textfile.WriteMessage(path, &pb.Draft{LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions}, 0o600)
+	return textfile.WriteMessage(path, &pb.Draft{
+		LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions, GroupReceipts: listReceipts(d.Group),
+	}, 0o600)
 }
+
+// Sign adds the signature of the operator who has key, or replaces that operator's earlier one.
+func (d *Draft) Sign(key signing.PrivateKey) error { return addSignature(d.Before.Log, d.Signed, key) }
 
 // MergeSignatures adds the signatures of another copy of the draft.
 func (d *Draft) MergeSignatures(other *Draft) error {

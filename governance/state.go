@@ -180,18 +180,26 @@ func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {
 
 // VerifyEscalation checks that receipt proves the escalation that resolution answers.
 func VerifyEscalation(log *genesis.Log, resolution *pb.Resolution, receipt *pb.Certificate) (*verify.Decision, error) {
-	decision, err := verify.New(log).VerifyCertificate(receipt)
+	decision, err := verifyEscalationReceipt(verify.New(log), receipt)
 	if err != nil {
-		return nil, fmt.Errorf("receipt of the escalation: %w", err)
-	}
-	if decision.Outcome != pb.Outcome_OUTCOME_ESCALATED {
-		return nil, fmt.Errorf("entry %d has outcome %v, expected an escalation", decision.Index, decision.Outcome)
+		return nil, err
 	}
 	if decision.Index != resolution.GetEscalationIndex() {
 		return nil, fmt.Errorf("receipt is for entry %d, expected escalation_index %d", decision.Index, resolution.GetEscalationIndex())
 	}
 	if err := decision.CheckProposal(resolution.GetProposal()); err != nil {
 		return nil, err
+	}
+	return decision, nil
+}
+
+func verifyEscalationReceipt(verifier *verify.Verifier, receipt *pb.Certificate) (*verify.Decision, error) {
+	decision, err := verifier.VerifyCertificate(receipt)
+	if err != nil {
+		return nil, fmt.Errorf("receipt of the escalation: %w", err)
+	}
+	if decision.Outcome != pb.Outcome_OUTCOME_ESCALATED {
+		return nil, fmt.Errorf("entry %d has outcome %v, expected an escalation", decision.Index, decision.Outcome)
 	}
 	return decision, nil
 }

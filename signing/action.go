@@ -45,8 +45,11 @@ func IdentifyEntry(entry *pb.Entry) (id, keyID Digest) {
 	return HashProposal(proposal), HashIdempotencyKey(proposal)
 }
 
-// BuildActionMessage returns what an operator signs.
+// BuildActionMessage returns what an operator signs. It is the same for all resolutions of a group.
 func BuildActionMessage(logID Digest, action *pb.Action) Digest {
+	if IsGroupMember(action) {
+		return Scope{LogID: logID}.BuildMessage("resolution-group", computeGroupRoot(action))
+	}
 	actionID := HashAction(action)
 	return BuildApprovalMessage(logID, actionID[:], action.GetChange().GetConfigurationDigest())
 }

@@ -13,7 +13,7 @@ const (
 	MaxSettingsBytes = 1 << 20
 	// MaxMessageBytes applies to a message without evidence, such as a genesis, and to other JSON documents.
 	MaxMessageBytes = 64 << 20
-	// MaxCertificateBytes holds the largest bundle that a log can allow, in base64, with its ballots.
+	// MaxCertificateBytes holds the largest bundle that a log can allow, in base64, with its ballots. It also applies to a draft.
 	MaxCertificateBytes = 512 << 20
 	// MaxRecordsBytes applies to a file with one record per line, such as votes.
 	MaxRecordsBytes = 2 << 30

@@ -29,7 +29,8 @@ func NewReader(source io.Reader) io.Reader {
 // Unknown fields are an error.
 func ReadMessage(path string, message proto.Message) error {
 	maxBytes := int64(MaxMessageBytes)
-	if _, isCertificate := message.(*pb.Certificate); isCertificate {
+	switch message.(type) {
+	case *pb.Certificate, *pb.Draft:
 		maxBytes = MaxCertificateBytes
 	}
 	content, err := ReadFile(path, maxBytes)

@@ -75,6 +75,9 @@ func (s *service) requireEntry(ctx context.Context, index uint64) (*Backend, *ex
 }
 
 func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
+	if request.GetItemName() == "" && (request.GetOffset() != 0 || request.GetMaxBytes() != 0) {
+		return nil, newError(connect.CodeInvalidArgument, "offset and max_bytes require item_name")
+	}
 	backend, _, err := s.requireEntry(ctx, request.GetIndex())
 	if err != nil {
 		return nil, err
@@ -98,7 +101,14 @@ func (s *service) GetEvidence(ctx context.Context, request *pb.GetEvidenceReques
 		if position < 0 {
 			return nil, newError(connect.CodeNotFound, "the evidence of entry %d has no item named %q", entry.GetIndex(), name)
 		}
-		response.Contents, items = evidence.GetContents()[position:position+1], evidence.GetManifest().GetItems()[position:position+1]
+		content := evidence.GetContents()[position]
+		if request.GetOffset() > uint64(len(content)) {
+			return nil, newError(connect.CodeInvalidArgument, "offset is %d, but item %q has %d bytes", request.GetOffset(), name, len(content))
+		}
+		if content = content[request.GetOffset():]; request.GetMaxBytes() != 0 {
+			content = content[:min(request.GetMaxBytes(), uint64(len(content)))]
+		}
+		response.Contents, items = [][]byte{content}, evidence.GetManifest().GetItems()[position:position+1]
 	}
 	if err := backend.checkNotRedacted(entry.GetIndex(), items...); err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -58,6 +59,8 @@ type Config struct {
 	GetBackend func() *Backend
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
 	GetUsage func() *pb.ResourceUsage
+	// Escalations receives its entries from the node, which also runs its scanner.
+	Escalations *escalations.Index
 	// ListFailingDomains may be nil.
 	ListFailingDomains func(now time.Time) []*pb.FailingDomain
 	// SetFaults is called only in a simulation log.

@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pilgrim-cloud/declog/internal/server/health"
+	"github.com/pilgrim-cloud/declog/internal/version"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -33,11 +35,13 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 	s.send("ready", "Whether the validator has caught up with a chain that makes progress.", convertBool(status.GetReady()), nil)
 	s.send("submissions_in_flight", "Admitted Submit calls that await their answer.", float64(sample.SubmissionCount), nil)
 	s.send("network_sent_bytes_total", "Bytes sent to peers and clients.", float64(status.GetUsage().GetNetworkSentBytes()), nil)
+	s.send("build_info", "1, with the version of the running program.", 1, prometheus.Labels{"version": version.Get()})
 	if sample.Health != nil {
 		s.sendReplica(status)
 		s.sendArchive(status.GetArchive())
 		s.sendHealth(sample.Health)
 		s.sendDrift(status.GetDrift())
+		s.sendEscalations(status.GetEscalations(), status.GetLedgerTimeMs())
 	}
 }
 
@@ -109,6 +113,13 @@ func (s sink) sendHealth(report *health.Report) {
 		s.send("domain_zero_minimum_lineages", "Lineages without a guaranteed veto in the domain.", float64(len(domain.ZeroMinimumLineages)), labels)
 		s.send("domain_profile_expiry_timestamp_seconds", "Expiry of the domain's profile, as Unix time.", float64(domain.ProfileExpiresAtMs)/millisecondsPerSecond, labels)
 	}
+}
+
+func (s sink) sendEscalations(status *pb.EscalationStatus, ledgerTimeMs int64) {
+	ageMs := max(ledgerTimeMs-cmp.Or(status.GetOldestTimeMs(), ledgerTimeMs), 0)
+	s.send("escalations_open", "Escalations without a resolution that can still get one.", float64(status.GetOpenCount()), nil)
+	s.send("escalations_oldest_age_seconds", "Age of the oldest open escalation, or 0.", float64(ageMs)/millisecondsPerSecond, nil)
+	s.send("escalations_index_complete", "Whether declog_escalations_open counts every open escalation.", convertBool(status.GetFirstIndex() == 0), nil)
 }
 
 func (s sink) sendDrift(statuses []*pb.DriftStatus) {

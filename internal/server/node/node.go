@@ -19,8 +19,11 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
+	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge/remote"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -48,8 +51,9 @@ type node struct {
 	agents *remote.Router
 	server *api.Server
 	// observers has nil fields while monitoring is off.
-	observers monitoring.Observers
-	results   health.ResultTracker
+	observers   monitoring.Observers
+	results     health.ResultTracker
+	escalations *escalations.Index
 	// memoryBudgetBytes is 0 unless the validator owns the process.
 	memoryBudgetBytes int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
@@ -91,7 +95,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
-	n.logger.Info("starting", "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
+	n.logger.Info("starting", "version", version.Get(), "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
 		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen, "memory_bytes", n.memoryBudgetBytes)
 
 	// The servers outlive ctx by the time that the drain takes.
@@ -101,6 +105,10 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
 	if n.isPeer() {
 		group.Go(func() error { return n.superviseSessions(serveCtx) })
+		group.Go(func() error {
+			n.escalations.Run(serveCtx, n.server)
+			return nil
+		})
 	}
 	if n.config.OwnsProcess {
 		go tuneGarbageCollector(serveCtx, n.memoryBudgetBytes)
@@ -149,10 +157,13 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	if monitor != nil {
 		n.observers = monitor.NewObservers(log)
 	}
+	n.escalations = escalations.Open(escalations.Config{
+		LogID: log.ID, Directory: storage.NewObjectDirectory(fileSystem, config.DataDirectory), IsReadOnly: config.IsReadOnly, Logger: n.logger,
+	})
 	server := api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
 		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
-		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains,
+		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}
 	if err := n.startSimulation(record, &server); err != nil {
 		return nil, err

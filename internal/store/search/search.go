@@ -14,7 +14,7 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// ListQueryKeys returns the keys of the query's fields other than the time range and a resource prefix.
+// ListQueryKeys returns the keys of the query's fields other than the time range, the domain, the action and a resource prefix.
 // Archived filters hold such keys.
 func ListQueryKeys(query *pb.SearchQuery) [][]byte { return listKeys(query, false) }
 
@@ -82,6 +82,12 @@ func Matches(query *pb.SearchQuery, entry *pb.Entry) bool {
 		return false
 	}
 	if pattern, change := query.GetResource(), getProposal(entry).GetChange(); pattern != "" && (change == nil || !genesis.MatchResource(pattern, change.GetResource())) {
+		return false
+	}
+	if pattern, change := query.GetAction(), getProposal(entry).GetChange(); pattern != "" && (change == nil || !genesis.MatchResource(pattern, change.GetAction())) {
+		return false
+	}
+	if domain := query.GetDomain(); domain != "" && domain != entry.GetDecision().GetDomain() && entry.GetGovernance().GetAction().GetResolution() == nil {
 		return false
 	}
 	if label := entry.GetGovernance().GetAction().GetLabel(); query != nil && query.LabelOf != nil && (label == nil || label.GetEntryIndex() != query.GetLabelOf()) {

@@ -24,6 +24,8 @@ func ValidateQuery(query *pb.SearchQuery) error {
 		return fmt.Errorf("resource has %d bytes, expected at most %d", len(query.GetResource()), bundle.MaxResourceLength)
 	case len(query.GetClient()) > genesis.MaxNameLength:
 		return fmt.Errorf("client has %d bytes, expected at most %d", len(query.GetClient()), genesis.MaxNameLength)
+	case len(query.GetDomain()) > genesis.MaxNameLength:
+		return fmt.Errorf("domain has %d bytes, expected at most %d", len(query.GetDomain()), genesis.MaxNameLength)
 	case query.GetWaived() && query.GetOutcome() != pb.Outcome_OUTCOME_UNSPECIFIED && query.GetOutcome() != pb.Outcome_OUTCOME_COMMITTED:
 		return fmt.Errorf("waived selects only commits, but outcome is %v", query.GetOutcome())
 	}
@@ -34,11 +36,15 @@ func ValidateQuery(query *pb.SearchQuery) error {
 // Names can contain such characters, so the error applies only to a search without results.
 func CheckWildcards(query *pb.SearchQuery) error {
 	const wildcards = "*?%[^$"
-	if strings.ContainsAny(strings.TrimSuffix(query.GetResource(), "*"), wildcards) {
-		return fmt.Errorf(`resource %q was compared literally: the only wildcard is one "*" at the end`, query.GetResource())
+	for _, field := range [][2]string{{"resource", query.GetResource()}, {"action", query.GetAction()}} {
+		if strings.ContainsAny(strings.TrimSuffix(field[1], "*"), wildcards) {
+			return fmt.Errorf(`%s %q was compared literally: the only wildcard is one "*" at the end`, field[0], field[1])
+		}
 	}
-	if strings.ContainsAny(query.GetClient(), wildcards) {
-		return fmt.Errorf("client %q was compared literally: it takes no wildcard", query.GetClient())
+	for _, field := range [][2]string{{"client", query.GetClient()}, {"domain", query.GetDomain()}} {
+		if strings.ContainsAny(field[1], wildcards) {
+			return fmt.Errorf("%s %q was compared literally: it takes no wildcard", field[0], field[1])
+		}
 	}
 	return nil
 }

@@ -981,7 +981,11 @@ type GetEvidenceRequest struct {
 	// Return the content of this item only.
 	ItemName string `protobuf:"bytes,2,opt,name=item_name,json=itemName,proto3" json:"item_name,omitempty"`
 	// Return no content.
-	ManifestOnly  bool `protobuf:"varint,3,opt,name=manifest_only,json=manifestOnly,proto3" json:"manifest_only,omitempty"`
+	ManifestOnly bool `protobuf:"varint,3,opt,name=manifest_only,json=manifestOnly,proto3" json:"manifest_only,omitempty"`
+	// With item_name: return the content from this offset on, and at most max_bytes of it unless that is 0.
+	// A client with gRPC's default limit of 4 MiB reads a larger item in parts of 3 MiB.
+	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	MaxBytes      uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1039,20 @@ func (x *GetEvidenceRequest) GetManifestOnly() bool {
 		return x.ManifestOnly
 	}
 	return false
+}
+
+func (x *GetEvidenceRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetEvidenceRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type GetEvidenceResponse struct {
@@ -1509,10 +1527,13 @@ type GetStatusResponse struct {
 	Drift         []*DriftStatus `protobuf:"bytes,40,rep,name=drift,proto3" json:"drift,omitempty"`
 	Archive       *ArchiveStatus `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Why ready is false.
-	UnreadyCause   string           `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
-	FailingDomains []*FailingDomain `protobuf:"bytes,55,rep,name=failing_domains,json=failingDomains,proto3" json:"failing_domains,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	UnreadyCause   string            `protobuf:"bytes,50,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
+	FailingDomains []*FailingDomain  `protobuf:"bytes,55,rep,name=failing_domains,json=failingDomains,proto3" json:"failing_domains,omitempty"`
+	Escalations    *EscalationStatus `protobuf:"bytes,70,opt,name=escalations,proto3" json:"escalations,omitempty"`
+	// The version of the running program, as 'declog version' prints it.
+	Version       string `protobuf:"bytes,71,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1676,6 +1697,20 @@ func (x *GetStatusResponse) GetFailingDomains() []*FailingDomain {
 		return x.FailingDomains
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetEscalations() *EscalationStatus {
+	if x != nil {
+		return x.Escalations
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // ResourceUsage holds the counters of a validator process since its start.
@@ -2085,7 +2120,7 @@ var File_declog_v1_api_proto protoreflect.FileDescriptor
 
 const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
+	"\x13declog/v1/api.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x15declog/v1/claim.proto\x1a\x15declog/v1/drift.proto\x1a\x1adeclog/v1/escalation.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x16declog/v1/health.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\x1a\x14declog/v1/peer.proto\x1a\x18declog/v1/proposal.proto\"\xc4\x01\n" +
 	"\rSubmitRequest\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bevidence\x18\x02 \x01(\v2\x13.declog.v1.EvidenceR\bevidence\x12\x16\n" +
@@ -2150,11 +2185,13 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x120\n" +
-	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\"l\n" +
+	"\x14first_retained_index\x18\x04 \x01(\x04R\x12firstRetainedIndex\"\xa1\x01\n" +
 	"\x12GetEvidenceRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\titem_name\x18\x02 \x01(\tR\bitemName\x12#\n" +
-	"\rmanifest_only\x18\x03 \x01(\bR\fmanifestOnly\"b\n" +
+	"\rmanifest_only\x18\x03 \x01(\bR\fmanifestOnly\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\"b\n" +
 	"\x13GetEvidenceResponse\x12/\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\fR\bcontents\"R\n" +
@@ -2179,7 +2216,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\x05\n" +
+	"\x10GetStatusRequest\"\xc1\x06\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
@@ -2200,7 +2237,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05drift\x18( \x03(\v2\x16.declog.v1.DriftStatusR\x05drift\x122\n" +
 	"\aarchive\x18\x14 \x01(\v2\x18.declog.v1.ArchiveStatusR\aarchive\x12#\n" +
 	"\runready_cause\x182 \x01(\tR\funreadyCause\x12A\n" +
-	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\"\xec\x01\n" +
+	"\x0ffailing_domains\x187 \x03(\v2\x18.declog.v1.FailingDomainR\x0efailingDomains\x12=\n" +
+	"\vescalations\x18F \x01(\v2\x1b.declog.v1.EscalationStatusR\vescalations\x12\x18\n" +
+	"\aversion\x18G \x01(\tR\aversion\"\xec\x01\n" +
 	"\rResourceUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +
@@ -2243,12 +2282,13 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x1aPROPOSAL_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PROPOSAL_STATE_ORDERED\x10\x01\x12\x19\n" +
 	"\x15PROPOSAL_STATE_STORED\x10\x02\x12\x1a\n" +
-	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xd3\a\n" +
+	"\x16PROPOSAL_STATE_DECIDED\x10\x032\xad\b\n" +
 	"\x0fDecisionService\x12=\n" +
 	"\x06Submit\x12\x18.declog.v1.SubmitRequest\x1a\x19.declog.v1.SubmitResponse\x12L\n" +
 	"\vGetDecision\x12\x1d.declog.v1.GetDecisionRequest\x1a\x1e.declog.v1.GetDecisionResponse\x12@\n" +
 	"\aReadLog\x12\x19.declog.v1.ReadLogRequest\x1a\x1a.declog.v1.ReadLogResponse\x12=\n" +
-	"\x06Search\x12\x18.declog.v1.SearchRequest\x1a\x19.declog.v1.SearchResponse\x12L\n" +
+	"\x06Search\x12\x18.declog.v1.SearchRequest\x1a\x19.declog.v1.SearchResponse\x12X\n" +
+	"\x0fListEscalations\x12!.declog.v1.ListEscalationsRequest\x1a\".declog.v1.ListEscalationsResponse\x12L\n" +
 	"\vGetEvidence\x12\x1d.declog.v1.GetEvidenceRequest\x1a\x1e.declog.v1.GetEvidenceResponse\x12O\n" +
 	"\fGetRationale\x12\x1e.declog.v1.GetRationaleRequest\x1a\x1f.declog.v1.GetRationaleResponse\x12O\n" +
 	"\fSubmitAction\x12\x1e.declog.v1.SubmitActionRequest\x1a\x1f.declog.v1.SubmitActionResponse\x12L\n" +
@@ -2325,7 +2365,10 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*DriftStatus)(nil),              // 46: declog.v1.DriftStatus
 	(*ArchiveStatus)(nil),            // 47: declog.v1.ArchiveStatus
 	(*FailingDomain)(nil),            // 48: declog.v1.FailingDomain
-	(*EpochChain)(nil),               // 49: declog.v1.EpochChain
+	(*EscalationStatus)(nil),         // 49: declog.v1.EscalationStatus
+	(*ListEscalationsRequest)(nil),   // 50: declog.v1.ListEscalationsRequest
+	(*ListEscalationsResponse)(nil),  // 51: declog.v1.ListEscalationsResponse
+	(*EpochChain)(nil),               // 52: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2356,39 +2399,42 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	46, // 25: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
 	47, // 26: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
 	48, // 27: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	28, // 28: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 29: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 30: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 31: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 32: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 33: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	15, // 34: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 35: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 36: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 37: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 38: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 39: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 40: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 41: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 42: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 43: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 44: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 45: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 46: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	16, // 47: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 48: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 49: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 50: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 51: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 52: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 53: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	49, // 54: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 55: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	49, // 28: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	28, // 29: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 30: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 31: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 32: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 33: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 34: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	50, // 35: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 36: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 37: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 38: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 39: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 40: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 41: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 42: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 43: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 44: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 45: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 46: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 47: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 48: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	51, // 49: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 50: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 51: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 52: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 53: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 54: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 55: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 56: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	52, // 57: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 58: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
@@ -2399,6 +2445,7 @@ func file_declog_v1_api_proto_init() {
 	file_declog_v1_archive_proto_init()
 	file_declog_v1_claim_proto_init()
 	file_declog_v1_drift_proto_init()
+	file_declog_v1_escalation_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_governance_proto_init()
 	file_declog_v1_health_proto_init()

@@ -1273,7 +1273,11 @@ type SearchQuery struct {
 	// Only commits that were made while a lineage's minimum was waived.
 	Waived bool `protobuf:"varint,30,opt,name=waived,proto3" json:"waived,omitempty"`
 	// The index of an authorization, whose granted claim and recorded results are selected.
-	ClaimOf       *uint64 `protobuf:"varint,40,opt,name=claim_of,json=claimOf,proto3,oneof" json:"claim_of,omitempty"`
+	ClaimOf *uint64 `protobuf:"varint,40,opt,name=claim_of,json=claimOf,proto3,oneof" json:"claim_of,omitempty"`
+	// The domain of a decision. A resolution names none, so each one matches: the client looks up its escalation.
+	Domain string `protobuf:"bytes,41,opt,name=domain,proto3" json:"domain,omitempty"`
+	// Change.action: a name, or a prefix followed by "*".
+	Action        string `protobuf:"bytes,42,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1380,20 @@ func (x *SearchQuery) GetClaimOf() uint64 {
 		return *x.ClaimOf
 	}
 	return 0
+}
+
+func (x *SearchQuery) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *SearchQuery) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
 }
 
 var File_declog_v1_archive_proto protoreflect.FileDescriptor
@@ -1482,7 +1500,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
 	"\x0fhot_window_full\x18\n" +
 	" \x01(\bR\rhotWindowFullB\x13\n" +
-	"\x11_least_redundancy\"\x82\x03\n" +
+	"\x11_least_redundancy\"\xb2\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
 	"proposalId\x12\x1a\n" +
@@ -1494,7 +1512,9 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\rresolution_of\x18\a \x01(\x04H\x00R\fresolutionOf\x88\x01\x01\x12\x1e\n" +
 	"\blabel_of\x18\b \x01(\x04H\x01R\alabelOf\x88\x01\x01\x12\x16\n" +
 	"\x06waived\x18\x1e \x01(\bR\x06waived\x12\x1e\n" +
-	"\bclaim_of\x18( \x01(\x04H\x02R\aclaimOf\x88\x01\x01B\x10\n" +
+	"\bclaim_of\x18( \x01(\x04H\x02R\aclaimOf\x88\x01\x01\x12\x16\n" +
+	"\x06domain\x18) \x01(\tR\x06domain\x12\x16\n" +
+	"\x06action\x18* \x01(\tR\x06actionB\x10\n" +
 	"\x0e_resolution_ofB\v\n" +
 	"\t_label_ofB\v\n" +
 	"\t_claim_ofB\x9c\x01\n" +

@@ -27,8 +27,10 @@ type Draft struct {
 	LogId        []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	SignedAction *SignedAction          `protobuf:"bytes,2,opt,name=signed_action,json=signedAction,proto3" json:"signed_action,omitempty"`
 	// The configuration and the suspensions for which the action was drafted. base is absent for genesis.
-	Base          *ConfigurationVersion `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
-	Suspensions   []*SuspensionRecord   `protobuf:"bytes,4,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Base        *ConfigurationVersion `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	Suspensions []*SuspensionRecord   `protobuf:"bytes,4,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// If signed_action is the first resolution of a group, the receipts of the other escalations, in ascending order of index.
+	GroupReceipts []*Certificate `protobuf:"bytes,5,rep,name=group_receipts,json=groupReceipts,proto3" json:"group_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,16 +93,24 @@ func (x *Draft) GetSuspensions() []*SuspensionRecord {
 	return nil
 }
 
+func (x *Draft) GetGroupReceipts() []*Certificate {
+	if x != nil {
+		return x.GroupReceipts
+	}
+	return nil
+}
+
 var File_declog_v1_draft_proto protoreflect.FileDescriptor
 
 const file_declog_v1_draft_proto_rawDesc = "" +
 	"\n" +
-	"\x15declog/v1/draft.proto\x12\tdeclog.v1\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\"\xd0\x01\n" +
+	"\x15declog/v1/draft.proto\x12\tdeclog.v1\x1a\x1adeclog/v1/governance.proto\x1a\x13declog/v1/log.proto\"\x8f\x02\n" +
 	"\x05Draft\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12<\n" +
 	"\rsigned_action\x18\x02 \x01(\v2\x17.declog.v1.SignedActionR\fsignedAction\x123\n" +
 	"\x04base\x18\x03 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\x04base\x12=\n" +
-	"\vsuspensions\x18\x04 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensionsB\x9a\x01\n" +
+	"\vsuspensions\x18\x04 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\x12=\n" +
+	"\x0egroup_receipts\x18\x05 \x03(\v2\x16.declog.v1.CertificateR\rgroupReceiptsB\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"DraftProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
@@ -123,16 +133,18 @@ var file_declog_v1_draft_proto_goTypes = []any{
 	(*SignedAction)(nil),         // 1: declog.v1.SignedAction
 	(*ConfigurationVersion)(nil), // 2: declog.v1.ConfigurationVersion
 	(*SuspensionRecord)(nil),     // 3: declog.v1.SuspensionRecord
+	(*Certificate)(nil),          // 4: declog.v1.Certificate
 }
 var file_declog_v1_draft_proto_depIdxs = []int32{
 	1, // 0: declog.v1.Draft.signed_action:type_name -> declog.v1.SignedAction
 	2, // 1: declog.v1.Draft.base:type_name -> declog.v1.ConfigurationVersion
 	3, // 2: declog.v1.Draft.suspensions:type_name -> declog.v1.SuspensionRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: declog.v1.Draft.group_receipts:type_name -> declog.v1.Certificate
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_draft_proto_init() }

@@ -1097,8 +1097,10 @@ type Resolution struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	EscalationIndex uint64                 `protobuf:"varint,1,opt,name=escalation_index,json=escalationIndex,proto3" json:"escalation_index,omitempty"`
 	// The escalated proposal.
-	Proposal      *Proposal `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	Approved      bool      `protobuf:"varint,3,opt,name=approved,proto3" json:"approved,omitempty"`
+	Proposal *Proposal `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Approved bool      `protobuf:"varint,3,opt,name=approved,proto3" json:"approved,omitempty"`
+	// Set in a member of a group: the sibling hashes from its leaf to the root, which the operators sign instead of the action.
+	GroupProof    [][]byte `protobuf:"bytes,4,rep,name=group_proof,json=groupProof,proto3" json:"group_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,6 +1154,13 @@ func (x *Resolution) GetApproved() bool {
 		return x.Approved
 	}
 	return false
+}
+
+func (x *Resolution) GetGroupProof() [][]byte {
+	if x != nil {
+		return x.GroupProof
+	}
+	return nil
 }
 
 type OperatorSignature struct {
@@ -1958,12 +1967,14 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x10SuspensionRecord\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
-	"entryIndex\"\x84\x01\n" +
+	"entryIndex\"\xa5\x01\n" +
 	"\n" +
 	"Resolution\x12)\n" +
 	"\x10escalation_index\x18\x01 \x01(\x04R\x0fescalationIndex\x12/\n" +
 	"\bproposal\x18\x02 \x01(\v2\x13.declog.v1.ProposalR\bproposal\x12\x1a\n" +
-	"\bapproved\x18\x03 \x01(\bR\bapproved\"M\n" +
+	"\bapproved\x18\x03 \x01(\bR\bapproved\x12\x1f\n" +
+	"\vgroup_proof\x18\x04 \x03(\fR\n" +
+	"groupProof\"M\n" +
 	"\x11OperatorSignature\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb4\x01\n" +

@@ -42,6 +42,9 @@ const (
 	DecisionServiceReadLogProcedure = "/declog.v1.DecisionService/ReadLog"
 	// DecisionServiceSearchProcedure is the fully-qualified name of the DecisionService's Search RPC.
 	DecisionServiceSearchProcedure = "/declog.v1.DecisionService/Search"
+	// DecisionServiceListEscalationsProcedure is the fully-qualified name of the DecisionService's
+	// ListEscalations RPC.
+	DecisionServiceListEscalationsProcedure = "/declog.v1.DecisionService/ListEscalations"
 	// DecisionServiceGetEvidenceProcedure is the fully-qualified name of the DecisionService's
 	// GetEvidence RPC.
 	DecisionServiceGetEvidenceProcedure = "/declog.v1.DecisionService/GetEvidence"
@@ -81,6 +84,8 @@ type DecisionServiceClient interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Search returns the receipts of the matching entries in a bounded part of the log.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
+	// ListEscalations returns the validator's own account of the open escalations, once it is known to be up to date.
+	ListEscalations(context.Context, *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
@@ -135,6 +140,12 @@ func NewDecisionServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+DecisionServiceSearchProcedure,
 			connect.WithSchema(decisionServiceMethods.ByName("Search")),
+			connect.WithClientOptions(opts...),
+		),
+		listEscalations: connect.NewClient[v1.ListEscalationsRequest, v1.ListEscalationsResponse](
+			httpClient,
+			baseURL+DecisionServiceListEscalationsProcedure,
+			connect.WithSchema(decisionServiceMethods.ByName("ListEscalations")),
 			connect.WithClientOptions(opts...),
 		),
 		getEvidence: connect.NewClient[v1.GetEvidenceRequest, v1.GetEvidenceResponse](
@@ -200,6 +211,7 @@ type decisionServiceClient struct {
 	getDecision      *connect.Client[v1.GetDecisionRequest, v1.GetDecisionResponse]
 	readLog          *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
 	search           *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	listEscalations  *connect.Client[v1.ListEscalationsRequest, v1.ListEscalationsResponse]
 	getEvidence      *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	getRationale     *connect.Client[v1.GetRationaleRequest, v1.GetRationaleResponse]
 	submitAction     *connect.Client[v1.SubmitActionRequest, v1.SubmitActionResponse]
@@ -241,6 +253,15 @@ func (c *decisionServiceClient) ReadLog(ctx context.Context, req *v1.ReadLogRequ
 // Search calls declog.v1.DecisionService.Search.
 func (c *decisionServiceClient) Search(ctx context.Context, req *v1.SearchRequest) (*v1.SearchResponse, error) {
 	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEscalations calls declog.v1.DecisionService.ListEscalations.
+func (c *decisionServiceClient) ListEscalations(ctx context.Context, req *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error) {
+	response, err := c.listEscalations.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -338,6 +359,8 @@ type DecisionServiceHandler interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Search returns the receipts of the matching entries in a bounded part of the log.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
+	// ListEscalations returns the validator's own account of the open escalations, once it is known to be up to date.
+	ListEscalations(context.Context, *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error)
 	// GetEvidence restores an entry's evidence from the validators' shards.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetRationale returns the free text behind one of this validator's votes.
@@ -388,6 +411,12 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 		DecisionServiceSearchProcedure,
 		svc.Search,
 		connect.WithSchema(decisionServiceMethods.ByName("Search")),
+		connect.WithHandlerOptions(opts...),
+	)
+	decisionServiceListEscalationsHandler := connect.NewUnaryHandlerSimple(
+		DecisionServiceListEscalationsProcedure,
+		svc.ListEscalations,
+		connect.WithSchema(decisionServiceMethods.ByName("ListEscalations")),
 		connect.WithHandlerOptions(opts...),
 	)
 	decisionServiceGetEvidenceHandler := connect.NewUnaryHandlerSimple(
@@ -454,6 +483,8 @@ func NewDecisionServiceHandler(svc DecisionServiceHandler, opts ...connect.Handl
 			decisionServiceReadLogHandler.ServeHTTP(w, r)
 		case DecisionServiceSearchProcedure:
 			decisionServiceSearchHandler.ServeHTTP(w, r)
+		case DecisionServiceListEscalationsProcedure:
+			decisionServiceListEscalationsHandler.ServeHTTP(w, r)
 		case DecisionServiceGetEvidenceProcedure:
 			decisionServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case DecisionServiceGetRationaleProcedure:
@@ -495,6 +526,10 @@ func (UnimplementedDecisionServiceHandler) ReadLog(context.Context, *v1.ReadLogR
 
 func (UnimplementedDecisionServiceHandler) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.Search is not implemented"))
+}
+
+func (UnimplementedDecisionServiceHandler) ListEscalations(context.Context, *v1.ListEscalationsRequest) (*v1.ListEscalationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("declog.v1.DecisionService.ListEscalations is not implemented"))
 }
 
 func (UnimplementedDecisionServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/internal/clock"
+)
+
+// collectAnswers asks validators in parallel, until answers holds those of getCount distinct ones.
+// An answer can reveal a membership change, which changes the count.
+func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoint]T, getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
+	type sourcedAnswer struct {
+		source *endpoint
+		value  T
+	}
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (sourcedAnswer, error) {
+		value, err := request(ctx, target)
+		return sourcedAnswer{target, value}, err
+	}
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		op := operation[sourcedAnswer]{send: send, hedgeDelay: hedgeDelay, avoided: slices.Collect(maps.Keys(answers))}
+		received := make([]sourcedAnswer, max(getCount()-len(answers), 0))
+		group, groupCtx := errgroup.WithContext(ctx)
+		for index := range received {
+			group.Go(func() (err error) {
+				received[index], err = execute(groupCtx, pool, op)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for _, answer := range received {
+			answers[answer.source] = answer.value
+		}
+		if count := getCount(); len(answers) >= count {
+			return nil
+		} else if !clock.Sleep(ctx, backoff) {
+			return fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers), count)
+		}
+	}
+}
