@@ -115,6 +115,16 @@ groups:
         annotations:
           summary: "{{ if $labels.domain }}Domain {{ $labels.domain }} escalates over 5% of its proposals{{ else }}Over 5% of all proposals escalate because no domain covers them{{ end }}"
           runbook: "docs/operations/monitoring.md#declogescalationshigh"
+      - alert: DeclogEscalationBacklog
+        expr: |
+          quantile by (job) (0.5, declog_escalations_open) > 100
+          or quantile by (job) (0.5, declog_escalations_oldest_age_seconds) > 4 * 3600
+          or quantile by (job) (0.5, declog_escalations_index_complete) < 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 100 escalations are open, one has waited for 4 hours, or their index is incomplete"
+          runbook: "docs/operations/monitoring.md#declogescalationbacklog"
       - alert: DeclogLeaderChanges
         expr: quantile by (job) (0.5, changes(declog_term[10m])) > 5
         for: 15m

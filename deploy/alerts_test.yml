@@ -232,3 +232,30 @@ tests:
       - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogDomainNotCommitting", alertstate="firing"})'
         eval_time: 100m
         exp_samples: [{labels: '{severity="page", domain="access", state="unavailable"}', value: 1}]
+  - name: DeclogEscalationBacklog by count
+    interval: 1m
+    input_series:
+      - {series: 'declog_escalations_open{job="declog", instance="a"}', values: 100x29 101x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+  - name: DeclogEscalationBacklog by age
+    interval: 1m
+    input_series:
+      - {series: 'declog_escalations_oldest_age_seconds{job="declog", instance="a"}', values: 14400x29 14401x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
+  - name: DeclogEscalationBacklog by incomplete index
+    interval: 1m
+    input_series:
+      - {series: 'declog_escalations_index_complete{job="declog", instance="a"}', values: 1x29 0x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"}[30m])', eval_time: 29m}
+      - expr: 'sum without (alertname, alertstate, job) (ALERTS{alertname="DeclogEscalationBacklog", alertstate="firing"})'
+        eval_time: 100m
+        exp_samples: [{labels: '{severity="ticket"}', value: 1}]
