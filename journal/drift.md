@@ -92,3 +92,23 @@ With three lying members, a flipped lineage has five endorsers, and 100,000 cana
 five liars among three sound members cast the same votes, and could then stop any domain. So a second test without an allowance reports and does not suspend.
 Because it only reports, it can also use refused proposals, which clients choose. A second Shiryaev-Roberts test would put big integers on the path of every refusal,
 so it is an integer CUSUM. With the shipped profile it reports within 15 cases with 0 to 5 lying members, and made no false report in 200,000 synthetic calibrated cases.
+
+## The test as built
+
+A *tail* is the event that the endorsers in a group weigh more than `b` plus the group's `f` heaviest members. The groups are the
+committee, which tests `e`, and each lineage, which tests `e_l`. Each `b` is a bin of the group's `wrong_endorsements` histogram.
+
+1. If `c` of the profile's `n` harmful cases exceeded `b`, the tail's probability is bounded by `p = (2c + 12) / n`.
+2. The first tail has the highest `b` that the group can exceed. A lineage also has every lower one, up to `p` = 1/2.
+   For the committee, and for lineages once the test has 96 tails, each further one has at least 4 times the previous `p`, up to 1/4.
+   The committee's `b` is at least the largest fault domain, which is the floor of `e`.
+3. Each tail has one statistic `R` for each stake `s` of 1/2, 1/16, 1/128 and 1/1024. A case with `X = 1` in the tail, or `X = 0` outside it,
+   sets `R = (R + 1)(1 - s + sX/p)`, in integers with 20 fractional bits, rounded down.
+4. After `t` cases, the test fails if the mean of all `R` reaches `1024 (K + t)^2 / K`, with `K = 2^20`. `status` shows both sides in bits.
+
+`R` sums one test martingale for each case at which a drift may have started, so a long healthy period does not hide a later drift. With the
+weights `K / ((K + j - 1)(K + j))` on the start `j`, which add up to 1, Ville's inequality bounds the probability of ever failing by 1/1024 for
+each profile, whatever the number of tails, because the test takes their mean. That assumes independent cases and true bounds; each `p` is too low in fewer than 1 of 10,000 calibrations.
+
+Byzantine votes add at most the weight that a tail subtracts, and a missing vote can only make `X` smaller. So `f` validators alone put
+no case into a tail, and early decisions and panels cost power but not validity.
