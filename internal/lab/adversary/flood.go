@@ -12,7 +12,7 @@ import (
 
 const (
 	ballotsPerBurst = 4
-	// burstsPerOverdueBallot lets each overdue ballot be finalized before the next, so that watchers accept all.
+	// burstsPerOverdueBallot lets each overdue ballot be finalized before the next, so that the peers time all.
 	burstsPerOverdueBallot = 5
 	pushedBundleBytes      = 64 << 10
 	viewsPerBurst          = 4

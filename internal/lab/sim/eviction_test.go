@@ -27,7 +27,7 @@ func TestUnreadableObjectStoresAreReportedAndStopEviction(t *testing.T) {
 		allowReads := applyFault(s.nodes, func(n *node) { n.bucket.refusesReads = true }, func(n *node) { n.bucket.refusesReads = false })
 		n.runUntilWindowIsFull()
 		stopLoad()
-		s.runFor(time.Minute) // Idle blocks overfill the window.
+		s.runFor(5 * time.Minute) // Idle blocks overfill the window.
 		status := n.getArchiveStatus()
 		if status.GetHotBytes() <= tinyHotBytes || status.GetFirstHotIndex() > 0 || status.GetLeastRedundancy() >= 0 || !strings.Contains(status.GetObjectStoreError(), errBucketDown.Error()) {
 			s.failf("the status is {%v}, expected a full window, no eviction, no redundancy and the error", status)

@@ -280,7 +280,7 @@ func TestSuccessorCopiesTheShardsOfItsPredecessor(t *testing.T) {
 		s.runUntilChanged()
 		encoding := s.checker.entries[0].Entry.GetDecision().GetEncoding()
 		s.runUntil(repairTimeout, pollInterval, func() error {
-			if !successor.process.hasShard(successor.process.store, 1, encoding) {
+			if successor.process == nil || !successor.process.hasShard(successor.process.store, 1, encoding) {
 				return errors.New("the successor lacks the shard of entry 0")
 			}
 			return nil

@@ -101,7 +101,7 @@ func TestBurstsOfLatencyCostFewLeaders(t *testing.T) {
 	})
 }
 
-func TestSlowLeaderStaysDuringTheRecoveryFromAnOutage(t *testing.T) {
+func TestSlowLeaderIsReplacedDuringTheRecoveryFromAnOutage(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
 		s.startSteadyLoad(100 * time.Millisecond)
@@ -111,11 +111,10 @@ func TestSlowLeaderStaysDuringTheRecoveryFromAnOutage(t *testing.T) {
 		s.runFor(time.Second)
 		term := s.getTerm()
 		s.getLeader(term).isByzantine, s.getLeader(term).proposalDelay = true, 200*time.Millisecond
-		if s.runFor(8 * time.Second); s.getTerm() != term {
-			s.failf("the term went from %d to %d within 9 s of the heal", term, s.getTerm())
-		}
-		if s.runFor(4 * time.Second); s.getTerm() != term+1 {
-			s.failf("the term is %d 13 s after the heal, expected %d", s.getTerm(), term+1)
+		for _, duration := range []time.Duration{2 * time.Second, 10 * time.Second} {
+			if s.runFor(duration); s.getTerm() != term+1 {
+				s.failf("the term is %d, expected %d", s.getTerm(), term+1)
+			}
 		}
 	})
 }

@@ -21,10 +21,10 @@ import (
 const (
 	maxBlockCount = 600
 	// A leader proposes idleBlockRate blocks a second without work, and blocksPerDecision more for a lone decision.
-	idleBlockRate     = 5
+	idleBlockRate     = 1
 	blocksPerDecision = 5
-	// A validator without other ballots sends this many heartbeats in each responsive window.
-	heartbeatsPerWindow = 4
+	// A validator without other ballots sends at most this many heartbeats in each leader timeout.
+	heartbeatsPerTimeout = 2
 )
 
 // chainRates holds bytes per second: of the blocks, of all ballots and block votes, in one store, and in all
@@ -97,7 +97,7 @@ func (b *chainBuilder) addBlock(timeMs int64, first, end int) error {
 				body.Attempts, ordered = append(body.Attempts, b.buildAttempt(b.proposals[index], timeMs)), append(ordered, b.proposals[index])
 			}
 		}
-		if len(body.Attempts)+len(b.statements[validator]) > 0 || timeMs-b.sentAtMs[validator] >= log.Parameters.GetResponsiveWindowMs()/heartbeatsPerWindow {
+		if len(body.Attempts)+len(b.statements[validator]) > 0 || timeMs-b.sentAtMs[validator] >= log.Parameters.GetLeaderTimeoutMs()/heartbeatsPerTimeout {
 			signed := ballot.Sign(log.Committee.Scope, signer, body, b.statements[validator])
 			ballots, b.sentAtMs[validator] = append(ballots, signed), timeMs
 			b.totals.ballotBytes += float64(proto.Size(signed))

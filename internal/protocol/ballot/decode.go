@@ -51,7 +51,8 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	}
 	ballot.Statements, ballot.AttemptIdsDigest = reader.ReadBytes(6), reader.ReadBytes(7)
 	ballot.SignedAction, ballot.Segment, ballot.DisconnectedValidators = reader.ReadBytes(8), reader.ReadBytes(9), reader.ReadBytes(10)
-	ballot.ClockBehind, ballot.RequestsSeal, ballot.UnusableValidators = reader.ReadBool(11), reader.ReadBool(12), reader.ReadBytes(14)
+	ballot.ClockBehind, ballot.RequestsSeal, ballot.Urgent = reader.ReadBool(11), reader.ReadBool(12), reader.ReadBool(13)
+	ballot.UnusableValidators = reader.ReadBytes(14)
 	for range min(reader.CountMessages(15), MaxClaims) { // Finish refuses any further claim.
 		ballot.Claims = append(ballot.Claims, reader.ReadMessage(15))
 	}

@@ -90,7 +90,7 @@ func (c *Core) adoptTimeoutCertificate(certificate *pb.TimeoutCertificate) {
 func (c *Core) adoptComplaintCertificate(certificate *pb.ComplaintCertificate) {
 	if certificate != nil && certificate.GetTerm() >= c.term {
 		c.enterTerm(certificate.GetTerm())
-		c.complaintCertificate = certificate
+		c.complaintCertificate, c.termTimer.abandonedAt = certificate, c.now
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *Core) enterTerm(term uint64) {
 
 // startTerm starts the timer of the current term and announces the term to the host.
 func (c *Core) startTerm() {
-	c.resetMonitor()
+	c.startTermTimer()
 	leader := c.getLeader(c.term)
 	c.config.Logger.Info("entered term", "term", c.term, "leader", leader, "certified_height", c.highest.getHeight())
 	c.emitEffect(EnterTerm{c.term, leader})

@@ -24,12 +24,22 @@ type Config struct {
 	LeaderTimeout time.Duration
 	// SnapshotInterval is the number of blocks between two snapshots.
 	SnapshotInterval uint64
-	// HasSingleCore makes a leader omit the broadcast of a certificate ahead of the next proposal,
+	// HasSingleCore makes a leader pace its rounds. It also omits the early broadcast of a large block's certificate,
 	// because it cannot execute the block while it sends. See journal/rounds.md.
 	HasSingleCore bool
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
 	Nonce  [32]byte
 	Logger *slog.Logger
+}
+
+// Demand describes the host's need for blocks.
+type Demand struct {
+	// HasWork makes a leader propose after Config.BlockInterval instead of the idle interval.
+	HasWork bool
+	// PacedInterval, if longer, replaces Config.BlockInterval for a leader with a single core.
+	PacedInterval time.Duration
+	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
+	ExpectsBlock bool
 }
 
 // Base is the last block that the host has finalized. If it is below the committee's origin, the Core asks for a snapshot.
@@ -48,4 +58,8 @@ type Status struct {
 	IsRecovered bool
 	// IsCaughtUp reports that the replica is within a few blocks of the highest certificate that it knows.
 	IsCaughtUp bool
+	// IsTermAbandoned reports that the replica waits for the next term.
+	IsTermAbandoned bool
+	// Backoff is the additional time that the leader has because earlier terms have failed.
+	Backoff time.Duration
 }

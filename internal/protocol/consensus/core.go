@@ -25,7 +25,7 @@ type Core struct {
 	effects    []Effect
 	takenCount int
 
-	hasWork  bool
+	demand   Demand
 	now      time.Duration
 	nextTick time.Duration
 	// isStarted is set by the first Tick.
@@ -46,7 +46,7 @@ type Core struct {
 	executor  executor
 	voter     voter
 	proposer  proposer
-	monitor   leaderMonitor
+	termTimer termTimer
 	pacemaker pacemaker
 	recovery  recovery
 	fetcher   fetcher
@@ -68,22 +68,21 @@ func New(config Config, base Base) *Core {
 
 // Tick takes every step that is possible at now, and returns the latest time for the next call.
 // The host also calls it after each other event, once it has applied the pending effects.
-// hasWork makes a leader propose at Config.BlockInterval instead of the idle interval.
-func (c *Core) Tick(now time.Duration, hasWork bool) (next time.Duration) {
-	c.now, c.hasWork = now, hasWork
+func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
+	c.now, c.demand = now, demand
 	if !c.isStarted {
 		c.isStarted = true
 		c.startTerm()
 	} else {
 		c.compensateLocalStall(now - c.nextTick)
 	}
-	c.nextTick = now + c.timers.gossip
+	c.nextTick = now + c.timers.idleGossip
 
 	c.advanceFetch()
 	c.advanceRecovery()
 	c.advanceExecutor()
 	c.advanceVoter()
-	c.advanceMonitor()
+	c.advanceTermTimer()
 	c.advancePacemaker()
 	c.advanceProposer()
 	c.advanceGossip()
@@ -139,6 +138,8 @@ func (c *Core) GetStatus() Status {
 		FinalizedHeight: c.tree.root.getHeight(),
 		IsRecovered:     c.recovery.hasCaughtUp,
 		IsCaughtUp:      c.isCaughtUp(),
+		IsTermAbandoned: c.isTermAbandoned(),
+		Backoff:         c.getBackoff(),
 	}
 }
 

@@ -108,6 +108,7 @@ func (c *Core) handleTimeout(peer int, timeout *pb.Timeout) error {
 	if err != nil {
 		return err
 	}
+	c.peers.states[peer].enteredTerm = max(c.peers.states[peer].enteredTerm, complaints.GetTerm()+1)
 	if complaints.GetTerm() < c.term {
 		c.sendCertificates(peer, nil)
 		return nil

@@ -17,8 +17,10 @@ type peerState struct {
 	isDisconnected bool
 	disconnectedAt time.Duration
 	complainedAt   time.Duration
-	// activeUntil is the time until which the leader expects further votes from the validator.
-	activeUntil time.Duration
+	// enteredTerm follows the last term that the peer has announced as abandoned.
+	enteredTerm uint64
+	// awaitedUntil is the time until which the leader expects the validator's votes before the straggler deadline.
+	awaitedUntil time.Duration
 	// ignoredUntil ends the penalty for invalid input, which bounds the CPU time that a peer can waste.
 	ignoredUntil time.Duration
 	// avoidedUntil is the time until which other peers are preferred for block requests.
@@ -34,7 +36,7 @@ type peerTable struct {
 	// order lists the peers in a sequence that differs between replicas, so that a run of faulty indexes delays nobody for long.
 	order        []int
 	gossipCursor int
-	gossipAt     time.Duration
+	reportedAt   time.Duration
 }
 
 func newPeerTable(config Config) peerTable {
@@ -77,9 +79,14 @@ func (c *Core) sendToOthers(excluded validatorset.Set, message *pb.ConsensusMess
 // advanceGossip reports the replica's progress to one peer per interval.
 func (c *Core) advanceGossip() {
 	p := &c.peers
-	if len(p.order) == 0 || !c.checkPeriod(&p.gossipAt, c.timers.gossip) {
+	interval := c.timers.idleGossip
+	if c.demand.HasWork || c.isTermAbandoned() || c.now > c.termTimer.deadline {
+		interval = c.timers.gossip
+	}
+	if len(p.order) == 0 || !c.checkDeadline(p.reportedAt+interval) {
 		return
 	}
+	p.reportedAt, c.nextTick = c.now, min(c.nextTick, c.now+interval)
 	p.gossipCursor = (p.gossipCursor + 1) % len(p.order)
 	report := &pb.ProgressReport{Term: c.term, CertifiedView: c.highest.getView().encode()}
 	c.emitEffect(Send{p.order[p.gossipCursor], &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Progress{Progress: report}}})

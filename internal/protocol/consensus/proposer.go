@@ -12,7 +12,7 @@ import (
 const (
 	// minEarlyCertificatePayloadBytes is the payload size from which executing a block takes longer than a broadcast.
 	minEarlyCertificatePayloadBytes = 8 << 10
-	// ignoredStragglerDivisor gives the fraction of the active validators for whose votes the leader does not wait.
+	// ignoredStragglerDivisor gives the fraction of the awaited validators for whose votes the leader does not wait.
 	ignoredStragglerDivisor = 10
 )
 
@@ -29,6 +29,8 @@ type proposer struct {
 	voters validatorset.Set
 	// stragglerDeadline ends the wait for the votes beyond the quorum.
 	stragglerDeadline time.Duration
+	// parentStragglerDeadline is the same for the previous proposal.
+	parentStragglerDeadline time.Duration
 }
 
 func (p *proposer) isCollecting() bool { return p.node != nil && p.node.certificate == nil }
@@ -58,25 +60,34 @@ func (c *Core) advanceProposer() {
 
 // isAwaitingStragglers reports whether the next proposal should wait for more votes. A host sends its records ahead
 // of its vote, and a decision needs those of more validators than a quorum: a short wait saves it a whole round.
+// A validator that has missed every recent deadline is not awaited, because the wait would gain nothing.
 func (c *Core) isAwaitingStragglers() bool {
-	activeCount := 0
+	awaitedCount := 0
 	for index := range c.peers.states {
-		if c.now < c.peers.states[index].activeUntil {
-			activeCount++
+		if c.now < c.peers.states[index].awaitedUntil {
+			awaitedCount++
 		}
 	}
-	return c.proposer.voters.Count() < activeCount-activeCount/ignoredStragglerDivisor && !c.checkDeadline(c.proposer.stragglerDeadline)
+	return c.proposer.voters.Count() < awaitedCount-awaitedCount/ignoredStragglerDivisor && !c.checkDeadline(c.proposer.stragglerDeadline)
 }
 
 // getProposalInterval returns the time between the proposal of parent and that of its child.
 func (c *Core) getProposalInterval(parent *blockNode) time.Duration {
-	getLogSize := func(header *pb.BlockHeader) uint64 { return header.GetCheckpoint().GetLogSize() }
-	// Followers can serve entries only once a proposal has brought them a certificate that covers those.
-	publishedLogSize := getLogSize(parent.block.GetParentCertificate().GetHeader())
-	if parent.getView().round <= firstCheckpointRound || c.executor.checkpoint.GetLogSize() > publishedLogSize || c.hasWork {
-		return c.config.BlockInterval
+	if c.isIdle(parent) {
+		return c.timers.idle
 	}
-	return c.timers.idle
+	if c.config.HasSingleCore {
+		return max(c.config.BlockInterval, c.demand.PacedInterval)
+	}
+	return c.config.BlockInterval
+}
+
+// isIdle reports whether nobody waits for the child of parent.
+func (c *Core) isIdle(parent *blockNode) bool {
+	// Followers can serve entries only once a proposal has brought them a certificate that covers those.
+	publishedLogSize := parent.block.GetParentCertificate().GetHeader().GetCheckpoint().GetLogSize()
+	logSize := max(c.executor.checkpoint.GetLogSize(), c.executor.speculatedCheckpoint.GetLogSize())
+	return parent.getView().round > firstCheckpointRound && logSize <= publishedLogSize && !c.demand.HasWork
 }
 
 // Propose answers a BuildPayload effect. It broadcasts before the block is durable. That cannot cause equivocation,
@@ -102,12 +113,13 @@ func (c *Core) Propose(payload []byte) {
 	c.emitEffect(Broadcast{message})
 
 	c.proposer = proposer{
-		node:         c.storeBlock(id, block, parent),
-		message:      message,
-		voteMessage:  c.committee.BuildBlockVoteMessage(id),
-		votes:        collector{claims: c.proposer.votes.claims},
-		proposedAt:   c.now,
-		retransmitAt: c.now + c.timers.retransmit,
+		node:                    c.storeBlock(id, block, parent),
+		message:                 message,
+		voteMessage:             c.committee.BuildBlockVoteMessage(id),
+		votes:                   collector{claims: c.proposer.votes.claims},
+		proposedAt:              c.now,
+		parentStragglerDeadline: c.proposer.stragglerDeadline,
+		retransmitAt:            c.now + c.timers.retransmit,
 	}
 	c.voter.candidate = c.proposer.node
 	c.advanceVoter()
@@ -121,8 +133,12 @@ func (c *Core) retransmitProposal() {
 
 func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 	p := &c.proposer
-	c.peers.states[signer].activeUntil = c.now + c.timers.leader
-	if p.node == nil || !bytes.Equal(vote.GetBlockId(), p.node.id[:]) {
+	isCurrent := p.node != nil && bytes.Equal(vote.GetBlockId(), p.node.id[:])
+	isForParent := p.node != nil && bytes.Equal(vote.GetBlockId(), p.node.block.GetHeader().GetParentId())
+	if isCurrent && (p.isCollecting() || c.now <= p.stragglerDeadline) || isForParent && c.now <= p.parentStragglerDeadline {
+		c.peers.states[signer].awaitedUntil = c.now + c.timers.leader
+	}
+	if !isCurrent {
 		return
 	}
 	p.voters.Add(signer)
@@ -130,10 +146,17 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader()}
 		certificate.Signers, certificate.Signatures = p.votes.encode()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
-		// With the certificate ahead of the next proposal, the followers execute its block while the leader does.
-		if !c.config.HasSingleCore && len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes {
+		if c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
+}
+
+// shouldAnnounceCertificate reports whether the certificate of the latest proposal is worth a broadcast ahead of the next one.
+// The followers then execute a large block while the leader does, and do not wait for a proposal that is far off.
+func (c *Core) shouldAnnounceCertificate() bool {
+	p := &c.proposer
+	isLarge := !c.config.HasSingleCore && len(p.node.block.GetPayload()) >= minEarlyCertificatePayloadBytes
+	return isLarge || p.proposedAt+c.getProposalInterval(p.node)-c.now > c.config.BlockInterval
 }

@@ -45,9 +45,10 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		extraDelay     time.Duration
 		expectedRound  time.Duration
 	}{
-		"a tenth is ignored":       {2, quorumDelay / 2, quorumDelay},
-		"a fifth is awaited":       {4, quorumDelay / 2, quorumDelay * 3 / 2},
-		"the wait doubles a round": {4, quorumDelay * 3 / 2, quorumDelay * 2},
+		"a tenth is ignored":                              {2, quorumDelay / 2, quorumDelay},
+		"a fifth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2},
+		"the wait doubles a round":                        {4, quorumDelay, quorumDelay * 2},
+		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startStableCluster(t, 20)

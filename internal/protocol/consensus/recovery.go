@@ -128,7 +128,7 @@ func (c *Core) completeRecovery() {
 	}
 	c.voter.votedView = maxView(c.voter.votedView, skipped)
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
-	c.resetMonitor()
+	c.restartTermTimer()
 	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),
 		"skipped_term", c.voter.votedView.term, "skipped_round", c.voter.votedView.round)
 }

@@ -24,7 +24,7 @@ func TestBlockRateAndMessageCount(t *testing.T) {
 	for _, test := range []struct {
 		hasWork        bool
 		expectedBlocks int
-	}{{true, 100}, {false, 10}} {
+	}{{true, 100}, {false, 2}} {
 		c := startStableCluster(t, 16)
 		c.hasWork = test.hasWork
 		term, height, messageCount := c.getTerm(), len(c.checker.finalized), c.messageCount
@@ -219,7 +219,7 @@ func TestTimeoutsAreBounded(t *testing.T) {
 	timers := deriveTimers(Config{BlockInterval: testBlockInterval, LeaderTimeout: testLeaderTimeout})
 	for _, firstTerm := range []uint64{0, math.MaxUint64 - 300} {
 		for term := firstTerm; term <= firstTerm+200; term++ {
-			total := timers.getRoundTimeout(time.Hour)
+			total := timers.getProgressTimeout()
 			for offset := range uint64(maxByzantineCount) {
 				timeout := timers.getStartTimeout(term + offset)
 				if timeout < testLeaderTimeout {

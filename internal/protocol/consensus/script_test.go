@@ -64,7 +64,7 @@ func (r *scriptedReplica) applyEffects() {
 func (r *scriptedReplica) runTick() (next time.Duration) {
 	r.applyEffects()
 	defer r.applyEffects()
-	return r.core.Tick(r.now, true)
+	return r.core.Tick(r.now, Demand{HasWork: true})
 }
 
 // newScriptedReplica returns a replica with an empty disk that has not recovered.

@@ -6,39 +6,52 @@ import "time"
 // It exceeds the six terms that the 10 s promise covers, so at most one of those is long.
 const longTermPeriod = 7
 
+// maxFailedCount is the number of failed terms after which the backoff reaches the leader timeout.
+const maxFailedCount = 7
+
 // timers holds the durations that derive from Config. docs/protocol.md lists their default values.
 type timers struct {
 	// leader is Config.LeaderTimeout.
 	leader time.Duration
 	// idle is the time between proposals while there is no work.
 	idle time.Duration
+	// firstProposal is the time from the start of a term to its first proposal, without backoff.
+	firstProposal time.Duration
+	// stable is the duration of progress after which one failed term, or a slow round, is forgotten.
+	stable time.Duration
 	// retransmit is the time between repetitions of an unanswered message.
 	retransmit time.Duration
 	// grace is the time after which a disconnected leader, a late Tick or an unanswered request for recent blocks counts.
 	grace time.Duration
-	// gossip is the time between progress reports.
-	gossip time.Duration
+	// gossip is the time between progress reports, and idleGossip the same while there is no work.
+	gossip, idleGossip time.Duration
 	// penalty is the time for which a peer is ignored after invalid input.
 	penalty time.Duration
 	// avoidance is the time for which a peer is not asked for blocks after it failed to deliver.
 	avoidance time.Duration
 }
 
+// GetIdleInterval returns the time between proposals while there is no work.
+func GetIdleInterval(leaderTimeout time.Duration) time.Duration { return leaderTimeout * 10 / 7 }
+
 func deriveTimers(config Config) timers {
 	timeout := config.LeaderTimeout
 	return timers{
-		leader:     timeout,
-		idle:       max(timeout*2/7, config.BlockInterval),
-		retransmit: timeout / 3,
-		grace:      timeout / 7,
-		gossip:     timeout / 14,
-		penalty:    timeout,
-		avoidance:  timeout * 10,
+		leader:        timeout,
+		idle:          GetIdleInterval(timeout),
+		firstProposal: timeout * 3 / 8,
+		stable:        timeout * 10,
+		idleGossip:    timeout * 5 / 14,
+		retransmit:    timeout / 3,
+		grace:         timeout / 7,
+		gossip:        timeout / 14,
+		penalty:       timeout,
+		avoidance:     timeout * 10,
 	}
 }
 
 // getStartTimeout returns the time that a new leader has to certify its first new checkpoint.
-// It does not grow with the number of failed terms, so no outage lengthens the recovery from it.
+// It caps the backoff of the shorter timeouts, so no outage lengthens the recovery from it beyond the promise.
 // The periodic long term lets a cluster with very slow rounds start nevertheless.
 func (t timers) getStartTimeout(term uint64) time.Duration {
 	if term%longTermPeriod == longTermPeriod-1 {
@@ -47,14 +60,18 @@ func (t timers) getStartTimeout(term uint64) time.Duration {
 	return t.leader * 3 / 2
 }
 
-// getFirstProposalTimeout returns the part of the start timeout in which the first proposal must arrive.
-// That takes one message, where the rest takes three rounds.
-func (t timers) getFirstProposalTimeout(term uint64) time.Duration {
-	return t.getStartTimeout(term) / 4
+// getProgressTimeout returns the time that an established leader has for its next certificate, with or without work.
+func (t timers) getProgressTimeout() time.Duration { return t.idle + t.leader }
+
+// getRoundTimeout returns the time from a vote to the next proposal or certificate while there is work, without backoff.
+func (t timers) getRoundTimeout(slowestRecentRound time.Duration) time.Duration {
+	return max(t.leader/2, 4*slowestRecentRound)
 }
 
-// getRoundTimeout returns the time that an established leader has for its next certificate.
-// It rises above the leader timeout while recent rounds were slow.
-func (t timers) getRoundTimeout(slowestRecentRound time.Duration) time.Duration {
-	return max(t.leader, min(3*slowestRecentRound, 2*t.leader))
+// getBackoff doubles with each failed term, so that a busy honest leader succeeds and the first few faulty ones gain little.
+func (t timers) getBackoff(failedCount int) time.Duration {
+	if failedCount == 0 {
+		return 0
+	}
+	return t.leader >> (maxFailedCount - failedCount)
 }

@@ -69,7 +69,7 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 			return err
 		}
 	}
-	c.voter.proposedView = proposedView
+	c.voter.proposedView, c.termTimer.waitingSince = proposedView, c.now
 	if len(c.voter.waiting) == maxWaitingProposals {
 		c.voter.waiting = slices.Delete(c.voter.waiting, 0, 1)
 	}
@@ -140,7 +140,7 @@ func (c *Core) releaseVote(durableToken uint64) {
 	if c.voter.token == 0 || durableToken < c.voter.token || c.isTermAbandoned() {
 		return
 	}
-	c.voter.token = 0
+	c.voter.token, c.termTimer.waitingSince = 0, c.now
 	c.voter.vote = SignVote(c.committee, c.config.Signer, c.voter.votedID)
 	if c.isLeader() {
 		c.handleVote(c.config.Self, c.voter.vote.GetVote())

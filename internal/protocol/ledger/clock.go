@@ -8,7 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// maxClockStepMs limits how far one block advances the clocks of timeouts, so that an outage consumes none.
+// maxClockStepMs is how far an outage advances the clocks of timeouts, so that it consumes none.
 const maxClockStepMs = 500
 
 // clocks holds ledger time and the clocks derived from it.
@@ -143,13 +143,16 @@ func (l *Ledger) selectTimestamps() (selectedMs, trailingMs int64) {
 	return timestamps[index], timestamps[index-l.log.ByzantineCount]
 }
 
-// takeSteadyStep returns the part of distanceMs by which the trailing timestamp has also advanced, at most maxClockStepMs.
+// takeSteadyStep returns the part of distanceMs by which the trailing timestamp has also advanced. An advance by
+// more than maxGapMs, which the heartbeats of an idle log do not reach, is an outage and counts as maxClockStepMs.
 // After an outage, f validators and a leader can move one timestamp through it in many small steps, but not both.
-func (c *clocks) takeSteadyStep(distanceMs, trailingMs int64) int64 {
+func (c *clocks) takeSteadyStep(distanceMs, trailingMs, maxGapMs int64) int64 {
 	if trailingMs <= c.countedTimestampMs {
 		return 0
 	}
-	c.countedTimestampMs = max(c.countedTimestampMs, trailingMs-maxClockStepMs)
+	if trailingMs-c.countedTimestampMs > max(maxGapMs, maxClockStepMs) {
+		c.countedTimestampMs = trailingMs - maxClockStepMs
+	}
 	stepMs := min(distanceMs, trailingMs-c.countedTimestampMs)
 	c.countedTimestampMs += stepMs
 	return stepMs

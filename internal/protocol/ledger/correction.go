@@ -83,7 +83,7 @@ func (l *Ledger) moveTime() (stepMs int64) {
 		return 0
 	}
 	distanceMs := selectedMs - l.timeMs
-	stepMs = l.takeSteadyStep(distanceMs, trailingMs)
+	stepMs = l.takeSteadyStep(distanceMs, trailingMs, 2*l.log.Parameters.GetLeaderTimeoutMs())
 	if distanceMs >= minJumpMs {
 		l.closeExpiryRange()
 	}

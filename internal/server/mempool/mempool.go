@@ -2,18 +2,23 @@
 package mempool
 
 import (
+	"math"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
+	"github.com/pilgrim-cloud/declog/internal/protocol/leadermonitor"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // Consensus is what a Mempool needs of the ordering protocol.
 type Consensus interface {
 	GetLeader() int
-	GetTerm() uint64
+	GetConsensusStatus() consensus.Status
 	// IsParticipating reports whether the replica may send ballots.
 	IsParticipating() bool
 	// HasUnfinalizedContent reports whether the leader will propose another block without an idle interval.
@@ -27,7 +32,8 @@ type Consensus interface {
 type Content interface {
 	HasUnsent(allowsAttempts bool) bool
 	// TakeContent returns the ballot with this sequence, without its author, sequence and clock fields.
-	TakeContent(sequence uint64, allowsAttempts bool) (*pb.Ballot, []ballot.Statement)
+	// Only a governance action, claims or a segment can make it exceed maxBytes.
+	TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement)
 	// RequeueLost queues again the content of settled ballots that the ledger lacks.
 	RequeueLost()
 }
@@ -42,29 +48,44 @@ type Config struct {
 	Content     Content
 }
 
+func (c *Config) isLeader() bool { return c.Consensus.GetLeader() == c.Self }
+
+func (c *Config) sendToLeader(message *pb.PeerMessage) {
+	c.Network.Send(c.Consensus.GetLeader(), runloop.LaneOrdering, message)
+}
+
+// hasLeader reports whether the replica follows a chain that can order its ballots.
+func (c *Config) hasLeader() bool {
+	return c.Consensus.IsParticipating() && !c.Consensus.GetConsensusStatus().IsTermAbandoned && !c.Finalized.IsCutOff()
+}
+
 // Mempool holds the ballots that are not yet finalized. Its methods must be called on the loop.
 type Mempool struct {
-	config     Config
-	pool       *ballotPool
-	quotas     *quotas
-	outbox     *Outbox
-	censorship *censorshipDetector
-	slowLeader *slowLeaderMonitor
+	config  Config
+	pool    *ballotPool
+	quotas  *quotas
+	outbox  *Outbox
+	overdue *overdueBallots
+	monitor *leadermonitor.Monitor
+	pacer   *roundPacer
+	// executionStartedAt is the time of the last PrepareBlock, and tickAt the earliest time for the monitor's next tick.
+	executionStartedAt, tickAt time.Duration
 }
 
 // New returns an empty Mempool.
 func New(config Config) *Mempool {
-	validatorCount := config.Log.Committee.GetSize()
-	pool, quotas := newBallotPool(validatorCount), &quotas{accounts: make([]account, validatorCount)}
-	censorship := &censorshipDetector{
-		config: config, pool: pool, quotas: quotas,
-		timers: make([]ballotTimer, validatorCount), ignoredUntil: make([]time.Duration, validatorCount),
+	validatorCount, leaderTimeout := config.Log.Committee.GetSize(), config.GetLeaderTimeout()
+	m := &Mempool{
+		config: config, pool: newBallotPool(validatorCount), quotas: &quotas{accounts: make([]account, validatorCount)},
+		monitor: leadermonitor.New(validatorCount, config.Log.ByzantineCount, leaderTimeout, consensus.GetIdleInterval(leaderTimeout)),
+		pacer:   newRoundPacer(validatorCount, config.GetBlockInterval(), leaderTimeout),
 	}
-	return &Mempool{
-		config: config, pool: pool, quotas: quotas, censorship: censorship,
-		outbox:     &Outbox{config: config, pool: pool, quotas: quotas, censorship: censorship},
-		slowLeader: newSlowLeaderMonitor(config.GetLeaderTimeout(), config.Log.ByzantineCount),
+	m.overdue = &overdueBallots{
+		config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor, fetcher: newBallotFetcher(leaderTimeout / 14),
+		held: make([]heldBallot, validatorCount), ignoredUntil: make([]time.Duration, validatorCount),
 	}
+	m.outbox = &Outbox{config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor}
+	return m
 }
 
 // GetOutbox returns the sender of this validator's ballots.
@@ -75,67 +96,111 @@ func (m *Mempool) HandleBallot(peer int, signed *pb.SignedBallot) {
 	m.pool.add(peer, signed, m.config.GetElapsed())
 }
 
-// HandleOverdueBallot processes a ballot that its author reports as overdue, or that a peer forwards.
+// HandleOverdueBallot processes a ballot that its author reports as overdue, or that this leader has requested.
 func (m *Mempool) HandleOverdueBallot(peer int, signed *pb.SignedBallot) {
-	m.censorship.handleOverdueBallot(peer, signed)
+	m.overdue.handleBallot(peer, signed)
 }
+
+// HandleBallotOffer requests the overdue ballots that this leader lacks.
+func (m *Mempool) HandleBallotOffer(peer int, offer *pb.BallotOffer) {
+	m.overdue.handleOffer(peer, offer)
+}
+
+// HandleBallotRequest sends an offered ballot to the leader.
+func (m *Mempool) HandleBallotRequest(peer int, reference *pb.BallotReference) {
+	m.overdue.handleRequest(peer, reference)
+}
+
+// GetRoundInterval returns the time between two proposals for the present load, for a leader that is short of CPU time.
+func (m *Mempool) GetRoundInterval() time.Duration { return m.pacer.getInterval() }
 
 // HasContent reports whether a pooled ballot is more than a heartbeat.
 func (m *Mempool) HasContent() bool { return m.pool.hasContent() }
 
-// BuildPayload removes the ballots of the next block from the pool, and encodes them.
-func (m *Mempool) BuildPayload() []byte {
+// BuildPayload removes the ballots of the block in round from the pool, and encodes them.
+func (m *Mempool) BuildPayload(round uint64) []byte {
 	if m.config.Finalized.HasEpochEnded() {
 		return ballot.EncodePayload(nil)
 	}
 	m.pool.dropIneligibleBallots(m.quotas, m.config.Speculative)
-	return ballot.EncodePayload(m.pool.takeBallots(m.quotas))
+	return ballot.EncodePayload(m.pool.takeBallots(m.quotas, getTargetPayloadBytes(round)))
 }
 
 // PrepareBlock must precede the execution of each block.
 func (m *Mempool) PrepareBlock(header *pb.BlockHeader) {
 	m.quotas.prepareBlock(m.config.Speculative, header)
+	m.executionStartedAt = m.config.GetElapsed()
+}
+
+// HandleExecuted stops the timers of the ballots in a block that is certified, but may not be final.
+func (m *Mempool) HandleExecuted(header *pb.BlockHeader, batch *ledger.Batch) {
+	now := m.config.GetElapsed()
+	m.monitor.RecordBlock(now-m.executionStartedAt, isBlockFull(header.GetRound(), batch))
+	m.pacer.recordBlock(now, len(batch.Attempts))
+	m.outbox.handleExecuted(batch)
+	if header.GetTerm() == m.config.Consensus.GetConsensusStatus().Term {
+		m.outbox.executedRound = header.GetRound()
+	}
+	m.overdue.dropSatisfied()
 }
 
 // HandleFinalized charges the quotas for a finalized block, and stops tracking its ballots.
 func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedBlock) {
-	if m.quotas.chargeBlock(m.config.Speculative, block, executed.Batch, executed.Result) {
-		m.suspectProposer(block.GetHeader())
+	header := block.GetHeader()
+	if m.quotas.chargeBlock(m.config.Speculative, block, executed.Batch, executed.Result) && m.config.Consensus.GetConsensusStatus().Term == header.GetTerm() {
+		m.config.Logger.Warn("leader proposed a block with forged, repeated or malformed ballots", "term", header.GetTerm(), "height", header.GetHeight())
+		m.config.Consensus.SuspectLeader()
 	}
-	m.outbox.handleExecuted(executed.Batch)
-	m.censorship.dropSatisfied()
-}
-
-// suspectProposer acts in a later turn of the loop, because the core is the caller.
-func (m *Mempool) suspectProposer(header *pb.BlockHeader) {
-	m.config.Scheduler.RunAfter(0, func() {
-		if m.config.Consensus.GetTerm() == header.GetTerm() {
-			m.config.Logger.Warn("leader proposed a block with forged, repeated or malformed ballots", "term", header.GetTerm(), "height", header.GetHeight())
-			m.config.Consensus.SuspectLeader()
-			m.config.Consensus.Tick()
-		}
-	})
+	m.outbox.handleFinalized(executed.Batch)
 }
 
 // EnterTerm hands the unfinalized ballots to the leader of a new term.
 func (m *Mempool) EnterTerm(term uint64) {
 	m.pool.resetOverdue()
 	m.quotas.enterTerm(term)
-	m.censorship.enterTerm()
-	m.slowLeader.enterTerm()
-	m.outbox.restart()
+	m.monitor.EnterTerm(m.config.GetElapsed())
+	m.pacer.enterTerm()
+	m.outbox.enterTerm()
+	m.overdue.enterTerm()
 }
 
 // RecordSync takes the duration of a write of the safety state.
-func (m *Mempool) RecordSync(duration time.Duration) { m.slowLeader.recordSync(duration) }
+func (m *Mempool) RecordSync(duration time.Duration) { m.monitor.RecordSync(duration) }
 
-// DropExpired removes the pooled ballots that are older than the ordering timeout.
-func (m *Mempool) DropExpired() {
+// RunMaintenance removes the pooled ballots that are older than the ordering timeout, and sends what no block vote has carried.
+func (m *Mempool) RunMaintenance() {
 	m.pool.dropOlderThan(m.config.GetElapsed() - m.config.GetOrderingTimeout())
+	m.outbox.requestDueBallot()
 }
 
-// CheckTimeouts reacts to own and overdue ballots that the leader has not finalized in time.
-func (m *Mempool) CheckTimeouts() {
-	m.outbox.checkTimeouts()
-	m.censorship.checkTimeouts()
+// Tick applies the leader monitor's decisions. The tick of consensus must follow.
+func (m *Mempool) Tick(now time.Duration) {
+	if now < m.tickAt {
+		return
+	}
+	m.tickAt = now + m.monitor.GetTickInterval()
+	if !m.config.hasLeader() {
+		m.outbox.settleBallots()
+		m.monitor.RestartTimers(now)
+		return
+	}
+	m.overdue.dropSatisfied()
+	m.overdue.requestBallots()
+	actions := m.monitor.Tick(now, m.outbox.listInFlight, m.config.Consensus.GetConsensusStatus().Backoff+2*m.pacer.getPacedInterval())
+	m.overdue.offerBallots(actions.Offers)
+	if actions.ShouldPublish {
+		m.overdue.handleBallot(m.config.Self, m.outbox.publishOverdue())
+	}
+	if actions.ShouldComplain {
+		m.config.Consensus.SuspectLeader()
+	}
+}
+
+// GetNextTick returns the latest time for the next call of Tick.
+func (m *Mempool) GetNextTick() time.Duration {
+	isTiming := m.outbox.hasContentInFlight() || !m.monitor.GetWatched().IsEmpty() || m.overdue.fetcher.hasOffers()
+	if isTiming && m.config.hasLeader() {
+		return m.tickAt
+	}
+	return math.MaxInt64
 }

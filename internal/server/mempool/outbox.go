@@ -6,41 +6,55 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/leadermonitor"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
-	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+const (
+	// firstBallotBytes limits the first ballots and the first overdue ballot of a term, so that a change of the term costs
+	// the same with any backlog. The limit doubles up to ballot.MaxBytes.
+	firstBallotBytes = minShareBytes
+	// maxUnexecutedBallots bounds the bytes that wait for a slow leader, as a multiple of the size limit.
+	maxUnexecutedBallots = 3
+)
+
+func getMaxBallotBytes(doublingCount uint64) int {
+	return min(firstBallotBytes<<min(doublingCount, 8), ballot.MaxBytes)
+}
 
 // Outbox signs this validator's ballots, sends them to the leader and tracks them until they are finalized.
 //
 // Under load a ballot leaves with each block vote, so that one fsync covers the block and the acknowledged
 // shards. A timer sends one when no block does.
 type Outbox struct {
-	config     Config
-	pool       *ballotPool
-	quotas     *quotas
-	censorship *censorshipDetector
+	config  Config
+	pool    *ballotPool
+	quotas  *quotas
+	monitor *leadermonitor.Monitor
 
 	sequence   uint64
 	sentAt     time.Duration
 	isTimerSet bool
+	// isUrgent makes the next ballot leave, and the leader order it at once, even without content.
+	isUrgent bool
+	// executedRound is that of the term's last executed block, and overdueCount counts the term's overdue ballots.
+	executedRound, overdueCount uint64
 	// inFlight holds the ballots that are not yet finalized, oldest first.
 	inFlight []sentBallot
 	// executedSequence is that of the latest ballot of this run that the ledger has executed.
 	executedSequence uint64
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
-	// otherwise the leader could satisfy the censorship detectors with a later ballot.
+	// otherwise the leader could stop their timers with a later ballot.
 	overdue *pb.SignedBallot
 }
 
 type sentBallot struct {
-	sequence uint64
-	sentAt   time.Duration
-	// finalizedHeight is the finalized height at sentAt.
-	finalizedHeight uint64
-	hasContent      bool
-	signature       []byte
+	leadermonitor.OwnBallot
+	sequence  uint64
+	byteCount int
+	signature []byte
 }
 
 // IsSettled reports whether the ballot with this sequence was finalized or given up.
@@ -48,19 +62,16 @@ func (o *Outbox) IsSettled(sequence uint64) bool {
 	return len(o.inFlight) == 0 || sequence < o.inFlight[0].sequence
 }
 
-// getOldestContentAge returns the age of the oldest ballot with content in flight, or 0.
-// A heartbeat does not count, because it may wait for idle intervals.
-func (o *Outbox) getOldestContentAge() time.Duration {
+func (o *Outbox) listInFlight(yield func(leadermonitor.OwnBallot) bool) {
 	for _, sent := range o.inFlight {
-		if sent.hasContent {
-			return o.config.GetElapsed() - sent.sentAt
+		if !yield(sent.OwnBallot) {
+			return
 		}
 	}
-	return 0
 }
 
-func (o *Outbox) getHeartbeatInterval() time.Duration {
-	return o.config.GetResponsiveWindow() / 4
+func (o *Outbox) hasContentInFlight() bool {
+	return slices.ContainsFunc(o.inFlight, func(sent sentBallot) bool { return sent.HasContent })
 }
 
 // RequestBallot makes sure that queued attempts and statements leave even if no block arrives.
@@ -94,11 +105,17 @@ func (o *Outbox) expectsBlock() bool {
 }
 
 func (o *Outbox) hasQueuedContent() bool {
-	return o.config.Content.HasUnsent(o.quotas.allowsAttempts(o.config.Self))
+	return o.isUrgent || o.config.Content.HasUnsent(o.quotas.allowsAttempts(o.config.Self))
 }
 
 func (o *Outbox) canSend() bool {
-	return o.overdue == nil && o.config.Consensus.IsParticipating() && !o.config.Finalized.IsCutOff()
+	unexecutedBytes := 0
+	for _, sent := range o.inFlight {
+		if !sent.IsExecuted {
+			unexecutedBytes += sent.byteCount
+		}
+	}
+	return o.overdue == nil && unexecutedBytes < maxUnexecutedBallots*getMaxBallotBytes(o.executedRound) && o.config.hasLeader()
 }
 
 // SendBallot sends the queued content, or a heartbeat if one is due.
@@ -106,25 +123,26 @@ func (o *Outbox) SendBallot() {
 	if !o.canSend() {
 		return
 	}
-	signed := o.signBallot(o.sentAt == 0 || o.config.GetElapsed()-o.sentAt >= o.getHeartbeatInterval())
+	signed := o.signBallot(getMaxBallotBytes(o.executedRound))
 	switch {
 	case signed == nil:
-	case o.config.Consensus.GetLeader() == o.config.Self:
+	case o.config.isLeader():
 		o.pool.add(o.config.Self, signed, o.config.GetElapsed())
 	default:
-		o.config.Network.Send(o.config.Consensus.GetLeader(), runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
+		o.config.sendToLeader(&pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
 	}
 	if o.hasQueuedContent() {
 		o.RequestBallot()
 	}
 }
 
-// signBallot returns nil if there is no content and allowsEmpty is false.
-func (o *Outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
+// signBallot returns nil if there is no content and no heartbeat is due. One is due with each vote on an idle block.
+func (o *Outbox) signBallot(maxBytes int) *pb.SignedBallot {
 	sequence := max(o.sequence, o.config.Speculative.GetSequence(o.config.Self)) + 1
-	body, statements := o.config.Content.TakeContent(sequence, o.quotas.allowsAttempts(o.config.Self))
+	body, statements := o.config.Content.TakeContent(sequence, maxBytes, o.quotas.allowsAttempts(o.config.Self))
+	body.Urgent, o.isUrgent = o.isUrgent, false
 	isEmpty := len(statements) == 0 && !ballot.HasContent(body)
-	if isEmpty && !allowsEmpty {
+	if isEmpty && o.config.GetElapsed()-o.sentAt < o.config.GetLeaderTimeout()/2 {
 		return nil
 	}
 	o.sequence, o.sentAt = sequence, o.config.GetElapsed()
@@ -132,84 +150,82 @@ func (o *Outbox) signBallot(allowsEmpty bool) *pb.SignedBallot {
 	body.ClockBehind = o.config.Speculative.IsClockBehind(body.TimestampMs)
 	signed := ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, body, statements)
 	o.inFlight = append(o.inFlight, sentBallot{
-		sequence: sequence, sentAt: o.sentAt, finalizedHeight: o.config.Finalized.GetHeight(), hasContent: !isEmpty, signature: signed.GetSignature(),
+		OwnBallot: leadermonitor.OwnBallot{SentAt: o.monitor.GetTimestamp(o.sentAt), HasContent: !isEmpty},
+		sequence:  sequence, byteCount: len(signed.GetBody()), signature: signed.GetSignature(),
 	})
 	return signed
 }
 
-func (o *Outbox) handleExecuted(batch *ledger.Batch) {
-	o.RecordExecuted(batch)
+func (o *Outbox) handleFinalized(batch *ledger.Batch) {
 	for _, included := range batch.Ballots {
 		if included.IsValid && int(included.Ballot.GetValidator()) == o.config.Self {
 			o.inFlight = slices.DeleteFunc(o.inFlight, func(sent sentBallot) bool { return sent.sequence == included.Ballot.GetSequence() })
 		}
 	}
-	// Censorship detectors stop timing at any sequence that reaches the overdue one, such as one from before a restart.
+	// The others stop timing at any sequence that reaches the overdue one, such as one from before a restart.
 	if o.overdue != nil && o.config.Speculative.GetSequence(o.config.Self) >= o.sequence {
-		o.overdue, o.inFlight = nil, nil
+		o.settleBallots()
 		o.RequestBallot()
 	}
 }
 
-// restart gives up all ballots in flight and queues again whatever the ledger lacks.
-func (o *Outbox) restart() {
-	o.inFlight, o.overdue, o.sentAt = nil, nil, 0
+// settleBallots gives up all ballots in flight.
+func (o *Outbox) settleBallots() {
+	o.inFlight, o.overdue = nil, nil
+	o.monitor.AllowPublication()
+}
+
+// requeueContent gives up all ballots in flight and queues again whatever the ledger lacks.
+func (o *Outbox) requeueContent() {
+	o.settleBallots()
+	o.sentAt, o.isUrgent = 0, true
 	o.config.Content.RequeueLost()
 	o.RequestBallot()
 }
 
-// checkTimeouts sends a due heartbeat and reacts to a ballot that the leader has not finalized in time.
-func (o *Outbox) checkTimeouts() {
-	if !o.config.Consensus.IsParticipating() || o.config.Finalized.IsCutOff() {
-		o.inFlight, o.overdue = nil, nil
-		return
-	}
-	now := o.config.GetElapsed()
-	if len(o.inFlight) == 0 || now-o.inFlight[0].sentAt < o.config.GetOrderingTimeout() {
-		if o.overdue != nil && o.config.Consensus.GetLeader() != o.config.Self {
-			// A partition may have dropped it, and no other ballot leaves until it is finalized.
-			o.config.Network.Send(o.config.Consensus.GetLeader(), runloop.LaneOrdering, wrapOverdueBallot(o.overdue))
-		}
-		if o.hasQueuedContent() || now-o.sentAt >= o.getHeartbeatInterval()+environment.MaintenanceInterval {
-			o.RequestBallot()
-		}
-		return
-	}
-	o.config.Consensus.SuspectLeader()
-	hasProgress := o.config.Finalized.GetHeight() > o.inFlight[0].finalizedHeight
-	if o.overdue == nil {
-		o.restart()
-		if !hasProgress {
-			return // Every replica sees a stalled chain by itself.
-		}
-		o.overdue = o.signBallot(true)
-	}
-	o.inFlight[0].sentAt = now
-	o.config.Logger.Warn("leader did not order a ballot in time", "sequence", o.sequence, "timeout", o.config.GetOrderingTimeout())
-	o.config.Network.Broadcast(runloop.LaneOrdering, wrapOverdueBallot(o.overdue))
-	o.censorship.handleOverdueBallot(o.config.Self, o.overdue)
+func (o *Outbox) enterTerm() {
+	o.executedRound, o.overdueCount = 0, 0
+	o.requeueContent()
 }
 
-// RecordExecuted finds the ballots of this run in an executed batch.
+func (o *Outbox) requestDueBallot() {
+	if o.hasQueuedContent() || o.config.GetElapsed()-o.sentAt >= o.config.GetOrderingTimeout() {
+		o.RequestBallot()
+	}
+}
+
+// publishOverdue broadcasts the overdue ballot, which first replaces the ballots in flight, and returns it.
+func (o *Outbox) publishOverdue() *pb.SignedBallot {
+	if o.overdue == nil {
+		o.requeueContent()
+		o.overdue = o.signBallot(getMaxBallotBytes(o.overdueCount))
+		o.overdueCount++
+	}
+	o.config.Logger.Warn("leader did not order a ballot in time", "sequence", o.sequence, "leader", o.config.Consensus.GetLeader())
+	o.config.Network.Broadcast(runloop.LaneOrdering, wrapOverdueBallot(o.overdue))
+	return o.overdue
+}
+
+// handleExecuted finds the ballots of this run in an executed batch.
 // It compares signatures, because a ballot from before a restart can have any sequence.
-func (o *Outbox) RecordExecuted(batch *ledger.Batch) {
+func (o *Outbox) handleExecuted(batch *ledger.Batch) {
 	for _, included := range batch.Ballots {
-		for _, sent := range o.inFlight {
+		for index, sent := range o.inFlight {
 			if included.IsValid && bytes.Equal(sent.signature, included.Signed.GetSignature()) {
-				o.executedSequence = max(o.executedSequence, sent.sequence)
+				o.inFlight[index].IsExecuted, o.executedSequence = true, max(o.executedSequence, sent.sequence)
 			}
 		}
 	}
 }
 
-// RequestHeartbeat makes a ballot due now, even without content.
+// RequestHeartbeat has a ballot ordered now, even without content.
 func (o *Outbox) RequestHeartbeat() {
-	o.sentAt = min(o.sentAt, o.config.GetElapsed()-o.getHeartbeatInterval())
+	o.isUrgent = true
 	o.RequestBallot()
 }
 
 // GetSequence returns the sequence of the latest ballot that this run has signed.
 func (o *Outbox) GetSequence() uint64 { return o.sequence }
 
-// GetExecutedSequence returns the sequence of the latest ballot of this run that RecordExecuted has seen.
+// GetExecutedSequence returns the sequence of the latest ballot of this run that the ledger has executed.
 func (o *Outbox) GetExecutedSequence() uint64 { return o.executedSequence }

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const (
@@ -18,7 +20,28 @@ const (
 	minShareBytes = 16 << 10
 	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.
 	maxExcessBytes = 128 << 10
+	// firstPayloadBytes is the size from which the first block of a term takes no further ballot.
+	firstPayloadBytes = 128 << 10
 )
+
+// getTargetPayloadBytes doubles in each round, so that a term starts equally fast with any backlog.
+func getTargetPayloadBytes(round uint64) int {
+	return min(firstPayloadBytes<<min(round-1, 8), ballot.MaxPayloadBytes-ballot.MaxBytes-ballotFramingBytes)
+}
+
+// isBlockFull reports whether takeBallots may have deferred a ballot when it built batch.
+func isBlockFull(round uint64, batch *ledger.Batch) bool {
+	var authorBytes [validatorset.MaxValidators]int
+	totalBytes, excessBytes := 0, 0
+	for _, included := range batch.Ballots {
+		size, author := len(included.Signed.GetBody())+ballotFramingBytes, included.Ballot.GetValidator()%validatorset.MaxValidators
+		if authorBytes[author] += size; authorBytes[author] > minShareBytes {
+			excessBytes += size
+		}
+		totalBytes += size
+	}
+	return excessBytes >= maxExcessBytes || totalBytes >= getTargetPayloadBytes(round)
+}
 
 // ballotPool holds the ballots that wait for a block. Every replica keeps one, because a ballot for a new
 // leader can arrive before that leader enters its term. Signatures are checked when a block is executed.
@@ -108,11 +131,11 @@ func (p *ballotPool) dropIneligibleBallots(allowed *quotas, state *execution.Spe
 // takeBallots removes one block's ballots: one per author in turn, so that no author can crowd out another.
 // Authors also take turns, across blocks, at exceeding their share. Otherwise a few could make a block so large
 // that its round outlasts the leader timeout, before any quota applies.
-func (p *ballotPool) takeBallots(allowed *quotas) []*pb.SignedBallot {
+func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedBallot {
 	var ballots []*pb.SignedBallot
-	freeBytes, excessBytes, shareBytes := ballot.MaxPayloadBytes, 0, p.getShareBytes()
+	freeBytes, excessBytes, shareBytes := targetBytes, 0, p.getShareBytes()
 	takenBytes, firstDeferred := make([]int, len(p.queues)), -1
-	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes >= ballot.MaxBytes+ballotFramingBytes; {
+	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes > 0; {
 		author := p.nextAuthor
 		p.nextAuthor = (author + 1) % len(p.queues)
 		signed, remove := p.findNext(author, allowed)

@@ -19,7 +19,7 @@ func addBallot(pool *ballotPool, author, sizeBytes int) {
 // takeBallotCounts returns the number of each author's ballots in the next block.
 func takeBallotCounts(t *testing.T, pool *ballotPool) (counts [poolAuthorCount]int) {
 	t.Helper()
-	for _, signed := range pool.takeBallots(&quotas{accounts: make([]account, poolAuthorCount)}) {
+	for _, signed := range pool.takeBallots(&quotas{accounts: make([]account, poolAuthorCount)}, getTargetPayloadBytes(100)) {
 		body, err := ballot.Decode(signed)
 		require.NoError(t, err)
 		counts[body.GetValidator()]++

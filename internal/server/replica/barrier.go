@@ -16,9 +16,6 @@ func (r *Replica) RunReadBarrier(done func(error)) {
 	r.requestHeartbeat()
 	var checkProgress func()
 	checkProgress = func() {
-		if speculated := r.executor.GetSpeculated(); speculated != nil {
-			r.outbox.RecordExecuted(speculated.Batch)
-		}
 		switch {
 		case r.GetView() == nil || r.finalized.HasEpochEnded():
 			done(ingress.ErrCatchingUp)

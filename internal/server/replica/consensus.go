@@ -20,8 +20,10 @@ func (r *Replica) Tick() {
 	var now, next time.Duration
 	for isDue := true; isDue; isDue = r.applyEffects() {
 		now = r.environment.GetElapsed()
-		next = r.core.Tick(now, r.hasWork())
+		r.mempool.Tick(now)
+		next = r.core.Tick(now, consensus.Demand{HasWork: r.hasWork(), PacedInterval: r.mempool.GetRoundInterval(), ExpectsBlock: r.HasUnfinalizedContent()})
 	}
+	next = min(next, r.mempool.GetNextTick())
 	r.voter.UpdateParticipation(now)
 	r.publishView()
 	if r.tickAt != 0 && r.tickAt <= next {
@@ -39,8 +41,8 @@ func (r *Replica) Tick() {
 // GetLeader implements mempool.Consensus.
 func (r *Replica) GetLeader() int { return r.leader }
 
-// GetTerm implements mempool.Consensus.
-func (r *Replica) GetTerm() uint64 { return r.core.GetStatus().Term }
+// GetConsensusStatus implements mempool.Consensus.
+func (r *Replica) GetConsensusStatus() consensus.Status { return r.core.GetStatus() }
 
 // SuspectLeader implements mempool.Consensus.
 func (r *Replica) SuspectLeader() { r.core.SuspectLeader(r.environment.GetElapsed()) }
@@ -66,7 +68,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 		case consensus.Persist:
 			r.persistState(effect.State, effect.Token)
 		case consensus.BuildPayload:
-			r.core.Propose(r.mempool.BuildPayload())
+			r.core.Propose(r.mempool.BuildPayload(effect.Round))
 		case consensus.Execute:
 			if r.GetView() != nil {
 				r.publishView() // Clients need not wait for the execution of the next block.

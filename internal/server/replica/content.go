@@ -8,8 +8,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// ballotContentBytes leaves room in a ballot for its fixed fields.
-const ballotContentBytes = ballot.MaxBytes - 256
+// fixedFieldBytes bounds the fields that every ballot has.
+const fixedFieldBytes = 256
 
 // ballotContent implements mempool.Content. It divides a ballot among the parts that have something to order.
 type ballotContent struct {
@@ -26,10 +26,10 @@ func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
 	return c.voter.HasUnsent() || c.actions.HasUnsent() || c.claims.HasUnsent() || c.ingress.HasUnsent() && allowsAttempts
 }
 
-func (c *ballotContent) TakeContent(sequence uint64, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
+func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
 	action, segment := c.actions.TakeUnsent(sequence), c.archiver.takeUnsent(sequence)
 	claims, claimBytes := c.claims.TakeUnsent(sequence)
-	contentBytes := ballotContentBytes - claimBytes - len(action) - len(segment)
+	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(action) - len(segment)
 	maxAttemptBytes := contentBytes / 2
 	if !allowsAttempts {
 		maxAttemptBytes = 0

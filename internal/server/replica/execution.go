@@ -23,9 +23,10 @@ func (r *Replica) decodeProposed() {
 // executeBlock executes a certified block, and starts only work that does no harm if the block is orphaned.
 func (r *Replica) executeBlock(id signing.Digest, block *pb.Block) *pb.Checkpoint {
 	r.mempool.PrepareBlock(block.GetHeader())
-	result := r.executor.Speculate(id, block).Result
-	r.voter.AnswerRequests(result)
-	return result.Checkpoint
+	executed := r.executor.Speculate(id, block)
+	r.mempool.HandleExecuted(block.GetHeader(), executed.Batch)
+	r.voter.AnswerRequests(executed.Result)
+	return executed.Result.Checkpoint
 }
 
 // finalizeBlock applies the effects of the executed block to all parts.

@@ -147,6 +147,11 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 	case *pb.PeerMessage_OverdueBallot:
 		r.mempool.HandleOverdueBallot(peer, body.OverdueBallot)
 		r.Tick()
+	case *pb.PeerMessage_BallotOffer:
+		r.mempool.HandleBallotOffer(peer, body.BallotOffer)
+		r.Tick()
+	case *pb.PeerMessage_BallotRequest:
+		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
 	case *pb.PeerMessage_Probe:
 		r.prober.handleProbe(peer)
 	case *pb.PeerMessage_ProbeAnswer:
@@ -178,14 +183,12 @@ func (r *Replica) setConnected(peer int, isConnected bool) {
 }
 
 func (r *Replica) runMaintenance() {
-	r.mempool.DropExpired()
 	r.voter.Reconcile()
 	r.ingress.Reconcile()
 	r.actions.Reconcile()
 	r.claims.Reconcile()
-	r.mempool.CheckLeaderSpeed()
 	r.prober.runTick()
-	r.mempool.CheckTimeouts()
+	r.mempool.RunMaintenance()
 	r.syncer.FlushDerivedData()
 	if r.IsParticipating() {
 		r.executor.DropPrefetched()

@@ -221,6 +221,8 @@ type Ballot struct {
 	UnusableValidators []byte `protobuf:"bytes,14,opt,name=unusable_validators,json=unusableValidators,proto3" json:"unusable_validators,omitempty"`
 	// The validator's hot window is full, and a snapshot and the end of the open segment would let it delete data.
 	RequestsSeal bool `protobuf:"varint,12,opt,name=requests_seal,json=requestsSeal,proto3" json:"requests_seal,omitempty"`
+	// The validator waits for this ballot, so it counts as content even if it has none.
+	Urgent bool `protobuf:"varint,13,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Encoded SignedClaim messages.
 	Claims        [][]byte `protobuf:"bytes,15,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -344,6 +346,13 @@ func (x *Ballot) GetUnusableValidators() []byte {
 func (x *Ballot) GetRequestsSeal() bool {
 	if x != nil {
 		return x.RequestsSeal
+	}
+	return false
+}
+
+func (x *Ballot) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -1652,7 +1661,7 @@ var File_declog_v1_log_proto protoreflect.FileDescriptor
 
 const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x86\x04\n" +
+	"\x13declog/v1/log.proto\x12\tdeclog.v1\x1a\x15declog/v1/claim.proto\x1a\x17declog/v1/genesis.proto\x1a\x1adeclog/v1/governance.proto\x1a\x18declog/v1/proposal.proto\"\x9e\x04\n" +
 	"\x06Ballot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -1670,6 +1679,7 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\fclock_behind\x18\v \x01(\bR\vclockBehind\x12/\n" +
 	"\x13unusable_validators\x18\x0e \x01(\fR\x12unusableValidators\x12#\n" +
 	"\rrequests_seal\x18\f \x01(\bR\frequestsSeal\x12\x16\n" +
+	"\x06urgent\x18\r \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06claims\x18\x0f \x03(\fR\x06claims\"\xa9\x01\n" +
 	"\fSignedAction\x12)\n" +
 	"\x06action\x18\x01 \x01(\v2\x11.declog.v1.ActionR\x06action\x12<\n" +

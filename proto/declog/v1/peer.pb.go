@@ -30,6 +30,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Evidence
 	//	*PeerMessage_Ballot
 	//	*PeerMessage_OverdueBallot
+	//	*PeerMessage_BallotOffer
+	//	*PeerMessage_BallotRequest
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -114,6 +116,24 @@ func (x *PeerMessage) GetOverdueBallot() *SignedBallot {
 	return nil
 }
 
+func (x *PeerMessage) GetBallotOffer() *BallotOffer {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_BallotOffer); ok {
+			return x.BallotOffer
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetBallotRequest() *BallotReference {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_BallotRequest); ok {
+			return x.BallotRequest
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -186,8 +206,16 @@ type PeerMessage_Ballot struct {
 }
 
 type PeerMessage_OverdueBallot struct {
-	// A ballot that was not ordered in time: broadcast by its author, then forwarded to the leader.
+	// A ballot that was not ordered in time: broadcast by its author, or sent to the leader that has requested it.
 	OverdueBallot *SignedBallot `protobuf:"bytes,4,opt,name=overdue_ballot,json=overdueBallot,proto3,oneof"`
+}
+
+type PeerMessage_BallotOffer struct {
+	BallotOffer *BallotOffer `protobuf:"bytes,40,opt,name=ballot_offer,json=ballotOffer,proto3,oneof"`
+}
+
+type PeerMessage_BallotRequest struct {
+	BallotRequest *BallotReference `protobuf:"bytes,41,opt,name=ballot_request,json=ballotRequest,proto3,oneof"`
 }
 
 type PeerMessage_SyncRequest struct {
@@ -221,6 +249,10 @@ func (*PeerMessage_Evidence) isPeerMessage_Body() {}
 func (*PeerMessage_Ballot) isPeerMessage_Body() {}
 
 func (*PeerMessage_OverdueBallot) isPeerMessage_Body() {}
+
+func (*PeerMessage_BallotOffer) isPeerMessage_Body() {}
+
+func (*PeerMessage_BallotRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
@@ -651,12 +683,14 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x16declog/v1/outage.proto\"\xd6\x04\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xd8\x05\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\x06ballot\x12@\n" +
 	"\x0eoverdue_ballot\x18\x04 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\roverdueBallot\x12;\n" +
+	"\fballot_offer\x18( \x01(\v2\x16.declog.v1.BallotOfferH\x00R\vballotOffer\x12C\n" +
+	"\x0eballot_request\x18) \x01(\v2\x1a.declog.v1.BallotReferenceH\x00R\rballotRequest\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -727,33 +761,37 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*ConsensusMessage)(nil),     // 7: declog.v1.ConsensusMessage
 	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
 	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
-	(*ArchiveMessage)(nil),       // 10: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 11: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 12: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 13: declog.v1.LoadReport
-	(*Block)(nil),                // 14: declog.v1.Block
+	(*BallotOffer)(nil),          // 10: declog.v1.BallotOffer
+	(*BallotReference)(nil),      // 11: declog.v1.BallotReference
+	(*ArchiveMessage)(nil),       // 12: declog.v1.ArchiveMessage
+	(*Probe)(nil),                // 13: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 14: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 15: declog.v1.LoadReport
+	(*Block)(nil),                // 16: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
 	8,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
 	9,  // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
 	9,  // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	1,  // 4: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	5,  // 5: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	10, // 6: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	11, // 7: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	12, // 8: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	13, // 9: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	2,  // 10: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 11: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 12: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 13: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	14, // 14: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	11, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	1,  // 6: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	5,  // 7: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	12, // 8: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	13, // 9: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	14, // 10: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	15, // 11: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	2,  // 12: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 13: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 14: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 15: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	16, // 16: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -766,12 +804,15 @@ func file_declog_v1_peer_proto_init() {
 	file_declog_v1_evidence_proto_init()
 	file_declog_v1_load_proto_init()
 	file_declog_v1_log_proto_init()
+	file_declog_v1_mempool_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Consensus)(nil),
 		(*PeerMessage_Evidence)(nil),
 		(*PeerMessage_Ballot)(nil),
 		(*PeerMessage_OverdueBallot)(nil),
+		(*PeerMessage_BallotOffer)(nil),
+		(*PeerMessage_BallotRequest)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
