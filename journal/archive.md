@@ -137,3 +137,20 @@ the logs of that run were not kept. The probe now skips what is known to be miss
 
 minio-go's source showed a second way to the same alarm: a response that breaks off gives `io.ErrUnexpectedEOF`, which the bucket's interface reserves for a truncated object.
 A server that ignores `Range` looked the same, and a deleted bucket did not count as a loss.
+
+## Draining a backlog
+
+After an outage of all object stores, 2 of 12 simulator seeds still had a full hot window after 10 s. The first guess was the upload backoff, but the first seal came after 2 s.
+Sealing then ran at 2.5 segments/s, because each segment waited for one maintenance tick to send its acknowledgement and for another to notice its seal.
+Both are now events. Those 2 seeds and 16 others pass.
+
+## The duration of a scrub
+
+At a fixed 8 MiB/s, a pass over three years of peak load took 189 days. A fixed higher rate would burden every small archive. Sampling, or trusting the store's own checksum,
+would not read every byte. The default now gives each object the shorter of its time at 8 MiB/s and its share of 30 days: 50 MiB/s at the end (computed).
+The pause used to start after each read, so latency lowered the rate; it now follows a schedule. Objects are read one at a time, so the store must deliver one in 0.3 s.
+
+## Roles
+
+The S3 library's provider handles web identity, container roles and instance roles. It is off unless `use_role` is set: as a fallback, it would turn a forgotten key from
+an error at the start into timeouts against a metadata address. It is tested against a loopback mock only, not against AWS.

@@ -57,3 +57,14 @@ A plan has one signature, whatever its size.
 Their snapshots have no clients or domains of past commits. They form one group, which every withdrawal hits, and which begins at the last configuration change.
 That errs toward blocking, with two exceptions that end with the execution window after the upgrade. Any proposer can claim such an entry. And a harmful label
 on an escalation does not block its approval if both predate the upgrade.
+
+## Growth during the first day
+
+The simulator's bound on idle state failed with 21 KB of growth for 1,000 requests, against 16 KB. The archive catalog accounted for 1.9 KB per round and copy,
+which is logarithmic in history. The rest were authorization pages: 5 bytes per commit, in the ledger and in two snapshots. There were two causes.
+
+Pages aged by the minimum time to which a correction can return. That time trails the steady clock by up to a day, so it stands still during a log's first day.
+Nothing was pruned then: 860 MB at 2,000 commits/s (computed), against 36 MB for one execution window. The unit test missed it because it never advanced the steady clock.
+Pages now age by the steady clock itself, as they already did from the second day on.
+
+Only full pages were pruned, so an idle log kept its last one. It now expires too. The first retained index still never decreases, so no claim can be repeated.

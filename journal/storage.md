@@ -112,3 +112,20 @@ These were checked in the source of 2.1.7.
 - `Ingest` needs a synced file, which closing the table writer provides. It syncs the directory and the MANIFEST, and is atomic over several tables.
 - With `DisableTableStats`, the list of tables that await statistics is never emptied, and each table that `Excise` cuts joins it. A store with small partitions grew from 1.6 to 2.8 MB of heap
   over 36,000 snapshots. No table spans two partitions now, and the same run stays at 1.2 to 1.4 MB.
+
+## Microbenchmarks
+
+These figures precede the [key filters](key-filters.md). Measured on a 32-vCPU AMD EPYC VM with ext4, while other work kept the load average between 20 and 70.
+
+    CGO_ENABLED=0 go test -run '^$' -bench Decision -benchtime 300000x ./internal/store/storage
+    CGO_ENABLED=0 go test -run '^$' -bench 'Read|Simulation|FullIndex' ./internal/store/storage
+
+| Operation | Cost |
+|---|---|
+| One decision (700-byte entry, 1,000-byte shard, 500 bytes of block), with syncs, three runs | 10 to 12 us user and 8 to 10 us system CPU; 2,487 bytes |
+| Writing a decision's keys to a full default window, with compactions | 4 to 7 us |
+| Lookup of an absent key: 200,000 entries; 1, 4 and 7 partitions of the default window | 16 us; 38, 149 and 317 us |
+| Entry and inclusion proof, recent / old | 23 us / 42 us |
+| One `Scrub` call | 2.9 ms |
+| Open and Close with 7.8 s of log after the snapshot | 53 ms |
+| Open and Close of an empty in-memory store | 53 us |
