@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,10 @@ const (
 	// tickInterval is the period of the liveness check. Timeouts count ticks, not time,
 	// so that a paused or starved process does not blame its peers.
 	tickInterval = 250 * time.Millisecond
-	// keepaliveTicks is the number of ticks without a write after which a keepalive is sent.
+	// keepaliveTicks is the number of ticks without a write after which a keepalive answers a received message.
+	// An unused connection is left to the keepalives of TCP, which wake no process.
 	keepaliveTicks = 4
-	// A connection that has received nothing for deadPathTicks is closed if TCP is retransmitting, because its
+	// A connection that has had no answer for deadPathTicks is closed if TCP is retransmitting, because its
 	// backoff would outlast the outage. Otherwise the peer is paused or starved, and gets maxSilentTicks.
 	deadPathTicks  = 6
 	maxSilentTicks = 20
@@ -49,6 +51,9 @@ type connection struct {
 	queue     sendQueue
 	queued    chan struct{}
 	idleTicks atomic.Int32
+	reader    frameReader
+	// owesAnswer reports that a message has arrived since the last keepalive.
+	owesAnswer atomic.Bool
 
 	unhandledBytes atomic.Int64
 	handled        chan struct{}
@@ -68,26 +73,43 @@ func (c *connection) send(f frame, now time.Duration) {
 
 // checkLiveness runs once a tick. Time in which backpressure suspends reading does not count as silence.
 func (c *connection) checkLiveness(now time.Duration) {
-	if c.socket.isWaiting.Load() {
-		switch ticks := c.socket.silentTicks.Add(1); {
-		case ticks >= maxSilentTicks:
-			c.close(errSilent)
-		case ticks >= deadPathTicks && !c.socket.isPathAlive():
-			c.close(errDeadPath)
-		}
+	isWaiting := c.socket.isWaiting.Load()
+	if isWaiting {
+		c.checkSilence()
 	}
-	if c.idleTicks.Add(1) == keepaliveTicks {
+	if c.idleTicks.Add(1) >= keepaliveTicks && (c.owesAnswer.Swap(false) || c.reader.isInMessage.Load() || !isWaiting) {
+		c.idleTicks.Store(math.MinInt32) // The next write resets it, so a blocked connection queues one keepalive.
 		c.send(frame{}, now)
 	}
 }
 
+func (c *connection) checkSilence() {
+	// The writer resets silentTicks before it sets awaitsAnswer, so they are read in the opposite order.
+	awaitsAnswer := c.socket.awaitsAnswer.Load()
+	silentTicks := c.socket.silentTicks.Add(1)
+	if !awaitsAnswer {
+		// The last arrival may have crossed a message that was then lost.
+		if silentTicks == deadPathTicks+keepaliveTicks && c.socket.isRetransmitting() {
+			c.close(errDeadPath)
+		}
+		return
+	}
+	switch {
+	case silentTicks >= maxSilentTicks:
+		c.close(errSilent)
+	case silentTicks >= deadPathTicks && !c.socket.isPathAlive():
+		c.close(errDeadPath)
+	}
+}
+
 func (c *connection) readFrames(handler Handler, maxFrameBytes int) error {
-	reader := &frameReader{source: c.tlsConn, maxFrameBytes: maxFrameBytes}
+	c.reader.source, c.reader.maxFrameBytes = c.tlsConn, maxFrameBytes
 	for {
-		message, size, err := reader.readMessage()
+		message, size, err := c.reader.readMessage()
 		if err != nil {
 			return err
 		}
+		c.owesAnswer.Store(true)
 		cost := int64(size + frameOverheadBytes)
 		c.unhandledBytes.Add(cost)
 		c.loop.Post(c.lane, func() {
@@ -125,6 +147,10 @@ func (c *connection) drainQueue() error {
 		if !exists {
 			c.idleTicks.Store(0)
 			return writer.Flush()
+		}
+		if (f.message != nil || f.encoded != nil) && !c.socket.awaitsAnswer.Load() {
+			c.socket.silentTicks.Store(0)
+			c.socket.awaitsAnswer.Store(true)
 		}
 		if err := writeFrame(writer, f); err != nil {
 			return err

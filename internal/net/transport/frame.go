@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -112,6 +113,8 @@ type frameReader struct {
 	source        io.Reader
 	maxFrameBytes int
 	header        [headerBytes]byte
+	// isInMessage is true from a message's header to its end.
+	isInMessage atomic.Bool
 }
 
 // readMessage skips keepalives and returns the next message with its encoded size.
@@ -126,6 +129,8 @@ func (r *frameReader) readMessage() (*pb.PeerMessage, int, error) {
 	if size > r.maxFrameBytes {
 		return nil, 0, fmt.Errorf("frame has %d bytes, expected at most %d", size, r.maxFrameBytes)
 	}
+	r.isInMessage.Store(true)
+	defer r.isInMessage.Store(false)
 	message := new(pb.PeerMessage)
 	if size > bufferBytes {
 		return message, size, r.readLargeBody(size, message)

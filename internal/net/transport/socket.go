@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -36,16 +37,18 @@ type socket struct {
 	// tryRead is the method value of readDescriptor, which would otherwise be allocated for each read.
 	tryRead func(descriptor uintptr) bool
 
-	// isWaiting is true while a Read waits for the peer. Each arrival resets silentTicks.
-	isWaiting   atomic.Bool
-	silentTicks atomic.Int32
+	// isWaiting is true while a Read waits for the peer. awaitsAnswer is set by a written message.
+	// Each arrival resets it and silentTicks.
+	awaitsAnswer atomic.Bool
+	isWaiting    atomic.Bool
+	silentTicks  atomic.Int32
 }
 
 func newSocket(conn *net.TCPConn, sentBytes *atomic.Uint64) (*socket, error) {
 	rawConn, err := conn.SyscallConn()
 	s := &socket{Conn: conn, rawConn: rawConn, sentBytes: sentBytes}
 	s.tryRead = s.readDescriptor
-	return s, err
+	return s, errors.Join(err, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 4}))
 }
 
 // Read takes all that the kernel has, up to bufferBytes, in one system call.
@@ -54,6 +57,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		s.isWaiting.Store(true)
 		err := s.rawConn.Read(s.tryRead)
 		s.isWaiting.Store(false)
+		s.awaitsAnswer.Store(false)
 		s.silentTicks.Store(0)
 		if err != nil {
 			return 0, err

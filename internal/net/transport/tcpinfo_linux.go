@@ -3,10 +3,13 @@ package transport
 import "golang.org/x/sys/unix"
 
 // isPathAlive reports whether the peer's kernel acknowledges what this socket sends, whatever its process does.
+// One lost keepalive of TCP does not count.
 func (s *socket) isPathAlive() (isAlive bool) {
 	_ = s.rawConn.Control(func(descriptor uintptr) { // It fails only on a closed socket, which is not alive.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		isAlive = err == nil && info.Retransmits == 0 && info.Probes == 0
+		isAlive = err == nil && info.Retransmits == 0 && info.Probes <= 1
 	})
 	return isAlive
 }
+
+func (s *socket) isRetransmitting() bool { return !s.isPathAlive() }

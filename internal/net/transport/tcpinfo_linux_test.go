@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,7 +56,21 @@ func TestPausedPeerGetsTheWholeSilenceTimeout(t *testing.T) {
 	}
 	waitUntil(t, "the peer is accepted", func() bool { return nodes[1].getConnection(0, runloop.LaneOrdering) != nil })
 	accepted := nodes[1].getConnection(0, runloop.LaneOrdering)
+	nodes[1].Send(0, runloop.LaneOrdering, buildMessage(1, 10))
 	if peer := receiveValue(t, nodes[1].disconnects); peer != 0 || !errors.Is(context.Cause(accepted.ctx), errSilent) {
 		t.Errorf("peer %d was disconnected with %v, expected peer 0 with %v", peer, context.Cause(accepted.ctx), errSilent)
 	}
+}
+
+func TestUnusedConnectionSendsNothingAndNoticesADeadPath(t *testing.T) {
+	t.Parallel()
+	nodes := startTestNodes(t, 2)
+	time.Sleep(keepaliveTicks * tickInterval)
+	sentBytes := nodes[0].config.SentBytes.Load()
+	time.Sleep(2 * keepaliveTicks * tickInterval)
+	if growth := nodes[0].config.SentBytes.Load() - sentBytes; growth != 0 {
+		t.Errorf("the unused connections sent %d bytes, expected 0", growth)
+	}
+	dropIncomingPackets(t, nodes[0].getConnection(1, runloop.LaneOrdering).socket)
+	receiveValue(t, nodes[0].disconnects)
 }

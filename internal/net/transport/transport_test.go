@@ -183,7 +183,7 @@ func TestHandshakeRefusesOtherKeysAndLogs(t *testing.T) {
 		edit(&config)
 		c, err := newTestNode(t, config, nil).connectMisbehavingPeer(t, 1, runloop.LaneOrdering)
 		if err == nil {
-			// A TLS 1.3 client learns of its refusal from the first read. An accepted one reads a keepalive.
+			// A TLS 1.3 client learns of its refusal from the first read. That of an accepted one times out.
 			_, err = io.ReadFull(c.tlsConn, make([]byte, headerBytes))
 		}
 		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
