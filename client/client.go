@@ -86,7 +86,7 @@ func (c *Client) WithIdentity(name string, key signing.PrivateKey) *Client {
 }
 
 // Close closes the connections that no call uses.
-func (c *Client) Close() { c.pool.roster.Load().transport.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.current.Load().transport.CloseIdleConnections() }
 
 // GetLog returns the pinned genesis.
 func (c *Client) GetLog() *genesis.Log { return c.log }

@@ -20,24 +20,27 @@ import (
 
 var errUnknownServerKey = errors.New("not a validator key in genesis or any known epoch")
 
-// roster is the endpoints and connections of one epoch. It is immutable.
-type roster struct {
+// epochEndpoints is the endpoints and connections of one epoch. Only steering changes.
+type epochEndpoints struct {
 	epoch     uint64
 	endpoints []*endpoint
 	// rotation holds the endpoints in random order, because neighbors in a configuration tend to fail together.
-	rotation  []*endpoint
-	transport *http.Transport
+	rotation []*endpoint
+	// byValidator holds the endpoints whose address is the api_address of a validator.
+	byValidator map[uint32]*endpoint
+	steering    steering
+	transport   *http.Transport
 	// claimQuorum is the number of endpoints that must make the same unprovable claim.
 	claimQuorum int
 	// maxBundleBytes determines the size limit of the endpoints' responses.
 	maxBundleBytes uint64
 }
 
-// updateRoster makes the pool follow the verifier's latest epoch.
-func (p *pool) updateRoster() error {
+// updateEndpoints makes the pool follow the verifier's latest epoch.
+func (p *pool) updateEndpoints() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	log, previous := p.verifier.GetLatestEpoch(), p.roster.Load()
+	log, previous := p.verifier.GetLatestEpoch(), p.current.Load()
 	known := map[string]*endpoint{}
 	if previous != nil {
 		if previous.epoch == log.GetEpoch() {
@@ -54,7 +57,7 @@ func (p *pool) updateRoster() error {
 	if err != nil {
 		return err
 	}
-	next := &roster{epoch: log.GetEpoch(), transport: transport, maxBundleBytes: log.Parameters.GetMaxBundleBytes()}
+	next := &epochEndpoints{epoch: log.GetEpoch(), transport: transport, maxBundleBytes: log.Parameters.GetMaxBundleBytes()}
 	for _, address := range listAddresses(log, p.configured) {
 		if known[address] == nil {
 			known[address] = p.newEndpoint(address, log.Parameters)
@@ -64,9 +67,17 @@ func (p *pool) updateRoster() error {
 	for _, index := range rand.Perm(len(next.endpoints)) {
 		next.rotation = append(next.rotation, next.endpoints[index])
 	}
+	next.byValidator = map[uint32]*endpoint{}
+	for index, validator := range log.Validators {
+		if target := known[validator.GetApiAddress()]; slices.Contains(next.endpoints, target) {
+			next.byValidator[uint32(index)] = target
+		}
+	}
+	initial := next.resolveHint(nil)
+	next.steering = steering{reference: initial, latest: initial, referenceDone: make(chan struct{})}
 	// At least two, so that a single stale validator does not hide an entry when f is 0.
 	next.claimQuorum = min(max(log.ByzantineCount, 1)+1, len(next.endpoints))
-	p.roster.Store(next)
+	p.current.Store(next)
 	return nil
 }
 
@@ -103,7 +114,7 @@ func checkServerKey(log *genesis.Log, publicKey []byte) error {
 func (p *pool) followEpochs(address string) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			knownEpoch := p.roster.Load().epoch
+			knownEpoch := p.current.Load().epoch
 			if knownEpoch > genesis.Epoch {
 				request.Header().Set(rpc.EpochHeader, strconv.FormatUint(knownEpoch, 10))
 			}
@@ -136,7 +147,7 @@ func readEpoch(header http.Header) (epoch uint64) {
 
 // discoverEpoch returns nil once the pool knows the given epoch. Concurrent calls share one request per address.
 func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) error {
-	if epoch <= p.roster.Load().epoch {
+	if epoch <= p.current.Load().epoch {
 		return nil
 	}
 	results := p.discoveries.DoChan(address, func() (any, error) {
@@ -147,7 +158,7 @@ func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) 
 	case <-ctx.Done():
 		return ctx.Err()
 	case result := <-results:
-		if epoch <= p.roster.Load().epoch {
+		if epoch <= p.current.Load().epoch {
 			return nil
 		}
 		return fmt.Errorf("validator did not prove epoch %d: %v", epoch, result.Err) //nolint:errorlint // Its code is not a claim about the call.
@@ -163,5 +174,5 @@ func (p *pool) addEpochs(proofs []*pb.EpochProof) error {
 			slog.Warn("epoch is known only to this process", "error", err)
 		}
 	}
-	return p.updateRoster()
+	return p.updateEndpoints()
 }

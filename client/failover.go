@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 )
 
 const (
@@ -18,8 +20,8 @@ const (
 	// hedge delays: then the oldest is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
-	// inProgressFactor lengthens the hedge delay once a validator has reported that the call makes progress.
-	inProgressFactor = 2
+	// The hedge delay doubles with each report that the call makes progress, up to maxProgressDelay.
+	maxProgressDelay = 3 * time.Second
 
 	minBackoff         = 10 * time.Millisecond
 	minOverloadBackoff = 100 * time.Millisecond
@@ -32,13 +34,17 @@ const (
 var errKeepWaiting = errors.New("request is still in progress")
 
 // errYield ends an operation that should wait for a slot in its window before it starts again.
-var errYield = errors.New("congestion window is exceeded")
+var errYield = errors.New("the cluster is overloaded or unavailable")
 
 // errNoAgreement ends an operation in which every endpoint made a claim, but too few the same one.
 var errNoAgreement = errors.New("validators disagree")
 
+func getTransferTime(transferBytes uint64) time.Duration {
+	return time.Duration(transferBytes/(slowTransferRate/1000)) * time.Millisecond
+}
+
 func getHedgeDelay(transferBytes uint64) time.Duration {
-	return baseHedgeDelay + time.Duration(transferBytes/(slowTransferRate/1000))*time.Millisecond
+	return baseHedgeDelay + getTransferTime(transferBytes)
 }
 
 // operation is one idempotent call that any validator can answer.
@@ -48,15 +54,19 @@ type operation[T any] struct {
 	hedgeDelay time.Duration
 	// first, if not nil, is asked first.
 	first *endpoint
-	// joinBurst, if not nil, may choose the endpoint of a retry. A retry on its own costs the cluster more than a first try.
-	joinBurst func(isEligible func(*endpoint) bool) *endpoint
+	// isRaced asks two endpoints at once.
+	isRaced bool
+	// progressDelay is the least hedge delay once the call is known to make progress.
+	progressDelay time.Duration
+	// rankEndpoint, if not nil, returns a number of requests that counts as already sent to an endpoint.
+	rankEndpoint func(*endpoint) int
 	// avoided lists endpoints that are asked only after the others.
 	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
 	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
 	confirmsInParallel bool
-	// window, if not nil, learns of overload errors. While it is exceeded, one ends the operation with errYield.
+	// window, if not nil, learns of overload errors and repeated failures. While it is exceeded, one ends the operation with errYield.
 	window *window
 }
 
@@ -110,6 +120,9 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 	timer := time.NewTimer(e.hedgeDelay)
 	defer timer.Stop()
 	e.startRequest(ctx)
+	if e.isInProgress = e.isRaced; e.isRaced {
+		e.startRequest(ctx)
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -129,7 +142,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			e.inFlight = slices.Delete(e.inFlight, position, position+1)
 			if errors.Is(received.err, errKeepWaiting) {
 				e.isInProgress = true
-				timer.Reset(inProgressFactor * e.hedgeDelay)
+				timer.Reset(e.extendProgressDelay())
 				continue
 			}
 			if ctx.Err() != nil {
@@ -154,6 +167,15 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 	return zero, ctx.Err()
 }
 
+func (e *execution[T]) extendProgressDelay() time.Duration {
+	if len(e.inFlight) == 0 {
+		return minPollInterval
+	}
+	delay := max(min(e.progressDelay, maxProgressDelay), 2*e.hedgeDelay)
+	e.progressDelay = 2 * delay
+	return delay
+}
+
 func (e *execution[T]) startRequest(ctx context.Context) {
 	if count := len(e.inFlight); count >= maxParallelRequests {
 		if time.Since(e.inFlight[count-1].startedAt) < abandonFactor*e.hedgeDelay {
@@ -172,13 +194,13 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 		silent = append(silent, pending.target)
 	}
 	target := e.first
-	if e.first = nil; target == nil && e.joinBurst != nil && len(silent) == 0 {
-		target = e.joinBurst(func(candidate *endpoint) bool { return e.useCount[candidate] == 0 })
-	}
-	if target == nil {
+	if e.first = nil; target == nil {
 		target = e.pool.selectEndpoint(func(candidate *endpoint) int {
 			if e.verdicts[candidate] != nil || slices.Contains(silent, candidate) {
 				return -1
+			}
+			if e.rankEndpoint != nil {
+				return e.useCount[candidate] + e.rankEndpoint(candidate)
 			}
 			return e.useCount[candidate]
 		})
@@ -222,7 +244,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		return 0, proven.error
 	}
 	e.lastFailure = describeFailure(target, err)
-	floor, shouldYield := minBackoff, false
+	floor := minBackoff
 	switch claim := findClaim(err); {
 	case claim != nil:
 		e.verdicts[target] = claim
@@ -234,19 +256,19 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		return 0, e.findFinalError()
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
-		floor = minOverloadBackoff
-		if e.window != nil {
-			e.window.signalCongestion(target, target, time.Now())
-			shouldYield = len(e.inFlight) == 0 && e.window.isExceeded()
+		if floor = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
+			floor = max(floor, 2*rpc.GetRetryDelay(err, maxBackoff))
 		}
 	default:
 		e.pool.markSuspect(target)
 	}
 	e.pool.retryCount.Add(1)
-	if shouldYield {
-		return 0, errYield
-	}
 	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
+	if e.window != nil && e.backoff >= minOverloadBackoff {
+		if e.window.signalCongestion(target, time.Now()); len(e.inFlight) == 0 && e.window.isExceeded() {
+			return 0, fmt.Errorf("%w; last failure: %s", errYield, e.lastFailure.Error())
+		}
+	}
 	return e.backoff/2 + rand.N(e.backoff/2), nil
 }
 

@@ -11,7 +11,7 @@ const (
 	// maxSampleExcess limits the effect of one submission with a large bundle or a slow judge.
 	maxSampleExcess = 2
 	// An ingress is slow while its excess is above maxIngressExcess. The excess decays, so it is tried again.
-	maxIngressExcess = 0.1
+	maxIngressExcess = 0.25
 	excessHalfLife   = 10 * time.Second
 )
 
@@ -40,4 +40,10 @@ func (p *pool) recordLatency(ingress *endpoint, latency time.Duration, now time.
 	p.meanLatency += averagingGain * sample * p.meanLatency
 	fraction := ingress.excess.getFraction(now)
 	ingress.excess = latencyExcess{fraction: fraction + averagingGain*(sample-fraction), updatedAt: now}
+}
+
+func (p *pool) getMeanLatency() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Duration(p.meanLatency)
 }

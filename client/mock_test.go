@@ -303,7 +303,9 @@ func startValidators(t *testing.T, validators ...*mockValidator) *Client {
 		endpoints = append(endpoints, validator.address)
 	}
 	created := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, endpoints))
-	created.pool.roster.Load().rotation = created.pool.listEndpoints()
+	current := created.pool.current.Load()
+	current.rotation = current.endpoints
+	current.steering.reference, current.steering.latest = current.resolveHint(nil), current.resolveHint(nil)
 	t.Cleanup(created.Close)
 	return created
 }

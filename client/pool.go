@@ -41,6 +41,18 @@ type endpoint struct {
 	avoidUntil    time.Time
 	trialInterval time.Duration
 	excess        latencyExcess
+	// unstoredCount is the number of submissions that began here and are not known to be stored.
+	unstoredCount int
+}
+
+func (e *endpoint) isSuspect(now time.Time) bool { return now.Before(e.avoidUntil) }
+
+// startTrial lets only one request reach a failed endpoint in each trial interval.
+func (e *endpoint) startTrial(now time.Time, endpoints []*endpoint) {
+	if !e.avoidUntil.IsZero() && !e.isSuspect(now) {
+		e.trialInterval = getNextTrialInterval(e, endpoints)
+		e.avoidUntil = now.Add(e.trialInterval)
+	}
 }
 
 // pool holds the connections and what the client has learned about each endpoint.
@@ -51,21 +63,20 @@ type pool struct {
 	epochStore *genesis.EpochStore
 	// configured holds the addresses that the caller gave.
 	configured []string
-	// roster is replaced, under mutex, when the verifier learns of a later epoch.
-	roster      atomic.Pointer[roster]
+	// current is replaced, under mutex, when the verifier learns of a later epoch.
+	current     atomic.Pointer[epochEndpoints]
 	discoveries singleflight.Group
 	window      *window
+	calls       *callRegistry
 
 	mutex        sync.Mutex
 	nextIndex    int
 	hedgeCredits int
-	burst        burst
 	readSource   readSource
 	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
 	meanLatency float64
-	// packingSaving is the moving average of the fraction by which packing shrinks their bundles.
-	packingSaving float64
-	leaderAddress string
+	// unstoredCount is the sum over the endpoints.
+	unstoredCount int
 
 	retryCount, hedgeCount, overloadCount, verificationFailureCount atomic.Uint64
 }
@@ -84,9 +95,9 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 	}
 	created := &pool{
 		key: key, verifier: verifier, configured: slices.Clone(addresses),
-		window: newWindow(len(addresses)/3 + 1), hedgeCredits: maxHedgeCredits,
+		window: newWindow(min(len(addresses), minPreferredCount)), calls: newCallRegistry(), hedgeCredits: maxHedgeCredits,
 	}
-	return created, created.updateRoster()
+	return created, created.updateEndpoints()
 }
 
 func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint {
@@ -102,12 +113,12 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 
 // RoundTrip uses the connections of the latest epoch, which only its validators can have accepted.
 func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
-	return p.roster.Load().transport.RoundTrip(request)
+	return p.current.Load().transport.RoundTrip(request)
 }
 
-func (p *pool) listEndpoints() []*endpoint { return p.roster.Load().endpoints }
+func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
 
-func (p *pool) getClaimQuorum() int { return p.roster.Load().claimQuorum }
+func (p *pool) getClaimQuorum() int { return p.current.Load().claimQuorum }
 
 func (p *pool) getEndpoint(index int) (*endpoint, error) {
 	endpoints := p.listEndpoints()
@@ -123,7 +134,7 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	rotation := p.roster.Load().rotation
+	rotation := p.current.Load().rotation
 	bestIndex, bestScore := -1, 0
 	for offset := range rotation {
 		index := (p.nextIndex + offset) % len(rotation)
@@ -131,7 +142,7 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 		if score < 0 {
 			continue
 		}
-		if now.Before(rotation[index].avoidUntil) {
+		if rotation[index].isSuspect(now) {
 			score += 3 // After a healthy endpoint that this call has used once, before one that it has used twice.
 		}
 		if bestIndex < 0 || score < bestScore {
@@ -145,12 +156,8 @@ func (p *pool) selectEndpoint(getRank func(*endpoint) int) *endpoint {
 		return nil
 	}
 	p.nextIndex = bestIndex + 1
-	selected := rotation[bestIndex]
-	if !selected.avoidUntil.IsZero() && !now.Before(selected.avoidUntil) {
-		selected.trialInterval = getNextTrialInterval(selected, rotation)
-		selected.avoidUntil = now.Add(selected.trialInterval)
-	}
-	return selected
+	rotation[bestIndex].startTrial(now, rotation)
+	return rotation[bestIndex]
 }
 
 // getNextTrialInterval backs off only while at most a third of the endpoints are suspect. After an outage of the

@@ -8,15 +8,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
-func TestBusyClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
+func TestClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
 	t.Parallel()
 	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, answerHonestly)
 	endpoints := c.pool.listEndpoints()
-	slow := endpoints[2]
+	slow := endpoints[0]
 	for range 32 {
 		for _, target := range endpoints {
 			latency := 100 * time.Millisecond
@@ -26,21 +24,8 @@ func TestBusyClientAvoidsSlowIngressUntilItsExcessDecays(t *testing.T) {
 			c.pool.recordLatency(target, latency, time.Now())
 		}
 	}
-	selectIngresses := func() map[*endpoint]bool {
-		selected := map[*endpoint]bool{}
-		for range 2 * len(endpoints) * maxBurstSize {
-			selected[c.pool.selectIngress(0)] = true
-		}
-		return selected
-	}
-	if selected := selectIngresses(); len(selected) != len(endpoints) {
-		t.Errorf("an idle client uses %d ingresses, expected all %d", len(selected), len(endpoints))
-	}
-	for range minBurstConcurrency {
-		require.NoError(t, c.pool.window.acquire(t.Context()))
-	}
-	if selected := selectIngresses(); selected[slow] || len(selected) != len(endpoints)-1 {
-		t.Errorf("a busy client uses %d ingresses, and the slow one: %t; expected the %d others", len(selected), selected[slow], len(endpoints)-1)
+	if counts := countIngresses(c, 2*batchSize); !slices.Equal(counts, []int{0, batchSize, batchSize, 0}) {
+		t.Errorf("the ingresses got %d submissions, expected none for the slow first one", counts)
 	}
 	if later := time.Now().Add(3 * excessHalfLife); slow.excess.isSlow(later) {
 		t.Errorf("the excess is still %.2f after three half-lives", slow.excess.getFraction(later))
@@ -58,7 +43,7 @@ func TestTrialIntervalDoublesUntilARequestSucceeds(t *testing.T) {
 		intervals = append(intervals, time.Until(target.avoidUntil).Round(suspicionTime)/time.Second)
 		target.avoidUntil = time.Now()
 		for range endpoints {
-			c.pool.selectIngress(0)
+			c.pool.acquireIngress(0)
 		}
 	}
 	if expected := []time.Duration{2, 4, 8, 16, 32, 32}; !slices.Equal(intervals, expected) {
@@ -103,34 +88,6 @@ func TestReadSourceIsDroppedWhenSlowSuspectOrOld(t *testing.T) {
 		}
 		if invalidate(); c.pool.getReadSource(now) != nil {
 			t.Errorf("%s: the endpoint is still the read source", name)
-		}
-	}
-}
-
-func TestBusyClientSkipsTheLeaderAndBoundsBurstsByPackedSize(t *testing.T) {
-	t.Parallel()
-	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
-	const term, bundleBytes = 1, maxBurstBytes * 3 / 2
-	leader := c.pool.listEndpoints()[0]
-	leader.address = c.log.Validators[c.log.Leaders[term]].GetApiAddress()
-	for range 100 {
-		c.pool.recordDecision(&verify.Decision{
-			Entry:       &pb.Entry{Decision: &pb.Decision{Encoding: &pb.Encoding{PackedSize: bundleBytes / 4}}},
-			Certificate: &pb.Certificate{Checkpoint: &pb.QuorumCertificate{Header: &pb.BlockHeader{Term: term}}},
-		}, bundleBytes)
-	}
-	for range minBurstConcurrency {
-		require.NoError(t, c.pool.window.acquire(t.Context()))
-	}
-	for range 6 {
-		if c.pool.selectIngress(8*bundleBytes) == leader {
-			t.Fatal("the leader was selected as an ingress")
-		}
-	}
-	for joinedCount, isRoomExpected := range []bool{true, true, false} {
-		c.pool.burst = burst{ingress: leader, startedAt: time.Now().Add(time.Hour), size: joinedCount, bundleBytes: uint64(joinedCount) * bundleBytes}
-		if hasRoom := c.pool.joinBurst(bundleBytes, func(*endpoint) bool { return true }) != nil; hasRoom != isRoomExpected {
-			t.Errorf("a burst of %d bundles has room: %t, expected %t", joinedCount, hasRoom, isRoomExpected)
 		}
 	}
 }

@@ -12,10 +12,13 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+var errOverloaded = errors.New("validator is overloaded")
 
 // Request is a change with its evidence.
 type Request struct {
@@ -111,12 +114,12 @@ type submission struct {
 	bundle     *bundle.Bundle
 	detach     bool
 	guard      *retryGuard
-	// startedAt is the time at which the submission last acquired a slot in the window.
-	startedAt atomic.Pointer[time.Time]
-	// hasSlot is set while the submission counts against the window.
-	hasSlot atomic.Bool
-	// isClaimedStored is set once a validator has answered a detached request without a decision.
-	isClaimedStored atomic.Bool
+	// sentAt is the start of the last upload, or of the submission.
+	sentAt atomic.Pointer[time.Time]
+	// ingress is set while the submission counts against the window and against the endpoint at which it began.
+	ingress atomic.Pointer[endpoint]
+	// isRetry is set once the proposal may have been sent. A lookup then precedes each upload.
+	isRetry atomic.Bool
 
 	mutex  sync.Mutex
 	signed *pb.SignedProposal
@@ -139,6 +142,14 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 }
 
 func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
+	if s.detach { // It must not wait for the decision that a concurrent call awaits.
+		return s.deliverGuarded(ctx, false)
+	}
+	return s.client.pool.calls.runExclusively(ctx, s.proposalID, func(isRepeated bool) (*verify.Decision, error) { return s.deliverGuarded(ctx, isRepeated) })
+}
+
+func (s *submission) deliverGuarded(ctx context.Context, isRepeated bool) (*verify.Decision, error) {
+	s.isRetry.Store(s.client.pool.refreshReference(ctx, s.proposalID) || isRepeated)
 	for {
 		if decision, err := s.guard.findDecision(ctx); decision != nil || err != nil {
 			return decision, err
@@ -155,26 +166,25 @@ func (s *submission) run(ctx context.Context) (*verify.Decision, error) {
 func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, error) {
 	pool := s.client.pool
 	pool.earnHedgeCredit()
-	for {
+	for cause := errYield; ; {
 		if err := pool.window.acquire(ctx); err != nil {
-			return nil, fmt.Errorf("%w; the cluster is overloaded", err)
+			return nil, fmt.Errorf("%w; %s", err, cause.Error())
 		}
-		s.startedAt.Store(new(time.Now()))
-		s.hasSlot.Store(true)
-		op := operation[*verify.Decision]{
-			send: s.send, hedgeDelay: getHedgeDelay(s.bundle.GetSize()), first: pool.selectIngress(s.bundle.GetSize()), window: pool.window,
-			joinBurst: func(isEligible func(*endpoint) bool) *endpoint { return pool.joinBurst(s.bundle.GetSize(), isEligible) },
-		}
+		op := operation[*verify.Decision]{send: s.send, window: pool.window, rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency()}
+		op.first, op.hedgeDelay = pool.acquireIngress(s.bundle.GetSize())
+		s.ingress.Store(op.first)
+		s.sentAt.Store(new(time.Now()))
 		decision, err := execute(ctx, pool, op)
 		s.releaseSlot(err == nil || errors.Is(err, ErrPending))
-		if !errors.Is(err, errYield) {
+		if cause = err; !errors.Is(err, errYield) {
 			return decision, err
 		}
 	}
 }
 
 func (s *submission) releaseSlot(isAccepted bool) {
-	if s.hasSlot.Swap(false) {
+	if ingress := s.ingress.Swap(nil); ingress != nil {
+		s.client.pool.releaseIngress(ingress)
 		s.client.pool.window.release(isAccepted)
 	}
 }
@@ -198,13 +208,14 @@ func (s *submission) discardSignature() {
 	s.signed = nil
 }
 
-// send sends the bundle to target, unless target's account of the proposal shows that there is no need:
-// judges that take seconds then cost a small query per hedge delay instead of a second bundle.
+// send sends the bundle to target, unless a lookup there shows that it is not needed or would be refused.
 func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
-	if len(silent) == 0 && !s.isClaimedStored.Load() {
+	if !s.isRetry.Swap(true) {
 		return s.sendBundle(ctx, target)
 	}
-	response, err := target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(s.proposalID), AllowStale: true})
+	pool, waitingTime := s.client.pool, time.Since(*s.sentAt.Load())
+	response, err := lookUpProposal(ctx, target, s.proposalID)
+	pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case err != nil && findClaim(err) == nil:
 		return nil, err
@@ -213,28 +224,54 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED && s.detach:
 		return nil, newPendingClaim(s.proposalID)
 	case response.GetState() == pb.ProposalState_PROPOSAL_STATE_STORED:
-		s.releaseSlot(true) // Waiting for judges puts no load on the cluster.
-		return nil, errKeepWaiting
-	case len(silent) == 0:
-		return s.sendBundle(ctx, target)
+		s.releaseSlot(true) // The validators account for the proposals that wait for judges.
+		if len(silent) > 0 {
+			return nil, errKeepWaiting
+		}
+		return s.pollDecision(ctx, target)
+	case len(silent) > 0:
+		if !s.approveHedge(response, waitingTime, silent) {
+			return nil, errKeepWaiting
+		}
+		pool.hedgeCount.Add(1)
+	case response.GetRetryAfterMs() > 0:
+		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}
+	return s.sendBundle(ctx, target)
+}
 
-	pool := s.client.pool
+// pollDecision waits at target for the decision on a stored proposal.
+func (s *submission) pollDecision(ctx context.Context, target *endpoint) (*verify.Decision, error) {
+	decision, err := s.client.requestDecision(ctx, target, &pb.GetDecisionRequest{
+		Selector: selectProposal(s.proposalID), WaitMs: uint32(pollTime.Milliseconds()), AllowStale: true,
+	})
+	if findClaim(err) != nil {
+		return nil, errKeepWaiting
+	}
+	return decision, err
+}
+
+// approveHedge reports whether to upload again. It does not if the validator that gave lookup is about as slow as
+// the silent ones, so a slow cluster gets no additional load.
+func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime time.Duration, silent []*endpoint) bool {
+	pool, minWaitingTime := s.client.pool, hedgeFactor*getStorageDelay(lookup.GetIngressHint())
+	if lookup.GetState() == pb.ProposalState_PROPOSAL_STATE_ORDERED {
+		minWaitingTime *= 2
+	}
+	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime {
+		return false
+	}
 	for _, ingress := range silent {
 		pool.markSuspect(ingress)
-		pool.window.signalCongestion(ingress, target, time.Now())
 	}
-	evidenceTimeout := time.Duration(s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-	if !pool.spendHedgeCredits() && time.Since(*s.startedAt.Load()) < evidenceTimeout {
-		return nil, errKeepWaiting
-	}
-	pool.hedgeCount.Add(1)
-	return s.sendBundle(ctx, target)
+	return pool.spendHedgeCredits() || waitingTime.Milliseconds() >= s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()
 }
 
 func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.Decision, error) {
 	sentAt := time.Now()
+	s.sentAt.Store(&sentAt)
 	response, err := target.getService().Submit(ctx, s.buildMessage())
+	s.client.pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
@@ -248,13 +285,11 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 	case err != nil:
 		return nil, err
 	case s.detach && response.GetCertificate() == nil:
-		s.isClaimedStored.Store(true)
 		return nil, newPendingClaim(s.proposalID)
 	}
 	decision, err := s.client.verifyProposalCertificate(response.GetCertificate(), s.proposalID)
 	if err == nil {
 		s.client.pool.recordLatency(target, time.Since(sentAt), time.Now())
-		s.client.pool.recordDecision(decision, s.bundle.GetSize())
 	}
 	return decision, err
 }

@@ -34,16 +34,24 @@ func requireDecision(t *testing.T, c *Client, resource string) {
 	}
 }
 
-func TestSubmitSpreadsLoad(t *testing.T) {
+func TestQuietClientUsesOneIngress(t *testing.T) {
 	t.Parallel()
 	c, validators := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly)
 	for index := range 9 {
 		requireDecision(t, c, fmt.Sprint("resource-", index))
 	}
-	for index, validator := range validators {
-		if count := validator.requestCount.Load(); count != 3 {
-			t.Errorf("validator %d received %d requests, expected 3", index, count)
+	if count := validators[0].requestCount.Load(); count != 9 {
+		t.Errorf("the first validator received %d requests, expected 9", count)
+	}
+}
+
+// replaceCertificate passes replace a copy of each certificate that a submitter receives.
+func replaceCertificate(replace func(*pb.Certificate) *pb.Certificate) behavior {
+	return func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isSubmit := request.(*pb.SubmitRequest); isSubmit {
+			return alterResponse(func(r *pb.SubmitResponse) { r.Certificate = replace(proto.CloneOf(r.Certificate)) })(ctx, request, honest)
 		}
+		return alterResponse(func(r *pb.GetDecisionResponse) { r.Certificate = replace(proto.CloneOf(r.Certificate)) })(ctx, request, honest)
 	}
 }
 
@@ -59,13 +67,16 @@ func TestSubmitSurvivesTwoFaultyValidators(t *testing.T) {
 		"claims invalid":   {failWith(connect.CodeInvalidArgument), Counters{}},
 		"claims conflict":  {failWith(connect.CodeAlreadyExists), Counters{}},
 		"claims forbidden": {failWith(connect.CodePermissionDenied), Counters{}},
-		"no certificate":   {alterResponse(func(r *pb.SubmitResponse) { r.Certificate = nil }), Counters{VerificationFailures: 2}},
-		"another proposal": {alterResponse(func(r *pb.SubmitResponse) { r.Certificate = shared.buildReceipt(0) }), Counters{VerificationFailures: 2}},
-		"forged outcome": {alterResponse(func(r *pb.SubmitResponse) {
-			r.Certificate = proto.CloneOf(r.Certificate)
-			r.Certificate.Entry.Decision.Outcome = pb.Outcome_OUTCOME_COMMITTED
+		"no certificate":   {replaceCertificate(func(*pb.Certificate) *pb.Certificate { return nil }), Counters{VerificationFailures: 2}},
+		"another proposal": {replaceCertificate(func(*pb.Certificate) *pb.Certificate { return shared.buildReceipt(0) }), Counters{VerificationFailures: 2}},
+		"forged outcome": {replaceCertificate(func(c *pb.Certificate) *pb.Certificate {
+			c.Entry.Decision.Outcome = pb.Outcome_OUTCOME_COMMITTED
+			return c
 		}), Counters{VerificationFailures: 2}},
-		"another log": {alterResponse(func(r *pb.SubmitResponse) { r.Certificate.LogId = make([]byte, 32) }), Counters{VerificationFailures: 2}},
+		"another log": {replaceCertificate(func(c *pb.Certificate) *pb.Certificate {
+			c.LogId = make([]byte, 32)
+			return c
+		}), Counters{VerificationFailures: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -162,7 +173,11 @@ func TestSubmitSignsAgainAfterExpiry(t *testing.T) {
 	t.Parallel()
 	var firstExpiryMs atomic.Int64
 	refuseFirstExpiry := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
-		expiryMs := request.(*pb.SubmitRequest).GetSignedProposal().GetExpiresAtMs()
+		upload, isUpload := request.(*pb.SubmitRequest)
+		if !isUpload {
+			return honest()
+		}
+		expiryMs := upload.GetSignedProposal().GetExpiresAtMs()
 		if firstExpiryMs.CompareAndSwap(0, expiryMs); expiryMs == firstExpiryMs.Load() {
 			return nil, newMockError(connect.CodeFailedPrecondition)
 		}
@@ -179,7 +194,7 @@ func TestTimeoutNamesTheLastFailure(t *testing.T) {
 	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "mock says resource_exhausted") {
 		t.Errorf("error is %v, expected a timeout that quotes the validator", err)
 	}
-	if count := countSubmits(validators); count > 5 {
+	if count := validators[0].requestCount.Load(); count > 5 {
 		t.Errorf("%d requests in one second, expected the backoff to allow at most 5", count)
 	}
 }

@@ -9,20 +9,21 @@ import (
 )
 
 const (
-	minWindowSize = 32
+	minWindowSize = 4
 	// congestionInterval is the time within which congestion signals count together. The window shrinks once per interval.
 	congestionInterval = 500 * time.Millisecond
 	windowDecrease     = 0.7
 	// windowIncrease per decision doubles the window in about three round trips.
 	windowIncrease = 0.25
-	// recoveryIncrease per decision doubles the window in each round trip.
+	// recoveryIncrease per decision doubles the window in each round trip, once recoveryDelay has passed since the last decrease.
 	recoveryIncrease = 1
+	recoveryDelay    = 2 * congestionInterval
 )
 
 // window limits the submissions that are in progress while the cluster is congested. Without it, the retries and
 // hedges of a backlog grow with the backlog, and leave no capacity to work it off.
 //
-// It is unlimited until more endpoints signal congestion than may be faulty or down. The newest waiter goes
+// It is unlimited until signalQuorum endpoints signal congestion, and again once the backlog is gone. The newest waiter goes
 // first: under lasting overload, serving the oldest would spend all capacity on calls that are about to time out.
 type window struct {
 	signalQuorum int
@@ -30,25 +31,24 @@ type window struct {
 	mutex       sync.Mutex
 	size        float64
 	activeCount int
-	// recoverySize is the size after the last decrease that followed a decision. Later decreases
-	// reflect an outage and not the cluster's capacity, so the window returns to this size quickly.
-	recoverySize float64
-	hasDecision  bool
+	decreasedAt time.Time
 	// waiters holds a channel per waiting submission, oldest first.
 	waiters       list.List
 	intervalStart time.Time
 	signalers     map[*endpoint]bool
-	reporters     map[*endpoint]bool
 }
 
 func newWindow(signalQuorum int) *window {
-	return &window{signalQuorum: signalQuorum, size: math.Inf(1), signalers: map[*endpoint]bool{}, reporters: map[*endpoint]bool{}}
+	return &window{signalQuorum: signalQuorum, size: math.Inf(1), signalers: map[*endpoint]bool{}}
 }
 
 // acquire waits for a slot. Unless it returns an error, the caller must call release.
 func (w *window) acquire(ctx context.Context) error {
 	granted := make(chan struct{})
 	w.mutex.Lock()
+	if w.waiters.Len() == 0 && w.isRecovering() {
+		w.size = math.Inf(1)
+	}
 	waiter := w.waiters.PushBack(granted)
 	w.grantSlots()
 	w.mutex.Unlock()
@@ -74,12 +74,11 @@ func (w *window) release(isDecided bool) {
 	defer w.mutex.Unlock()
 	w.activeCount--
 	switch {
-	case isDecided && w.size < w.recoverySize:
+	case isDecided && w.isRecovering():
 		w.size += recoveryIncrease
 	case isDecided:
 		w.size += windowIncrease
 	}
-	w.hasDecision = w.hasDecision || isDecided
 	w.grantSlots()
 }
 
@@ -90,32 +89,28 @@ func (w *window) grantSlots() {
 	}
 }
 
-// signalCongestion records reporter's claim that source refused a submission for now, or did not get it stored in time.
-// Either may be the faulty one, so each counts once per interval.
-func (w *window) signalCongestion(source, reporter *endpoint, now time.Time) {
+func (w *window) isRecovering() bool { return time.Since(w.decreasedAt) > recoveryDelay }
+
+// signalCongestion records that source refused a submission for now. It may be faulty, so it counts once per interval.
+func (w *window) signalCongestion(source *endpoint, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.intervalStart) >= congestionInterval {
 		w.intervalStart = now
 		clear(w.signalers)
-		clear(w.reporters)
 	}
-	if w.signalers[source] || w.reporters[reporter] {
+	if w.signalers[source] {
 		return
 	}
-	w.reporters[reporter] = true
 	if w.signalers[source] = true; len(w.signalers) == w.signalQuorum {
-		w.size = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize)
-		if w.hasDecision {
-			w.recoverySize, w.hasDecision = w.size, false
-		}
+		w.size, w.decreasedAt = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize), now
 	}
 }
 
-func (w *window) countActive() int {
+func (w *window) isLimited() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.activeCount
+	return !math.IsInf(w.size, 1)
 }
 
 // isExceeded reports whether a submission that has failed for now should give up its slot.

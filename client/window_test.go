@@ -15,14 +15,14 @@ func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T
 		for range 100 {
 			require.NoError(t, w.acquire(t.Context()))
 		}
-		w.signalCongestion(first, first, time.Now())
-		w.signalCongestion(first, first, time.Now())
+		w.signalCongestion(first, time.Now())
+		w.signalCongestion(first, time.Now())
 		time.Sleep(congestionInterval)
-		w.signalCongestion(second, second, time.Now())
+		w.signalCongestion(second, time.Now())
 		if w.isExceeded() {
 			t.Fatal("window shrank without a quorum of signals in one interval")
 		}
-		w.signalCongestion(first, first, time.Now())
+		w.signalCongestion(first, time.Now())
 		if !w.isExceeded() {
 			t.Fatal("window did not shrink")
 		}
@@ -51,34 +51,43 @@ func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T
 	})
 }
 
-func TestWindowRecoversQuicklyOnlyFromDecreasesWithoutDecisions(t *testing.T) {
-	w, source, now := newWindow(1), &endpoint{}, time.Now()
-	w.activeCount = 1001
-	w.release(true)
-	for range 20 {
-		now = now.Add(congestionInterval)
-		w.signalCongestion(source, source, now)
-	}
-	if w.size != minWindowSize {
-		t.Fatalf("size is %v after an outage, expected %d", w.size, minWindowSize)
-	}
-	const recoverySize, laterDecisionCount = windowDecrease * 1000, 100
-	for range int(recoverySize) - minWindowSize + laterDecisionCount {
-		w.release(true)
-	}
-	if expected := recoverySize + laterDecisionCount*windowIncrease; w.size != expected {
-		t.Errorf("size is %v after the recovery, expected %v", w.size, expected)
-	}
+func TestWindowRecoversOnceTheSignalsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, source := newWindow(1), &endpoint{}
+		w.activeCount = 1000
+		for range 20 {
+			time.Sleep(congestionInterval)
+			w.signalCongestion(source, time.Now())
+		}
+		expected := float64(minWindowSize)
+		for _, increase := range []float64{windowIncrease, recoveryIncrease} {
+			for range 100 {
+				w.release(true)
+			}
+			if expected += 100 * increase; w.size != expected {
+				t.Fatalf("size is %v, expected %v", w.size, expected)
+			}
+			time.Sleep(2 * recoveryDelay)
+		}
+		if require.NoError(t, w.acquire(t.Context())); w.isLimited() {
+			t.Errorf("size is %v without a backlog, expected no limit", w.size)
+		}
+	})
 }
 
-func TestOneSlowOrLyingEndpointDoesNotShrinkTheWindow(t *testing.T) {
+func TestOneLyingEndpointDoesNotShrinkTheWindow(t *testing.T) {
 	w, faulty, now := newWindow(3), &endpoint{}, time.Now()
 	w.activeCount = 1000
 	for range 10 {
-		w.signalCongestion(faulty, &endpoint{}, now)
-		w.signalCongestion(&endpoint{}, faulty, now)
+		w.signalCongestion(faulty, now)
 	}
 	if w.isExceeded() {
 		t.Errorf("size is %v, expected no limit", w.size)
 	}
+}
+
+func (w *window) countActive() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.activeCount
 }

@@ -24,10 +24,11 @@ var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open", ErrUnavailabl
 
 // agent applies the limits, the circuit breaker and the version check to the calls of one client.
 type agent struct {
-	version string
-	client  *Client
-	options Options
-	logger  *slog.Logger
+	version        string
+	maxConcurrency int
+	client         *Client
+	options        Options
+	logger         *slog.Logger
 	// The breakers are separate so that calibration cases can neither open that of live proposals nor hold its probe.
 	liveBreaker, shadowBreaker breaker
 	pushback                   pushback
@@ -47,7 +48,7 @@ func newAgent(config Config, options Options) (*agent, error) {
 	}
 	concurrency := int64(cmp.Or(config.MaxConcurrency, defaultMaxConcurrency))
 	return &agent{
-		version: config.JudgeVersion, client: client, options: options,
+		version: config.JudgeVersion, maxConcurrency: int(concurrency), client: client, options: options,
 		logger:   options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
 		admitted: semaphore.NewWeighted(concurrency + int64(cmp.Or(config.MaxQueued, defaultMaxQueued))),
 		running:  semaphore.NewWeighted(concurrency), shadows: semaphore.NewWeighted(concurrency / 2),

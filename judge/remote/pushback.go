@@ -4,18 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/judge"
 )
 
 const (
-	// pushbackTrailer is gRPC's standard trailer for the delay before a retry.
-	pushbackTrailer = "grpc-retry-pushback-ms"
 	// maxRetryDelay bounds the time for which one response can disable an agent.
 	maxRetryDelay = 5 * time.Minute
 	// defaultRateLimitDelay applies to a rate limit that names no delay.
@@ -31,11 +29,7 @@ func encodeError(err error) error {
 	if judge.IsRateLimit(err) {
 		code = connect.CodeResourceExhausted
 	}
-	encoded := connect.NewError(code, err)
-	if delay := judge.GetRetryDelay(err); delay > 0 {
-		encoded.Meta().Set(pushbackTrailer, strconv.FormatInt(max(delay.Milliseconds(), 1), 10))
-	}
-	return encoded
+	return rpc.NewRetryableError(code, err, judge.GetRetryDelay(err))
 }
 
 // decodeError is the inverse of encodeError. It also makes a failure of the connection a judge.TransientError.
@@ -45,9 +39,8 @@ func decodeError(err error) error {
 		return err
 	}
 	transient := &judge.TransientError{Cause: fmt.Errorf("%w: %w", ErrUnavailable, err)}
-	if status, isStatus := errors.AsType[*connect.Error](err); isStatus && connect.IsWireError(err) {
-		delayMs, _ := strconv.ParseInt(status.Meta().Get(pushbackTrailer), 10, 64) // A malformed delay counts as none.
-		transient.RetryAfter = time.Duration(min(max(delayMs, 0), maxRetryDelay.Milliseconds())) * time.Millisecond
+	if connect.IsWireError(err) {
+		transient.RetryAfter = rpc.GetRetryDelay(err, maxRetryDelay)
 		if transient.IsRateLimit = code == connect.CodeResourceExhausted; transient.IsRateLimit {
 			transient.RetryAfter = cmp.Or(transient.RetryAfter, defaultRateLimitDelay)
 		}

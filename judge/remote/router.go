@@ -52,6 +52,14 @@ func (r *Router) Close() {
 	}
 }
 
+// GetMaxConcurrency returns the max_concurrency of the agent with judgeVersion, or 0 if there is none.
+func (r *Router) GetMaxConcurrency(judgeVersion string) int {
+	if target := r.agents[judgeVersion]; target != nil {
+		return target.maxConcurrency
+	}
+	return 0
+}
+
 // Judge assesses a live proposal. The vote is an abstention if no agent has the version or the agent reports
 // another, after CallTimeout, and if the agent fails on this case. An error wraps ErrUnavailable unless ctx ended.
 func (r *Router) Judge(ctx context.Context, c *justification.Case) (judge.Judgment, error) {

@@ -91,6 +91,9 @@ func (j *Judge) drawLatency(caseKey uint64) time.Duration {
 	return computeLatencyQuantile(j.timing.Load(), j.lineageRank, drawUniform(caseKey, j.model.choiceKey, drawLatency))
 }
 
+// GetMaxConcurrency returns the limit on the calls in progress, or 0.
+func (j *Judge) GetMaxConcurrency() int { return int(j.timing.Load().GetMaxConcurrency()) }
+
 // StartCall returns a rate-limit error, or else counts a call as in progress until EndCall.
 func (j *Judge) StartCall() error {
 	timing := j.timing.Load()

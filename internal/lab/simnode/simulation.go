@@ -88,6 +88,7 @@ func (s *simulation) WrapReplica(config *replica.Config) (func(transport.Handler
 	scheduler := config.Scheduler
 	if config.Judge == nil {
 		config.Judge = s.newJudgeFunc(scheduler)
+		config.GetJudgeConcurrency = func(string) int { return s.judge.GetMaxConcurrency() }
 		// A probe of a simulated judge fails only by an injected fault.
 		config.ProbeJudge = func(_ *justification.Case, done func(judge.Judgment, error)) { endCall(scheduler, done, nil) }
 	}

@@ -24,7 +24,7 @@ const MaxBallotProofBytes = 64 << 20
 func NewHTTP2Config() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          8192,
-		MaxReadFrameSize:              256 << 10,
+		MaxReadFrameSize:              64 << 10, // Each connection keeps a buffer as large as its largest frame.
 		MaxReceiveBufferPerConnection: 4<<20 - 1,
 		MaxReceiveBufferPerStream:     2 << 20,
 		SendPingTimeout:               3 * time.Second,

@@ -24,7 +24,7 @@ func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxConnsPerHost:     1, // Concurrent first requests share one handshake.
-		IdleConnTimeout:     2 * time.Minute,
+		IdleConnTimeout:     45 * time.Second,
 		DisableCompression:  true,
 		Protocols:           &protocols,
 		HTTP2:               NewHTTP2Config(),

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -144,19 +145,22 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		if err != nil {
 			return err
 		}
-		if err := backend.Replica.GetIngress().CheckCapacity(); err != nil {
+		if err := backend.Replica.GetIngress().CheckClient(client.Name); err != nil {
 			return err
 		}
 	}
 
-	declaredBytes := max(request.ContentLength, 0)
-	lease, err := a.limiter.acquireLease(client.Name, declaredBytes)
+	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
+	defer cancel()
+	lease, err := a.limiter.acquireLease(client.Name, max(request.ContentLength, 0), func() {
+		controller, past := http.NewResponseController(response), time.Unix(1, 0)
+		_, _ = controller.SetReadDeadline(past), controller.SetWriteDeadline(past) // They fail only if the client is gone.
+		cancel()
+	})
 	if err != nil {
 		return err
 	}
 	defer lease.close()
-	ctx, cancel := context.WithTimeout(request.Context(), maxRequestTime)
-	defer cancel()
 	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, state: authorized.state, lease: lease, checkAccess: checkAccess}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -20,6 +21,9 @@ import (
 const maxLagWaitMs = 500
 
 func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	if request.GetBeforeSubmit() && request.GetProposalId() != nil {
+		return s.adviseSubmitter(ctx, request)
+	}
 	knownLogSize := request.GetKnownLogSize()
 	_, view, err := getView(s.config)
 	if err != nil {
@@ -45,6 +49,30 @@ func (s *service) GetDecision(ctx context.Context, request *pb.GetDecisionReques
 		return nil, err
 	}
 	return s.findDecision(ctx, request, 0)
+}
+
+// adviseSubmitter tells a client whether an upload of its proposal is needed and would be admitted.
+func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	backend, _, err := getView(s.config)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.findDecision(ctx, &pb.GetDecisionRequest{Selector: request.GetSelector()}, 0)
+	if connect.CodeOf(err) == connect.CodeInvalidArgument {
+		return nil, err
+	} else if err != nil { // An upload is always safe, and Submit reports a lasting error.
+		response = &pb.GetDecisionResponse{}
+	}
+	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED {
+		err := backend.Replica.GetIngress().CheckClient(getCaller(ctx).client.Name)
+		if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {
+			response.RetryAfterMs = uint32(overload.RetryAfter.Milliseconds())
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	response.IngressHint = backend.Replica.GetIngress().GetIngressHint()
+	return response, nil
 }
 
 func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionRequest, waitMs uint32) (*pb.GetDecisionResponse, error) {

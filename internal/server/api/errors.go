@@ -8,8 +8,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 )
@@ -41,6 +43,9 @@ func newError(code connect.Code, format string, arguments ...any) error {
 func convertError(err error) error {
 	if _, hasCode := errors.AsType[*connect.Error](err); hasCode {
 		return err
+	}
+	if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {
+		return rpc.NewRetryableError(connect.CodeResourceExhausted, err, overload.RetryAfter)
 	}
 	for _, mapping := range errorCodes {
 		if errors.Is(err, mapping.cause) {

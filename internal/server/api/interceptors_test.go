@@ -28,7 +28,7 @@ func newSearchHandler(response *pb.SearchResponse) connect.UnaryFunc {
 
 func TestSearchChecksAccessAgainBeforeItAnswers(t *testing.T) {
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{
-		lease:       require.Value(newLimiter(usage{requestCount: 1, byteCount: 100}).acquireLease("reader", 0)),
+		lease:       require.Value(newLimiter(usage{requestCount: 1, byteCount: 100}).acquireLease("reader", 0, nil)),
 		checkAccess: func(context.Context) error { return newError(connect.CodePermissionDenied, "client is revoked") },
 	})
 	handler := new(readBarrier).wrapHandler(newSearchHandler(&pb.SearchResponse{}))

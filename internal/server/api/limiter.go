@@ -1,11 +1,16 @@
 package api
 
 import (
+	"container/list"
 	"context"
+	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 )
 
 // totalLimitFactor is the ratio of the server's limits to one client's, so that no single client exhausts them.
@@ -14,6 +19,8 @@ const totalLimitFactor = 3
 // maxConcurrentScans bounds one client's calls of one procedure that read a range of entries. Each holds megabytes
 // before its response can be charged.
 const maxConcurrentScans = 16
+
+const limitRetryDelay = 100 * time.Millisecond
 
 type scanKey struct{ client, procedure string }
 
@@ -31,6 +38,7 @@ func (u usage) exceeds(limit usage) bool {
 }
 
 // limiter bounds the requests in flight and the bytes that they hold, per client and in total.
+// At the total limit it aborts requests of the client that holds most, so stalled transfers lock nobody out.
 type limiter struct {
 	clientLimit, totalLimit usage
 
@@ -38,6 +46,8 @@ type limiter struct {
 	total     usage
 	byClient  map[string]usage // Bounded by the clients that were ever registered, like scanSlots.
 	scanSlots map[scanKey]*semaphore.Weighted
+	// leases holds each open *lease, oldest first.
+	leases list.List
 }
 
 func newLimiter(clientLimit usage) *limiter {
@@ -49,16 +59,49 @@ func newLimiter(clientLimit usage) *limiter {
 	}
 }
 
-// lease is one request's share of the limits. Only that request's goroutine uses it.
+// lease is one request's share of the limits. limiter.mutex guards held and element.
 type lease struct {
 	limiter *limiter
 	client  string
+	abort   func()
 	held    usage
+	// element is nil once the lease is closed.
+	element *list.Element
 }
 
-func (l *limiter) acquireLease(client string, byteCount int64) (*lease, error) {
-	acquired := &lease{limiter: l, client: client}
-	return acquired, acquired.increase(usage{requestCount: 1, byteCount: byteCount})
+// acquireLease may call abort, which must not block, at any time until the lease is closed.
+func (l *limiter) acquireLease(client string, byteCount int64, abort func()) (*lease, error) {
+	acquired := &lease{limiter: l, client: client, abort: abort}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := acquired.increase(usage{requestCount: 1, byteCount: byteCount}); err != nil {
+		return nil, err
+	}
+	acquired.element = l.leases.PushBack(acquired)
+	return acquired, nil
+}
+
+// abortLargestHolder aborts the largest request of the client that holds most of a resource, if it holds more than requester.
+func (l *limiter) abortLargestHolder(requester usage, getAmount func(usage) int64) bool {
+	holder, largestAmount := "", getAmount(requester)
+	for client, held := range l.byClient {
+		if getAmount(held) > largestAmount {
+			holder, largestAmount = client, getAmount(held)
+		}
+	}
+	// Among clients with similar shares, an abort would only waste a transfer.
+	if largestAmount <= getAmount(requester)*3/2 {
+		return false
+	}
+	var victim *lease
+	for element := l.leases.Front(); element != nil; element = element.Next() {
+		if candidate := element.Value.(*lease); candidate.client == holder && (victim == nil || getAmount(candidate.held) > getAmount(victim.held)) {
+			victim = candidate
+		}
+	}
+	victim.abort()
+	victim.remove()
+	return true
 }
 
 // acquireScanSlot waits instead of refusing, because one new entry wakes all of a client's followers at once.
@@ -77,34 +120,59 @@ func (l *lease) acquireScanSlot(ctx context.Context, procedure string) (release 
 	return func() { slots.Release(1) }, nil
 }
 
-func (l *lease) addBytes(byteCount int64) error { return l.increase(usage{byteCount: byteCount}) }
+func (l *lease) addBytes(byteCount int64) error {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	if l.element == nil {
+		return newLimitError("validator", l.limiter.total)
+	}
+	return l.increase(usage{byteCount: byteCount})
+}
 
-func (l *lease) releaseBytes() { l.decrease(usage{byteCount: l.held.byteCount}) }
+func (l *lease) releaseBytes() {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	l.record(usage{byteCount: -l.held.byteCount})
+}
 
-func (l *lease) close() { l.decrease(l.held) }
+func (l *lease) close() {
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	l.remove()
+}
+
+func (l *lease) remove() {
+	if l.element != nil {
+		l.limiter.leases.Remove(l.element)
+		l.element = nil
+		l.record(usage{requestCount: -l.held.requestCount, byteCount: -l.held.byteCount})
+	}
+}
 
 func (l *lease) increase(amount usage) error {
 	limiter := l.limiter
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
 	// A response larger than a client's limit counts as exactly that limit: it is served alone instead of never.
 	amount.byteCount = min(amount.byteCount, limiter.clientLimit.byteCount-l.held.byteCount)
-	if own := limiter.byClient[l.client]; own.add(amount).exceeds(limiter.clientLimit) {
-		return newError(connect.CodeResourceExhausted, "client %q has %d requests with %d bytes in flight; retry later",
-			l.client, own.requestCount, own.byteCount)
+	own := limiter.byClient[l.client]
+	if own.add(amount).exceeds(limiter.clientLimit) {
+		return newLimitError(fmt.Sprintf("client %q", l.client), own)
 	}
-	if limiter.total.add(amount).exceeds(limiter.totalLimit) {
-		return newError(connect.CodeResourceExhausted, "validator has %d requests with %d bytes in flight; retry later",
-			limiter.total.requestCount, limiter.total.byteCount)
+	for limiter.total.add(amount).exceeds(limiter.totalLimit) {
+		getAmount := func(u usage) int64 { return u.byteCount }
+		if limiter.total.requestCount+amount.requestCount > limiter.totalLimit.requestCount {
+			getAmount = func(u usage) int64 { return int64(u.requestCount) }
+		}
+		if !limiter.abortLargestHolder(own.add(amount), getAmount) {
+			return newLimitError("validator", limiter.total)
+		}
 	}
 	l.record(amount)
 	return nil
 }
 
-func (l *lease) decrease(amount usage) {
-	l.limiter.mutex.Lock()
-	defer l.limiter.mutex.Unlock()
-	l.record(usage{requestCount: -amount.requestCount, byteCount: -amount.byteCount})
+func newLimitError(holder string, held usage) error {
+	return rpc.NewRetryableError(connect.CodeResourceExhausted,
+		fmt.Errorf("%s has %d requests with %d bytes in flight; retry later", holder, held.requestCount, held.byteCount), limitRetryDelay)
 }
 
 func (l *lease) record(change usage) {

@@ -14,9 +14,10 @@ import (
 
 func TestLimiter(t *testing.T) {
 	limiter := newLimiter(usage{requestCount: 2, byteCount: 100})
+	var aborted []string
 	acquire := func(client string, byteCount int64) *lease {
 		t.Helper()
-		acquired, err := limiter.acquireLease(client, byteCount)
+		acquired, err := limiter.acquireLease(client, byteCount, func() { aborted = append(aborted, client) })
 		if err != nil {
 			t.Fatalf("%d bytes for %s: %v", byteCount, client, err)
 		}
@@ -24,7 +25,7 @@ func TestLimiter(t *testing.T) {
 	}
 	requireRefusal := func(client string, byteCount int64) {
 		t.Helper()
-		if _, err := limiter.acquireLease(client, byteCount); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		if _, err := limiter.acquireLease(client, byteCount, nil); connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Fatalf("%d bytes for %s: error is %v, expected resource_exhausted", byteCount, client, err)
 		}
 	}
@@ -40,11 +41,16 @@ func TestLimiter(t *testing.T) {
 	oversized := acquire("b", 1000)
 	requireRefusal("b", 1)
 	third := acquire("c", 100)
-	requireRefusal("d", 1)
+	requireRefusal("d", 100)
 	oversized.releaseBytes()
 	fourth := acquire("d", 100)
 
-	for _, acquired := range []*lease{first, second, oversized, third, fourth} {
+	small := acquire("e", 1)
+	if len(aborted) != 1 || aborted[0] == "b" {
+		t.Fatalf("the requests of %q were aborted for a small one, expected one of a client that holds 100 bytes", aborted)
+	}
+
+	for _, acquired := range []*lease{first, second, oversized, third, fourth, small} {
 		acquired.close()
 	}
 	if limiter.total != (usage{}) || limiter.byClient["a"] != (usage{}) {
@@ -58,7 +64,7 @@ func TestScansWaitPerClientAndProcedure(t *testing.T) {
 		acquireSlot := func(client, procedure string) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			return require.Value(limiter.acquireLease(client, 0)).acquireScanSlot(ctx, procedure)
+			return require.Value(limiter.acquireLease(client, 0, nil)).acquireScanSlot(ctx, procedure)
 		}
 		var release func()
 		for range maxConcurrentScans {

@@ -57,8 +57,14 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	if err != nil {
 		return nil, err
 	}
+	reservation, err := backend.Replica.GetIngress().Reserve(getCaller(ctx).client.Name)
+	if err != nil {
+		return nil, err
+	}
+	receivedAt := time.Now()
 	submission, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
+		reservation.Release()
 		return nil, err
 	}
 	proposalID, detach := submission.ProposalID, request.GetDetach()
@@ -76,6 +82,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if detach {
 			waiter.OnStored = func() { done(outcome{}, nil) }
 		}
+		submission.Reservation, submission.QueueTime = reservation, time.Since(receivedAt)
 		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
 	})
 	if !result.isDecided {
@@ -84,7 +91,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.SubmitResponse{ProposalId: proposalID[:]}
+	response := &pb.SubmitResponse{ProposalId: proposalID[:], IngressHint: backend.Replica.GetIngress().GetIngressHint()}
 	if result.isDecided {
 		view := backend.Replica.GetView()
 		if view == nil {

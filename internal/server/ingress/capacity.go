@@ -3,30 +3,15 @@ package ingress
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
 
-// Admission control watches how long this validator's own attempts take to become available. That delay
-// includes every queue of a quorum (network, CPU, disk, ordering) and no judge time, and no faulty
-// Ingress can raise it merely by withholding its own evidence.
-const (
-	// minUnstoredAttempts are admitted whatever the delay, so that one lost push does not stop admission.
-	minUnstoredAttempts = 4
-	maxUnstoredAttempts = 1024
-	maxUnstoredBytes    = 48 << 20
-	// maxHeldEvidenceBytes bounds the memory of bundles that wait for slow judges.
-	maxHeldEvidenceBytes = 1 << 30
-	// maxJudgedBytes bounds the memory of bundles that wait only for other validators, as after the loss of a lineage.
-	maxJudgedBytes = 192 << 20
-)
+// maxUnstoredBytes bounds the packed bundles that this validator's links have yet to carry.
+const maxUnstoredBytes = 64 << 20
 
-// isBacklogStalled is false while the validator's own judge accounts for most of the backlog: all judges are then slow,
-// and refusing proposals would only lower the throughput.
-func isBacklogStalled(judgedBytes, unjudgedBytes uint64) bool {
-	return judgedBytes > max(maxJudgedBytes, unjudgedBytes)
-}
-
-// CheckCapacity returns the error that Submit is likely to give, so that the caller can refuse a request
-// before it reads the evidence. It is safe for concurrent use.
+// CheckCapacity returns the error that Submit is likely to give any client. It is safe for concurrent use.
 func (in *Ingress) CheckCapacity() error {
 	if err := in.capacityError.Load(); err != nil {
 		return *err
@@ -34,9 +19,36 @@ func (in *Ingress) CheckCapacity() error {
 	return ErrCatchingUp
 }
 
+// CheckClient is CheckCapacity for one client, so that the caller can refuse a request before it reads the evidence.
+func (in *Ingress) CheckClient(client string) error {
+	if err := in.CheckCapacity(); err != nil {
+		return err
+	}
+	return in.monitor.gate.CheckClient(client)
+}
+
+// Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.
+func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
+	return in.monitor.gate.Reserve(client)
+}
+
+// reserveCapacity charges an admission to the client that signed it.
+func (in *Ingress) reserveCapacity(entered *admission) error {
+	err := in.checkCapacity()
+	if client := getClient(entered.attempt); err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
+		entered.Reservation.Release()
+		entered.Reservation, err = in.Reserve(client)
+	}
+	return err
+}
+
 // UpdateCapacity recomputes the result of CheckCapacity.
 func (in *Ingress) UpdateCapacity() {
 	in.unstored = slices.DeleteFunc(in.unstored, func(entered *admission) bool { return entered.isClosed || entered.isStored })
+	in.unstoredBytes = 0
+	for _, entered := range in.unstored {
+		in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
+	}
 	err := in.checkCapacity()
 	in.capacityError.Store(&err)
 }
@@ -51,23 +63,8 @@ func (in *Ingress) checkCapacity() error {
 	if err := in.checkWindow(); err != nil {
 		return err
 	}
-	if heldBytes, _ := in.config.Evidence.GetBacklog(); heldBytes > maxHeldEvidenceBytes {
-		return fmt.Errorf("%w: %d bytes of evidence await a decision", ErrOverloaded, heldBytes)
-	}
-	if judgedBytes, unjudgedBytes := in.config.Voter.GetBacklog(); isBacklogStalled(judgedBytes, unjudgedBytes) {
-		return fmt.Errorf("%w: %d bytes of judged evidence await the votes of other validators", ErrOverloaded, judgedBytes)
-	}
-	var unstoredBytes uint64
-	for _, entered := range in.unstored {
-		unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
-	}
-	if len(in.unstored) >= maxUnstoredAttempts || unstoredBytes >= maxUnstoredBytes {
-		return fmt.Errorf("%w: %d bundles of %d bytes await storage", ErrOverloaded, len(in.unstored), unstoredBytes)
-	}
-	if len(in.unstored) >= minUnstoredAttempts {
-		if delay := in.config.GetElapsed() - in.unstored[minUnstoredAttempts-1].startedAt; delay > in.config.GetLeaderTimeout() {
-			return fmt.Errorf("%w: evidence has awaited storage for %v", ErrOverloaded, delay)
-		}
+	if in.unstoredBytes >= maxUnstoredBytes {
+		return &load.OverloadError{RetryAfter: time.Second / 4, Cause: fmt.Sprintf("%d bundles of %d bytes await storage", len(in.unstored), in.unstoredBytes)}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // Outbox sends this validator's ballots.
@@ -22,11 +23,14 @@ type Outbox interface {
 // PanelChooser sets the panel and the first stage of an attempt, and returns the validators that will judge and check it.
 type PanelChooser interface {
 	AssignPanel(attempt *pb.Attempt, keyID signing.Digest) evidence.Recipients
+	// GetLagging returns the validators whose acknowledgements keep coming after those of a quorum.
+	GetLagging() validatorset.Set
+	IsFallbackBudgetExhausted() bool
 }
 
-// Voter reports the memory of the available proposals with and without this validator's vote.
+// Voter reports the number of further cases that this validator's judge would start soon.
 type Voter interface {
-	GetBacklog() (judgedBytes, unjudgedBytes uint64)
+	CountFreeSlots() int
 }
 
 // Config holds the dependencies of an Ingress, an ActionSubmitter and a ClaimSubmitter.
@@ -40,6 +44,11 @@ type Config struct {
 	Outbox      Outbox
 	Panels      PanelChooser
 	Voter       Voter
+	CoreCount   int
+	// GetUnusablePeers returns the peers that do not answer probes.
+	GetUnusablePeers func() validatorset.Set
+	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
+	GetFreeMemoryBytes func() int64
 	// CheckReadiness returns an ErrUnavailable unless the replica is up to date with a chain that makes progress.
 	CheckReadiness func() error
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 )
 
 // Errors of Prepare and Submit, each wrapped with its cause.
@@ -28,7 +29,7 @@ var (
 	// ErrExpired means that the expiry is outside the admissible interval. Sign the proposal again.
 	ErrExpired = errors.New("proposal expiry is not admissible")
 	// ErrOverloaded means that nothing was admitted. Retry after a backoff.
-	ErrOverloaded = errors.New("validator is overloaded")
+	ErrOverloaded = load.ErrOverloaded
 	// ErrThrottled means that too many of the client's recent proposals were refused. Retry after some minutes.
 	ErrThrottled = ledger.ErrThrottled
 	// ErrUnavailable means that this validator cannot obtain the decision now. Retry, preferably at another.

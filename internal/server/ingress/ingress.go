@@ -30,13 +30,15 @@ type Ingress struct {
 	// admissions holds the undecided submissions by idempotency key digest.
 	admissions map[signing.Digest]*admission
 	// unstored lists, oldest first, the admissions whose evidence is not yet available.
-	unstored []*admission
-	unsent   []*admission
+	unstored      []*admission
+	unstoredBytes uint64
+	unsent        []*admission
 	// uncovered lists the decided admissions that wait for a signed checkpoint.
 	uncovered []*admission
 	// retrySearchCount is the number of submissions that wait for the archive.
 	retrySearchCount int
 
+	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]
 }
 
@@ -54,11 +56,14 @@ type admission struct {
 
 // New returns an Ingress without admissions.
 func New(config Config) *Ingress {
-	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}}
+	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}, monitor: newLoadMonitor(config)}
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
 	entered := in.admissions[submission.keyID]
+	if entered != nil {
+		submission.Reservation.Release()
+	}
 	switch {
 	case entered == nil:
 		entered = &admission{Submission: submission, waiters: []*Waiter{&waiter}, startedAt: in.config.GetElapsed()}
@@ -82,6 +87,7 @@ func (in *Ingress) admit(entered *admission) {
 		return
 	}
 	if in.config.Finalized.IsAwaitingFinality(entered.ProposalID) {
+		entered.Reservation.Release()
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		return
 	}
@@ -91,7 +97,7 @@ func (in *Ingress) admit(entered *admission) {
 		in.markStored(entered)
 		return
 	}
-	if err := in.checkCapacity(); err != nil {
+	if err := in.reserveCapacity(entered); err != nil {
 		in.fail(entered, err)
 		return
 	}
@@ -101,6 +107,7 @@ func (in *Ingress) admit(entered *admission) {
 	}
 	in.admissions[entered.keyID] = entered
 	in.unstored = append(in.unstored, entered)
+	in.unstoredBytes += entered.attempt.GetEncoding().GetPackedSize()
 	in.unsent = append(in.unsent, entered)
 	in.pushEvidence(entered)
 	entered.encoded = nil
@@ -177,10 +184,12 @@ func (in *Ingress) RequeueLost() {
 
 // HandleFinalized advances the admissions that a finalized block concerns.
 func (in *Ingress) HandleFinalized(result *ledger.Result) {
+	in.monitor.handleFinalized(result)
 	for _, entry := range result.Entries {
 		switch entered := in.admissions[entry.KeyID]; {
 		case entered == nil:
 		case entered.ProposalID == entry.ProposalID:
+			in.recordStorage(entered)
 			in.decide(entered, entry.Entry.GetIndex())
 		default:
 			in.fail(entered, newKeyConflict(entry.Entry.GetIndex()))
@@ -197,6 +206,7 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 		switch {
 		case entered.isClosed:
 		case in.config.Speculative.IsAvailable(entered.ProposalID):
+			in.recordStorage(entered)
 			in.markStored(entered)
 		case isInLedger:
 			entered.isOrdered = true
@@ -223,6 +233,7 @@ func (in *Ingress) Reconcile() {
 		}
 	}
 	in.UpdateCapacity()
+	in.monitor.updateLimits(in.unstored)
 	in.RequeueLost()
 }
 
@@ -232,7 +243,15 @@ func (in *Ingress) HasProposal(proposalID signing.Digest) bool {
 	return slices.ContainsFunc(in.unstored, matches) || slices.ContainsFunc(in.uncovered, matches)
 }
 
+// recordStorage measures the delay of an attempt that this validator has pushed.
+func (in *Ingress) recordStorage(entered *admission) {
+	if !entered.isStored && entered.attemptID != (signing.Digest{}) {
+		in.monitor.recordStorage(in.config.GetElapsed() - entered.startedAt + entered.QueueTime)
+	}
+}
+
 func (in *Ingress) markStored(entered *admission) {
+	entered.Reservation.Release()
 	entered.isStored = true
 	for _, waiter := range entered.waiters {
 		if waiter.OnStored != nil {
@@ -246,6 +265,7 @@ func (in *Ingress) close(entered *admission) {
 		delete(in.admissions, entered.keyID)
 	}
 	entered.isClosed = true
+	entered.Reservation.Release()
 }
 
 func (in *Ingress) fail(entered *admission, err error) {
@@ -279,6 +299,7 @@ func (in *Ingress) ReleaseCovered(logSize uint64) {
 
 // FailAll ends every undecided admission, in a deterministic order.
 func (in *Ingress) FailAll(err error) {
+	in.monitor.removeClosed()
 	for _, keyID := range slices.SortedFunc(maps.Keys(in.admissions), signing.CompareDigests) {
 		in.fail(in.admissions[keyID], err)
 	}

@@ -51,6 +51,8 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	if remaining.nextIndex >= remaining.endIndex || submission.decidedIndex != nil {
 		return in.submit(submission, waiter)
 	}
+	submission.Reservation.Release()
+	submission.Reservation = nil
 	if in.retrySearchCount == maxRetrySearches {
 		waiter.OnDone(0, fmt.Errorf("%w: %d submissions with old evidence await a search for an earlier decision; set undecided_at_ms to avoid it",
 			ErrOverloaded, maxRetrySearches))

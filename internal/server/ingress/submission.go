@@ -3,10 +3,12 @@ package ingress
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -14,6 +16,10 @@ import (
 // Submission is a validated and encoded proposal.
 type Submission struct {
 	ProposalID signing.Digest
+	// Reservation, if not nil, is a result of Reserve that Submit takes over.
+	Reservation *load.Reservation
+	// QueueTime is the time from the arrival of the request to Submit.
+	QueueTime time.Duration
 
 	keyID signing.Digest
 	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:

@@ -111,7 +111,11 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 	_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
 	if n.agents != nil {
 		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
-		config.ProbeJudge = n.selectProbeJudge(ctx, loop)
+		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
+	}
+	config.CoreCount = runtime.GOMAXPROCS(0)
+	if n.config.OwnsProcess {
+		config.GetFreeMemoryBytes = n.getFreeMemoryBytes
 	}
 	wrapHandler, err := n.wrapReplica(&config)
 	if err != nil {

@@ -45,6 +45,12 @@ type Config struct {
 	Judge          voting.JudgeFunc
 	// CancelJudge, if not nil, is called on the loop when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
+	// GetJudgeConcurrency, if not nil, returns the limit on the calls of Judge in progress for a judge version, or 0.
+	GetJudgeConcurrency func(judgeVersion string) int
+	// CoreCount determines how much load the ingress hints give each validator.
+	CoreCount int
+	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
+	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not wait for the calls of Judge.
 	ProbeJudge voting.JudgeFunc
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
@@ -152,6 +158,8 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.Tick()
 	case *pb.PeerMessage_BallotRequest:
 		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
+	case *pb.PeerMessage_LoadReport:
+		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:
 		r.prober.handleProbe(peer)
 	case *pb.PeerMessage_ProbeAnswer:

@@ -56,7 +56,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.voter, r.evidence = voting.New(voting.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
 		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
-		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment,
+		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
 	})
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)
 
@@ -73,6 +73,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	ingressConfig := ingress.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, CheckReadiness: r.checkReadiness,
+		CoreCount: r.config.CoreCount, GetUnusablePeers: r.prober.getReport, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
@@ -82,4 +83,11 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 
 func (r *Replica) repairShard(entry *pb.Entry, done func(error)) {
 	r.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
+}
+
+func (r *Replica) getJudgeConcurrency() int {
+	if r.config.GetJudgeConcurrency == nil {
+		return 0
+	}
+	return r.config.GetJudgeConcurrency(r.getJudgeVersion())
 }

@@ -36,6 +36,8 @@ type Config struct {
 	// RepairShards receives the ranges of entries that were decided without a local shard.
 	RepairShards func(firstIndex, endIndex uint64)
 	Judge        JudgeFunc
+	// GetJudgeConcurrency returns the limit on the calls of Judge in progress, or 0.
+	GetJudgeConcurrency func() int
 	// CancelJudge, if not nil, is called when the result of a call of Judge is no longer needed.
 	CancelJudge func(judged *justification.Case)
 	// ObserveJudgment receives the result of each call of Judge that was not canceled.

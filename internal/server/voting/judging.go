@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -38,6 +39,7 @@ type judgment struct {
 	retryDelay     time.Duration
 	isJudgeStarted bool
 	judgeStartedAt time.Duration
+	call           load.Call
 	// judging is the argument of the judge call in progress.
 	judging *justification.Case
 	vote    *pb.Vote
@@ -75,17 +77,30 @@ func (v *Voter) startJudging(t *task) {
 	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(*t.predictedDraw, v.config.GetElapsed())) {
 		return
 	}
-	t.isJudgeStarted, t.judgeStartedAt, t.judging = true, v.config.GetElapsed(), t.judged
+	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+	t.call.Client, t.call.Start = t.signed.GetProposal().GetClient(), func() { v.callJudge(t) }
+	t.call.Deadline = t.judgeStartedAt + time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
+	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
+}
+
+// CountFreeSlots returns the number of further cases that the judge would start soon.
+func (v *Voter) CountFreeSlots() int { return v.judgeQueue.CountFreeSlots() }
+
+func (v *Voter) callJudge(t *task) {
+	startedAt := v.config.GetElapsed()
+	t.judging = t.judged
 	v.judgeCallCount++
 	endWork := v.delay.beginWork()
 	v.config.Judge(t.judged, func(result judge.Judgment, err error) {
 		t.judging = nil
-		v.delay.recordJudgeTime(v.config.GetElapsed() - t.judgeStartedAt)
+		v.delay.recordJudgeTime(v.config.GetElapsed() - startedAt)
+		v.judgeQueue.FinishCall(&t.call, err, v.config.GetElapsed())
 		if !t.isRemoved { // Otherwise the call was canceled.
 			v.config.ObserveJudgment(result, err)
 		}
 		switch {
 		case t.isRemoved:
+			v.judgeQueue.RemoveCall(&t.call)
 			endWork()
 		case err != nil:
 			v.retryJudging(t, err)
@@ -134,6 +149,9 @@ func (v *Voter) recycleBundle(t *task) {
 }
 
 func (v *Voter) cancelJudging(t *task) {
+	if v.judgeQueue.RemoveCall(&t.call) {
+		t.isJudgeStarted = false
+	}
 	if t.judging != nil && v.config.CancelJudge != nil {
 		v.config.CancelJudge(t.judging)
 	}

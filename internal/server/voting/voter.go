@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -28,8 +29,7 @@ type Voter struct {
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
-	// backlog is as of the last reconciliation.
-	backlog backlog
+	judgeQueue     *load.JudgeQueue
 	// participatedAt is the last time at which the replica was up to date.
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
@@ -71,7 +71,7 @@ type task struct {
 // New returns a Voter, and starts the evidence service that it handles.
 func New(config Config) (*Voter, *evidence.Service) {
 	v := &Voter{
-		config: config, tasks: map[signing.Digest]*task{},
+		config: config, tasks: map[signing.Digest]*task{}, judgeQueue: load.NewJudgeQueue(config.GetJudgeConcurrency),
 		draws: predictedDraws{charges: map[signing.Digest]predictedDraw{}}, delay: voteDelay{scheduler: config.Scheduler},
 		checks: runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
@@ -292,13 +292,10 @@ func (v *Voter) Reconcile() {
 	isParticipating := v.config.IsParticipating()
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
-	v.backlog = backlog{}
+	v.judgeQueue.Tick(now)
 	for _, t := range v.orderedTasks {
 		switch {
 		case t.admitted != nil && isParticipating:
-			if t.signed != nil && t.admitted.IsAvailable() {
-				v.backlog.addBundle(t.admitted.Header.GetEncoding().GetPackedSize(), t.vote != nil)
-			}
 			v.queueFallback(t, now-t.admittedAt)
 			v.completeCheck(t)
 			v.startJudging(t)
@@ -306,7 +303,7 @@ func (v *Voter) Reconcile() {
 		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.signed == nil:
 			// With evidence, the task ends through HandleExpiry.
 			v.removeTask(t.id)
-		case t.admitted == nil && t.judging != nil && now-t.judgeStartedAt > v.config.GetOrderingTimeout():
+		case t.admitted == nil && t.isJudgeStarted && now-t.judgeStartedAt > v.config.GetOrderingTimeout():
 			v.cancelJudging(t) // Its block may never be finalized.
 		}
 	}

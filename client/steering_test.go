@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// startSteeredCluster returns a client that knows the validator of each endpoint.
+func startSteeredCluster(t *testing.T, behaviors ...behavior) (*Client, []*mockValidator) {
+	c, validators := startCluster(t, newMockLog(), behaviors...)
+	for index, target := range c.pool.listEndpoints() {
+		c.pool.current.Load().byValidator[uint32(index)] = target
+	}
+	return c, validators
+}
+
+// countIngresses returns by endpoint how many submissions of a burst begin there.
+func countIngresses(c *Client, burstSize int) []int {
+	counts := make([]int, len(c.pool.listEndpoints()))
+	for range burstSize {
+		ingress, _ := c.pool.acquireIngress(0)
+		defer c.pool.releaseIngress(ingress)
+		counts[slices.Index(c.pool.listEndpoints(), ingress)]++
+	}
+	return counts
+}
+
+func newHint(preferred ...uint32) *pb.IngressHint {
+	return &pb.IngressHint{Epoch: 1, Preferred: preferred}
+}
+
+// answerLookups answers each lookup with the result of getResponse, unless that is nil.
+func answerLookups(getResponse func() *pb.GetDecisionResponse) behavior {
+	return func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+			if response := getResponse(); response != nil {
+				return response, nil
+			}
+		}
+		return honest()
+	}
+}
+
+func TestNewClientRacesTwoValidatorsAndFollowsTheHint(t *testing.T) {
+	t.Parallel()
+	giveHint := answerLookups(func() *pb.GetDecisionResponse { return &pb.GetDecisionResponse{IngressHint: newHint(4, 3, 2)} })
+	c, validators := startSteeredCluster(t, staySilent, giveHint, giveHint, giveHint, giveHint)
+	requireDecision(t, c, "a")
+	if count := validators[2].submitCount.Load(); count != 1 || validators[0].submitCount.Load() != 0 {
+		t.Errorf("the first preferred ingress received %d of %d bundles, expected the only one", count, countSubmits(validators))
+	}
+}
+
+func TestBurstSpreadsOverSpareIngressesUnlessTheClusterIsCongested(t *testing.T) {
+	t.Parallel()
+	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)
+	c.pool.recordHint(&pb.IngressHint{Epoch: 1, Preferred: []uint32{3, 2, 1}, Spare: []uint32{5}}, true)
+	for size, expected := range map[int][]int{16: {0, 16, 0, 0, 0, 0}, 50: {0, 16, 16, 16, 0, 2}, 112: {0, 32, 32, 32, 0, 16}} {
+		if counts := countIngresses(c, size); !slices.Equal(counts, expected) {
+			t.Errorf("a burst of %d is spread as %d, expected %d", size, counts, expected)
+		}
+	}
+	c.pool.window.size = 1000
+	if counts, expected := countIngresses(c, 96), []int{0, 32, 32, 32, 0, 0}; !slices.Equal(counts, expected) {
+		t.Errorf("under congestion a burst is spread as %d, expected %d", counts, expected)
+	}
+}
+
+func TestIngressCannotAttractAllLoad(t *testing.T) {
+	t.Parallel()
+	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)
+	c.pool.recordHint(newHint(3, 4, 5), true)
+	for _, step := range []struct {
+		hint     *pb.IngressHint
+		expected []int
+	}{
+		{newHint(0, 0, 0, 900), []int{0, 0, 0, 16, 16, 16}},
+		{newHint(0, 1, 5), []int{16, 16, 0, 0, 0, 16}},
+		{newHint(0, 1, 2), []int{16, 16, 0, 0, 0, 16}},
+		{newHint(4), []int{16, 16, 0, 0, 16, 0}},
+	} {
+		c.pool.recordHint(step.hint, false)
+		if counts := countIngresses(c, 3*batchSize); !slices.Equal(counts, step.expected) {
+			t.Errorf("after the hint {%v} a burst is spread as %d, expected %d", step.hint, counts, step.expected)
+		}
+	}
+}
+
+func TestHedgeFollowsTheStorageDelay(t *testing.T) {
+	t.Parallel()
+	c, _ := startSteeredCluster(t, answerHonestly, answerHonestly, answerHonestly)
+	for delayMs, expectedMs := range map[uint32]int64{0: 1000, 1: 61, 50: 101, 1 << 31: 1000} {
+		c.pool.recordHint(&pb.IngressHint{Epoch: 1, StorageDelayMs: delayMs}, true)
+		ingress, delay := c.pool.acquireIngress(0)
+		if c.pool.releaseIngress(ingress); delay.Milliseconds() != expectedMs {
+			t.Errorf("the hedge delay for a storage delay of %d ms is %v, expected %d ms", delayMs, delay, expectedMs)
+		}
+	}
+	for delayMs, expected := range map[uint32]bool{50: true, 1500: false} {
+		lookup := &pb.GetDecisionResponse{IngressHint: &pb.IngressHint{StorageDelayMs: delayMs}}
+		if isApproved := (&submission{client: c}).approveHedge(lookup, time.Second, nil); isApproved != expected {
+			t.Errorf("a hedge after 1 s at a storage delay of %d ms is approved: %t, expected %t", delayMs, isApproved, expected)
+		}
+	}
+}
+
+func TestRepeatedSubmitUploadsOnce(t *testing.T) {
+	t.Parallel()
+	c, validators := startCluster(t, newMockLog(), answerHonestly)
+	request := newRequest("a")
+	for range 2 {
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() {
+				if _, err := c.Submit(newContext(t, testTimeout), request); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	if count := countSubmits(validators); count != 1 {
+		t.Errorf("the bundle was sent %d times, expected 1", count)
+	}
+}
+
+func TestWaitingCallContinuesAfterTheRunningOneFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry, expected := newCallRegistry(), &verify.Decision{}
+		go func() {
+			_, _ = registry.runExclusively(t.Context(), signing.Digest{}, func(bool) (*verify.Decision, error) {
+				time.Sleep(time.Second)
+				return nil, context.Canceled
+			})
+		}()
+		synctest.Wait()
+		decision, err := registry.runExclusively(t.Context(), signing.Digest{}, func(isRepeated bool) (*verify.Decision, error) {
+			if !isRepeated {
+				t.Error("the second call does not count as repeated")
+			}
+			return expected, nil
+		})
+		if decision != expected || err != nil {
+			t.Errorf("the result is %v with the error %v, expected the second call's decision", decision, err)
+		}
+	})
+}
+
+func TestRetryUploadsOnlyWhenItWouldBeAdmitted(t *testing.T) {
+	t.Parallel()
+	var lookupCount atomic.Int64
+	refuseTwice := answerLookups(func() *pb.GetDecisionResponse {
+		if lookupCount.Add(1) > 2 {
+			return nil
+		}
+		return &pb.GetDecisionResponse{RetryAfterMs: 1}
+	})
+	c, validators := startCluster(t, newMockLog(), failWith(connect.CodeResourceExhausted), refuseTwice, refuseTwice, refuseTwice)
+	requireDecision(t, c, "a")
+	if count := countSubmits(validators); count != 2 || lookupCount.Load() < 3 {
+		t.Errorf("the bundle was sent %d times after %d lookups, expected 2 after 3", count, lookupCount.Load())
+	}
+}

@@ -1,0 +1,63 @@
+package api_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// stallUploads opens uploads that send no body, until the first validator refuses one.
+func (c *testCluster) stallUploads(t *testing.T, clientName string) {
+	httpClient := newHTTPClient(t, newTLSConfig(clientName), true)
+	for {
+		body, writer := io.Pipe()
+		t.Cleanup(func() { writer.Close() })
+		isAdmitted := make(chan bool, 2)
+		ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{Got100Continue: func() { isAdmitted <- true }})
+		request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.endpoints[0]+declogv1connect.DecisionServiceSubmitProcedure, body))
+		request.ContentLength, request.Header = 2<<20, http.Header{"Content-Type": {"application/proto"}, "Expect": {"100-continue"}}
+		go func() {
+			if response, err := httpClient.Do(request); err == nil {
+				defer response.Body.Close()
+			}
+			isAdmitted <- false
+		}()
+		if !<-isAdmitted {
+			return
+		}
+	}
+}
+
+func TestStalledUploadsLockNoClientOut(t *testing.T) {
+	t.Parallel()
+	stallers := []string{"first", "second", "third"}
+	cluster := startClusterWith(t, newFixture(true, func(source *pb.Genesis) {
+		for _, name := range stallers {
+			source.Configuration.Clients = append(source.Configuration.Clients,
+				&pb.Client{Name: name, PublicKey: genesistest.DeriveKey(name).GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER}})
+		}
+	}), 4, 0)
+	for _, name := range stallers {
+		cluster.stallUploads(t, name)
+	}
+	service := connectAs(t, genesistest.ClientName, cluster.endpoints[0])
+	request := require.Value(cluster.client.SignRequest(cluster.newRequest(0, workload.Valid), false))
+	proposalID := signing.HashProposal(request.GetSignedProposal().GetProposal())
+	lookup := selectProposal(proposalID[:])
+	lookup.BeforeSubmit = true
+	if before, err := service.GetDecision(cluster.ctx, lookup); err != nil || before.GetState() != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED || before.GetRetryAfterMs() != 0 {
+		t.Fatalf("the lookup of a new proposal gives {%v} and the error %v, expected no state and no delay", before, err)
+	}
+	require.NoError(t, getError(service.Submit(cluster.ctx, request)))
+	if after := require.Value(service.GetDecision(cluster.ctx, lookup)); after.GetCertificate() == nil {
+		t.Errorf("the lookup of a decided proposal gives {%v}, expected its receipt", after)
+	}
+}

@@ -1,0 +1,159 @@
+// Package load decides how much work a validator admits, for which client, and where clients should submit.
+// It does no I/O and reads no clock. journal/overload.md has the measurements behind its constants.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
+	pendingRetryDelay            = 250 * time.Millisecond
+)
+
+// ErrOverloaded matches every OverloadError.
+var ErrOverloaded = errors.New("validator is overloaded")
+
+// OverloadError means that nothing was admitted.
+type OverloadError struct {
+	Cause      string
+	RetryAfter time.Duration
+}
+
+func (e *OverloadError) Error() string {
+	return fmt.Sprintf("%v: %s; retry after %v", ErrOverloaded, e.Cause, e.RetryAfter.Round(time.Millisecond))
+}
+
+func (e *OverloadError) Unwrap() error { return ErrOverloaded }
+
+// clientCounts counts proposals by client.
+type clientCounts struct {
+	byClient map[string]int
+	total    int
+}
+
+func (c *clientCounts) addCount(client string, change int) {
+	c.total += change
+	if c.byClient[client] += change; c.byClient[client] == 0 {
+		delete(c.byClient, client)
+	}
+}
+
+// sumCapped returns the total if no client had more than one proposal above the count of client.
+// Admitting while that is below a limit shares the limit max-min fairly.
+func (c *clientCounts) sumCapped(client string) (sum int) {
+	maxCount := c.byClient[client] + 1
+	for _, count := range c.byClient {
+		sum += min(count, maxCount)
+	}
+	return sum
+}
+
+// Limits are the two windows of admission.
+type Limits struct {
+	// MaxUnstored bounds this validator's submissions that await storage.
+	MaxUnstored int
+	// MaxPending bounds the cluster's proposals that await votes.
+	MaxPending   int
+	StorageDelay time.Duration
+}
+
+// Gate shares Limits among clients. It admits a client below its fair share even if a window is full,
+// and halves that share once MaxPending is exceeded by half.
+// It is safe for concurrent use.
+type Gate struct {
+	mutex             sync.Mutex
+	limits            Limits
+	unstored, pending clientCounts
+	// hasRefused is set by a refusal for MaxUnstored.
+	hasRefused bool
+}
+
+// NewGate returns a Gate with the limits of an idle cluster.
+func NewGate() *Gate {
+	return &Gate{
+		limits:   Limits{MaxUnstored: maxBurstSize, MaxPending: math.MaxInt32},
+		unstored: clientCounts{byClient: map[string]int{}}, pending: clientCounts{byClient: map[string]int{}},
+	}
+}
+
+// SetLimits replaces the limits.
+func (g *Gate) SetLimits(limits Limits) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limits = limits
+}
+
+// TakeRefusal reports whether MaxUnstored has caused a refusal since the last call.
+func (g *Gate) TakeRefusal() (hasRefused bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	hasRefused, g.hasRefused = g.hasRefused, false
+	return hasRefused
+}
+
+// AddPending changes the number of the client's proposals that await votes.
+func (g *Gate) AddPending(client string, change int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.pending.addCount(client, change)
+}
+
+// CheckClient returns the error that Reserve would.
+func (g *Gate) CheckClient(client string) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.checkClient(client)
+}
+
+func (g *Gate) checkClient(client string) error {
+	// Other ingresses admit at the same time, and their submissions are counted only once they are stored.
+	pendingCount, maxPending := g.pending.total+minPreferredCount*g.unstored.total, g.limits.MaxPending
+	if pendingCount >= maxPending && (g.pending.total >= maxPending+maxPending/2 && g.pending.sumCapped(client) >= maxPending/2 ||
+		g.pending.sumCapped(client)+minPreferredCount*g.unstored.sumCapped(client) >= maxPending) {
+		return &OverloadError{RetryAfter: pendingRetryDelay, Cause: fmt.Sprintf(
+			"the judges or the memory of the validators allow %d undecided proposals; there are %d, and %d are of client %q",
+			maxPending, g.pending.total+g.unstored.total, g.pending.byClient[client]+g.unstored.byClient[client], client)}
+	}
+	if limit := g.limits.MaxUnstored; g.unstored.total >= limit && g.unstored.sumCapped(client) >= limit {
+		g.hasRefused = true
+		return &OverloadError{RetryAfter: min(max(g.limits.StorageDelay, minRetryDelay), maxRetryDelay), Cause: fmt.Sprintf(
+			"%d bundles may await storage; there are %d, and %d are of client %q", limit, g.unstored.total, g.unstored.byClient[client], client)}
+	}
+	return nil
+}
+
+// Reserve counts one submission of client as unstored, or returns an OverloadError.
+func (g *Gate) Reserve(client string) (*Reservation, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.checkClient(client); err != nil {
+		return nil, err
+	}
+	g.unstored.addCount(client, 1)
+	return &Reservation{Client: client, gate: g}, nil
+}
+
+// Reservation is one submission's share of MaxUnstored.
+type Reservation struct {
+	Client     string
+	gate       *Gate
+	isReleased bool
+}
+
+// Release may be called repeatedly, concurrently and on nil.
+func (r *Reservation) Release() {
+	if r == nil {
+		return
+	}
+	r.gate.mutex.Lock()
+	defer r.gate.mutex.Unlock()
+	if !r.isReleased {
+		r.isReleased = true
+		r.gate.unstored.addCount(r.Client, -1)
+	}
+}

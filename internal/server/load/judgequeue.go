@@ -1,0 +1,177 @@
+package load
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/judge"
+)
+
+const (
+	// The queue may hold what the judge completes in half of a call's duration, or in minQueueTime if that is longer.
+	minQueueTime        = 2 * time.Second
+	initialCallDuration = time.Second
+	minConcurrency      = 2
+	// A rate limit pauses the queue. If it lasts longer than maxPause, the calls fail instead, so that other validators are asked.
+	minPause, maxPause = 50 * time.Millisecond, time.Second
+	// recoveryFactor restores the concurrency after a rate limit, in each call of Tick.
+	recoveryFactor = 1.15
+)
+
+type callState uint8
+
+const (
+	callIdle callState = iota
+	callQueued
+	callRunning
+	callRateLimited
+)
+
+// Call is one case for the judge. It keeps its position in the queue when it is repeated.
+type Call struct {
+	Client string
+	// Deadline is the time after which a verdict is probably too late.
+	Deadline time.Duration
+	// Start calls the judge, and must lead to JudgeQueue.FinishCall after it has returned.
+	Start func()
+
+	state           callState
+	round, sequence uint64
+	startedAt       time.Duration
+}
+
+func compareCalls(a, b *Call) int {
+	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.sequence, b.sequence))
+}
+
+// JudgeQueue starts calls within the judge's concurrency limit and rate limits. Each round has one call of each
+// waiting client, so one client's backlog does not delay another.
+type JudgeQueue struct {
+	getMaxConcurrency func() int
+	// timely is sorted by compareCalls. overdue holds the calls that would miss their deadlines. They only get idle capacity,
+	// and are not dropped because an outage extends a deadline.
+	timely, overdue []*Call
+	// lastRounds holds, while calls wait, the round of each client's latest.
+	lastRounds      map[string]uint64
+	round, sequence uint64
+	// counts holds the number of calls in each state but callIdle.
+	counts       [callRateLimited + 1]int
+	concurrency  float64
+	callDuration time.Duration
+	pausedUntil  time.Duration
+}
+
+// NewJudgeQueue returns an empty queue. getMaxConcurrency returns 0 if the judge has no known limit.
+func NewJudgeQueue(getMaxConcurrency func() int) *JudgeQueue {
+	return &JudgeQueue{getMaxConcurrency: getMaxConcurrency, lastRounds: map[string]uint64{}, concurrency: math.MaxInt32}
+}
+
+func (q *JudgeQueue) getConcurrency() int {
+	return min(int(q.concurrency), cmp.Or(q.getMaxConcurrency(), math.MaxInt32))
+}
+
+func (q *JudgeQueue) setState(call *Call, state callState) {
+	q.counts[call.state]--
+	q.counts[state]++
+	call.state = state
+}
+
+func (q *JudgeQueue) canStartCall(now time.Duration) bool {
+	return now >= q.pausedUntil && q.counts[callRunning] < q.getConcurrency()
+}
+
+func (q *JudgeQueue) startCall(call *Call, now time.Duration) {
+	q.setState(call, callRunning)
+	call.startedAt, q.round = now, max(q.round, call.round)
+	call.Start()
+}
+
+// AddCall starts or queues a call that is neither queued nor running.
+func (q *JudgeQueue) AddCall(call *Call, now time.Duration) {
+	isNew := call.sequence == 0
+	if isNew {
+		q.sequence++
+		call.sequence = q.sequence
+	}
+	if q.counts[callQueued] == 0 && q.canStartCall(now) {
+		q.startCall(call, now)
+		return
+	}
+	if isNew {
+		call.round = max(q.round, q.lastRounds[call.Client]) + 1
+		q.lastRounds[call.Client] = call.round
+	}
+	q.setState(call, callQueued)
+	index, _ := slices.BinarySearchFunc(q.timely, call, compareCalls)
+	q.timely = slices.Insert(q.timely, index, call)
+	q.startQueued(now)
+}
+
+// RemoveCall withdraws a call unless it is running.
+func (q *JudgeQueue) RemoveCall(call *Call) (wasQueued bool) {
+	if wasQueued = call.state == callQueued; wasQueued {
+		if index, isFound := slices.BinarySearchFunc(q.timely, call, compareCalls); isFound {
+			q.timely = slices.Delete(q.timely, index, index+1)
+		} else {
+			q.overdue = slices.DeleteFunc(q.overdue, func(other *Call) bool { return other == call })
+		}
+	}
+	if call.state != callRunning {
+		q.setState(call, callIdle)
+	}
+	return wasQueued
+}
+
+// FinishCall records the end of a running call. After a rate limit it counts as load until AddCall or RemoveCall.
+func (q *JudgeQueue) FinishCall(call *Call, err error, now time.Duration) {
+	q.setState(call, callIdle)
+	switch duration := now - call.startedAt; {
+	case err == nil:
+		q.callDuration = cmp.Or(q.callDuration, duration)
+		q.callDuration = max(q.callDuration+(duration-q.callDuration)/16, time.Millisecond)
+		q.concurrency++
+	case judge.IsRateLimit(err):
+		q.setState(call, callRateLimited)
+		q.concurrency = float64(max(q.counts[callRunning], minConcurrency))
+		if delay := judge.GetRetryDelay(err); delay <= maxPause {
+			q.pausedUntil = max(q.pausedUntil, now+max(delay, minPause))
+		}
+	}
+	q.startQueued(now)
+}
+
+// Tick must be called a few times per second.
+func (q *JudgeQueue) Tick(now time.Duration) {
+	q.concurrency = min(q.concurrency*recoveryFactor+1, math.MaxInt32)
+	q.startQueued(now)
+}
+
+func (q *JudgeQueue) startQueued(now time.Duration) {
+	for q.counts[callQueued] > 0 && q.canStartCall(now) {
+		if len(q.timely) == 0 {
+			q.startCall(takeFirst(&q.overdue), now)
+		} else if call := takeFirst(&q.timely); now+q.callDuration > call.Deadline {
+			q.overdue = append(q.overdue, call)
+		} else {
+			q.startCall(call, now)
+		}
+	}
+	if q.counts[callQueued] == 0 {
+		clear(q.lastRounds)
+	}
+}
+
+func takeFirst(calls *[]*Call) *Call {
+	first := (*calls)[0]
+	(*calls)[0] = nil
+	*calls = (*calls)[1:]
+	return first
+}
+
+// CountFreeSlots returns the number of further cases that the judge would start soon. It is negative if the queue is too long.
+func (q *JudgeQueue) CountFreeSlots() int {
+	queuedPerCall := max(float64(minQueueTime)/float64(cmp.Or(q.callDuration, initialCallDuration)), 0.5)
+	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.counts[callRunning] - q.counts[callRateLimited]
+}

@@ -1,0 +1,92 @@
+package load
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	// A report that has changed by a quarter is sent after minReportInterval, and any other after maxReportInterval.
+	minReportInterval, maxReportInterval = time.Second, 10 * time.Second
+	reportLifetime                       = 5 * maxReportInterval / 2
+	// minPendingLimit keeps the log usable if the validators lack memory even when idle.
+	minPendingLimit = 8
+)
+
+// Reports holds the latest pb.LoadReport of each validator.
+type Reports struct {
+	self       int
+	reports    []*pb.LoadReport
+	receivedAt []time.Duration
+}
+
+// NewReports returns the empty Reports of validator self.
+func NewReports(self, validatorCount int) *Reports {
+	return &Reports{self: self, reports: make([]*pb.LoadReport, validatorCount), receivedAt: make([]time.Duration, validatorCount)}
+}
+
+// RecordReport replaces the report of validator.
+func (r *Reports) RecordReport(validator int, report *pb.LoadReport, now time.Duration) {
+	r.reports[validator], r.receivedAt[validator] = report, now
+}
+
+// UpdateOwn discards expired reports. If the validator must broadcast its own report, it records that and returns true.
+func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
+	for validator, receivedAt := range r.receivedAt {
+		if now-receivedAt > reportLifetime {
+			r.reports[validator] = nil
+		}
+	}
+	previous, age := r.reports[r.self], now-r.receivedAt[r.self]
+	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs())
+	isDue := previous == nil || age >= maxReportInterval || hasChanged && age >= minReportInterval
+	if isDue {
+		r.RecordReport(r.self, report, now)
+	}
+	return isDue
+}
+
+func differsByQuarter(a, b uint32) bool { return max(a, b)-min(a, b) > min(a, b)/4 }
+
+// GetMaxPending returns the lowest limit that more than faultyCount validators report, so that liars cannot lower it.
+// It ignores the validators in excluded.
+func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set) int {
+	limits := make([]uint32, 0, len(r.reports))
+	for validator, report := range r.reports {
+		if report != nil && !excluded.Contains(validator) {
+			limits = append(limits, report.GetMaxPending())
+		}
+	}
+	if len(limits) <= faultyCount {
+		return math.MaxInt32
+	}
+	slices.Sort(limits)
+	return max(int(limits[faultyCount]), minPendingLimit)
+}
+
+// ListStorageDelays returns the delays of the active ingresses in ascending order.
+func (r *Reports) ListStorageDelays() (delays []time.Duration) {
+	for validator := range r.reports {
+		if delay := r.getStorageDelay(validator); delay > 0 {
+			delays = append(delays, delay)
+		}
+	}
+	slices.Sort(delays)
+	return delays
+}
+
+func (r *Reports) getStorageDelay(validator int) time.Duration {
+	return time.Duration(r.reports[validator].GetStorageDelayMs()) * time.Millisecond
+}
+
+// GetMedianStorageDelay returns 0 if no ingress is active.
+func (r *Reports) GetMedianStorageDelay() time.Duration {
+	if delays := r.ListStorageDelays(); len(delays) > 0 {
+		return delays[len(delays)/2]
+	}
+	return 0
+}

@@ -1,0 +1,82 @@
+package load
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const (
+	minPreferredCount = 3
+	spareCount        = 12
+	// An ingress should get ratePerCore proposals per second for each core, which takes about an eighth of it,
+	// and at most maxIngressRate. It sends each packed byte about 35 times, so maxIngressByteRate fills half of a 400 MB/s link.
+	ratePerCore, maxIngressRate = 80, 400
+	maxIngressByteRate          = 5.5e6
+	// An ingress is slow once its storage delay has exceeded the median by half and by minExcessDelay for minSlowTime.
+	// It then gets no load, so only exclusionTime ends that state.
+	minExcessDelay = 20 * time.Millisecond
+	minSlowTime    = 1500 * time.Millisecond
+	exclusionTime  = time.Minute
+)
+
+// Steering selects the ingresses that a validator recommends. All validators start from the same order,
+// and see about the same load and faults, so their hints mostly agree. See journal/steering.md.
+type Steering struct {
+	order                       []int
+	preferredCount              int
+	rate, byteRate, ingressRate float64
+	// slowTimes holds by validator for how long it has been slow, and exclusionTimes what remains of its exclusionTime.
+	slowTimes, exclusionTimes [validatorset.MaxValidators]time.Duration
+}
+
+// NewSteering prefers the validators that come last in the rotation of leaders.
+func NewSteering(leaders []int, coreCount int) *Steering {
+	steering := &Steering{ingressRate: float64(min(max(coreCount, 1)*ratePerCore, maxIngressRate))}
+	for _, validator := range slices.Backward(leaders) {
+		if !slices.Contains(steering.order, validator) {
+			steering.order = append(steering.order, validator)
+		}
+	}
+	return steering
+}
+
+// SelectIngresses returns at least minCount preferred validators, if there are as many. It takes those in avoided last.
+func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
+	sample.updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
+	sample.updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), time.Second)
+	neededCount := max(int(math.Ceil(max(s.rate/s.ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
+	s.preferredCount = min(max(s.preferredCount, neededCount), neededCount+neededCount/4, len(s.order)) // With hysteresis.
+
+	avoided = avoided.Union(s.findSlowIngresses(sample.Interval, reports))
+	var usable, others []uint32
+	for _, validator := range s.order {
+		if avoided.Contains(validator) {
+			others = append(others, uint32(validator))
+		} else {
+			usable = append(usable, uint32(validator))
+		}
+	}
+	usable = append(usable, others[:min(max(minPreferredCount-len(usable), 0), len(others))]...)
+	preferredCount := min(s.preferredCount, len(usable))
+	return usable[:preferredCount], usable[preferredCount:min(preferredCount+spareCount, len(usable))]
+}
+
+func (s *Steering) findSlowIngresses(interval time.Duration, reports *Reports) (slow validatorset.Set) {
+	median := reports.GetMedianStorageDelay()
+	for _, validator := range s.order {
+		s.exclusionTimes[validator] -= interval
+		if s.slowTimes[validator] += interval; reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
+			s.slowTimes[validator] = 0
+		}
+		if s.slowTimes[validator] >= minSlowTime {
+			s.exclusionTimes[validator] = exclusionTime
+		}
+		if s.exclusionTimes[validator] > 0 {
+			slow.Add(validator)
+		}
+	}
+	return slow
+}

@@ -1,0 +1,120 @@
+package load
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The active ingresses share clusterBurstSize, within these bounds for each.
+	clusterBurstSize           = 1280
+	minBurstSize, maxBurstSize = 32, 384
+	minWindowSize              = 8
+	// maxStorageDelay is the longest constant delay at which the rate is kept.
+	maxStorageDelay = 2500 * time.Millisecond
+	// minQueueDelay is the least time by which the target exceeds the delay without overload.
+	minQueueDelay = 40 * time.Millisecond
+	// overloadTimeout is the time without a refusal after which an overload has ended.
+	overloadTimeout = 2 * time.Second
+	// minUtilization is the fraction of the cluster's peak rate below which the target delay rises.
+	minUtilization = 0.8
+)
+
+// Sample describes the interval since the previous one.
+type Sample struct {
+	Interval time.Duration
+	// StoredCount of this validator's submissions reached storage, after TotalDelay in sum.
+	StoredCount int
+	TotalDelay  time.Duration
+	// WaitingTime is the age of its oldest unstored submissions, outliers aside.
+	WaitingTime time.Duration
+	// ClusterStoredCount counts the submissions of all ingresses.
+	ClusterStoredCount int
+	// ClusterPackedBytes is the size of the bundles that were decided.
+	ClusterPackedBytes uint64
+	// LacksFallbackBudget means that this validator's late proposals wait for its budget of widened panels.
+	LacksFallbackBudget bool
+	ActiveIngressCount  int
+	HasRefused          bool
+}
+
+// updateAverage moves an exponentially weighted moving average with the given time constant toward value.
+func (s Sample) updateAverage(average *float64, value float64, timeConstant time.Duration) {
+	*average += (value - *average) * float64(s.Interval) / float64(s.Interval+timeConstant)
+}
+
+// StorageWindow bounds one ingress's submissions that await storage. Their delay includes every queue of a quorum
+// (network, CPU, disk, ordering) and no judge time, and no other ingress can raise it by withholding evidence.
+//
+// Normally the window holds a burst plus the recent rate at the current delay, so a longer delay alone refuses nothing.
+// A refusal means that the queue has grown beyond that. The window then holds what the cluster stores within a target delay.
+type StorageWindow struct {
+	// Rates are per second, and delays in seconds. normalRate and normalDelay are frozen during an overload.
+	rate, normalRate, clusterRate, peakClusterRate float64
+	delay, normalDelay, targetDelay                float64
+	// overloadTime is what remains of overloadTimeout, and idleTime the time since the last submission.
+	overloadTime, idleTime time.Duration
+	// fallbackTime is the time for which the fallback budget has been used up.
+	fallbackTime time.Duration
+}
+
+// Update returns the size of the window and the current storage delay, which is 0 if the ingress is idle.
+func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
+	if w.overloadTime -= sample.Interval; sample.HasRefused {
+		w.overloadTime = overloadTimeout
+	}
+	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.WaitingTime > 0 {
+		w.idleTime = 0
+	}
+	w.updateAverages(sample)
+	if w.idleTime < overloadTimeout {
+		delay = max(time.Duration(w.delay*float64(time.Second)), sample.WaitingTime)
+	}
+	if sample.WaitingTime > maxStorageDelay { // Further attempts would probably time out.
+		return 1, delay
+	}
+	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
+		w.fallbackTime = 0
+	} else if w.fallbackTime > overloadTimeout {
+		return minWindowSize + int(w.rate*w.delay/2), delay
+	}
+	minTargetDelay := w.normalDelay + max(w.normalDelay, minQueueDelay.Seconds())
+	if w.overloadTime <= 0 {
+		w.targetDelay = minTargetDelay
+		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
+		return burstSize + int(1.5*w.normalRate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
+	}
+	// If a smaller window lowers the throughput, the delay does not come from a queue.
+	if w.clusterRate < minUtilization*w.peakClusterRate && 2*w.delay > w.targetDelay {
+		w.targetDelay *= 1 + sample.Interval.Seconds()
+	} else {
+		sample.updateAverage(&w.targetDelay, minTargetDelay, time.Second)
+	}
+	w.targetDelay = min(w.targetDelay, maxStorageDelay.Seconds())
+	return minWindowSize + int(math.Ceil(w.rate*w.targetDelay)), delay
+}
+
+func (w *StorageWindow) updateAverages(sample Sample) {
+	sample.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
+	sample.updateAverage(&w.peakClusterRate, w.clusterRate, 5*time.Second)
+	w.peakClusterRate = max(w.peakClusterRate, w.clusterRate)
+	if sample.StoredCount == 0 && sample.WaitingTime > 0 {
+		return // A stall says nothing about the capacity.
+	}
+	rate := float64(sample.StoredCount) / sample.Interval.Seconds()
+	sample.updateAverage(&w.rate, rate, 400*time.Millisecond)
+	if w.overloadTime <= 0 {
+		sample.updateAverage(&w.normalRate, rate, 4*time.Second)
+	}
+	if sample.StoredCount == 0 {
+		return
+	}
+	delay := sample.TotalDelay.Seconds() / float64(sample.StoredCount)
+	if w.delay == 0 {
+		w.delay, w.normalDelay = delay, delay
+	}
+	sample.updateAverage(&w.delay, delay, 200*time.Millisecond)
+	if w.overloadTime <= 0 || delay < w.normalDelay {
+		sample.updateAverage(&w.normalDelay, delay, 4*time.Second)
+	}
+}
