@@ -15,9 +15,13 @@ import (
 //
 // A proposal with an attempt that is not known to be authentic has no other attempt.
 
-// authenticationDelayMs is the time by the evidence clock after which the ledger stops waiting for the checks.
-// Validators pull missing evidence only later, so a forged attempt causes no pulls.
-const authenticationDelayMs = 300
+const (
+	// authenticationDelayMs is the time by the evidence clock after which an attempt's checks are overdue.
+	// Validators pull missing evidence only later, so a forged attempt normally causes no pulls.
+	authenticationDelayMs = 300
+	// authenticationSampleSize authentic attempts in a row end a block's examination of the overdue ones.
+	authenticationSampleSize = 4
+)
 
 func (l *Ledger) isAuthentic(attempt *Attempt) bool {
 	return attempt.isVerified || attempt.CheckedBy.Count() > l.log.ByzantineCount
@@ -132,20 +136,31 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 	}
 }
 
-// authenticateOlderThan examines the attempts that have waited at least ageMs for their checks.
-func (l *Ledger) authenticateOlderThan(ageMs int64) {
-	var due []*Attempt
+// listUnauthenticated returns, by position, the attempts that have waited at least ageMs for their checks.
+func (l *Ledger) listUnauthenticated(ageMs int64) (attempts []*Attempt) {
 	l.unauthenticated = slices.DeleteFunc(l.unauthenticated, func(attempt *Attempt) bool {
-		if len(attempt.proposal.attempts) == 0 || l.isAuthentic(attempt) {
-			return true
+		isSettled := len(attempt.proposal.attempts) == 0 || l.isAuthentic(attempt)
+		if !isSettled && l.evidenceMs-attempt.admittedAtMs >= ageMs {
+			attempts = append(attempts, attempt)
 		}
-		if l.evidenceMs-attempt.admittedAtMs < ageMs {
-			return false
-		}
-		due = append(due, attempt)
-		return true
+		return isSettled
 	})
-	l.authenticateAttempts(due)
+	return attempts
+}
+
+func (l *Ledger) authenticateOlderThan(ageMs int64) {
+	l.authenticateAttempts(l.listUnauthenticated(ageMs))
+}
+
+// authenticateOverdue examines the overdue attempts only for as long as it finds forged ones. Under overload all checks
+// are late, and examining every attempt on every validator would add to that overload.
+func (l *Ledger) authenticateOverdue() {
+	l.authenticateOlderThan(l.log.Parameters.GetEvidenceTimeoutMs())
+	for sample := range slices.Chunk(l.listUnauthenticated(authenticationDelayMs), authenticationSampleSize) {
+		if l.authenticateAttempts(sample); !slices.ContainsFunc(sample, func(attempt *Attempt) bool { return !attempt.isVerified }) {
+			return
+		}
+	}
 }
 
 // authenticateRival is called if a new attempt has the key of p. It examines both, and may remove p.

@@ -107,12 +107,36 @@ func (v *countingVerifier) Verify(claims ...signing.Claim) []bool {
 	return v.Verifier.Verify(claims...)
 }
 
-func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing.T) {
+// startCountingHarness counts the verifications of the client's signatures.
+func startCountingHarness(t *testing.T) (*harness, *countingVerifier) {
 	fixture := newFixture(validatorCount)
-	proposal := newProposal("key", "network")
-	verifier := &countingVerifier{Verifier: fixture.Log.Committee.Verifier, key: fixture.Log.FindClient(proposal.GetClient()).Key}
+	verifier := &countingVerifier{Verifier: fixture.Log.Committee.Verifier, key: fixture.Log.FindClient(newProposal("", "").GetClient()).Key}
 	fixture.Log.Committee.Verifier = verifier
-	h := startHarness(t, fixture)
+	return startHarness(t, fixture), verifier
+}
+
+func TestLateChecksCauseBoundedVerificationPerBlock(t *testing.T) {
+	const genuineCount, forgedCount, ledgerCount = 3 * authenticationSampleSize, 20, 2
+	h, verifier := startCountingHarness(t)
+	for index := range genuineCount + forgedCount {
+		attempt := h.newAttempt(newProposal(fmt.Sprint("key-", index), fmt.Sprint("network/", index)), 60_000)
+		if index >= genuineCount {
+			attempt = forgeAttempt(attempt)
+		}
+		h.queueAttempt(0, attempt)
+	}
+	h.executeBlock(0)
+	for range genuineCount / authenticationSampleSize {
+		verifier.claimCount = 0
+		h.executeBlock(authenticationDelayMs)
+		requireEqual(t, "verified signatures", verifier.claimCount, ledgerCount*authenticationSampleSize)
+	}
+	requireEqual(t, "ignored count", len(h.executeBlock(0).Ignored), forgedCount)
+}
+
+func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing.T) {
+	h, verifier := startCountingHarness(t)
+	proposal := newProposal("key", "network")
 	for ingress, step := range []struct {
 		name          string
 		lifetimeMs    int64
@@ -123,7 +147,7 @@ func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing
 		id := h.queueAttempt(ingress, attempt)
 		header, payload := h.buildBlock(0)
 		batch := DecodeBatch(payload)
-		batch.VerifySignatures(fixture.Log)
+		batch.VerifySignatures(h.Log)
 		verifier.claimCount = 0
 		h.ledger.Prepare(header.GetHeight(), batch)
 		requireEqual(t, step.name+": signatures verified by Prepare", verifier.claimCount, step.expectedCount)

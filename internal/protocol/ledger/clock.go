@@ -175,7 +175,7 @@ func (l *Ledger) updateResponsive() {
 
 // fireTimers drops what has timed out, and marks the proposals that a timer makes due for evaluation.
 func (l *Ledger) fireTimers() {
-	l.authenticateOlderThan(min(authenticationDelayMs, l.log.Parameters.GetEvidenceTimeoutMs()))
+	l.authenticateOverdue()
 	l.dropUnavailable()
 	l.expireDormant()
 	l.markLatePanels(0)
