@@ -97,12 +97,12 @@ var mutants = []mutant{
 	},
 	{
 		"confirmation count",
-		[]patch{{"policy/validity.go", "Count() > byzantineCount", "Count() >= byzantineCount"}},
+		[]patch{{"policy/validity.go", "ConfirmedBy) > byzantineCount", "ConfirmedBy) >= byzantineCount"}},
 		simPackage, "TestUnconfirmedCitationsDoNotCount", "only f validators confirmed",
 	},
 	{
 		"storage quorum",
-		[]patch{{"internal/protocol/ledger/statements.go", "attempt.StoredBy.Count() >= l.log.Committee.GetQuorumSize()", "attempt.StoredBy.Count() > 0"}},
+		[]patch{{"internal/protocol/ledger/statements.go", "storedBy.Count() >= l.log.Committee.GetQuorumSize()", "storedBy.Count() > 0"}},
 		simPackage, "TestSlowEvidenceDoesNotChangeTheLeader", "validators stored the evidence",
 	},
 	{
@@ -112,7 +112,7 @@ var mutants = []mutant{
 	},
 	{
 		"an attempt needs more than f checks",
-		[]patch{{"internal/protocol/ledger/statements.go", "attempt.CheckedBy.Count() > l.log.ByzantineCount", "attempt.CheckedBy.Count() >= l.log.ByzantineCount"}},
+		[]patch{{"internal/protocol/ledger/statements.go", "checkedBy.Count() > l.log.ByzantineCount", "checkedBy.Count() >= l.log.ByzantineCount"}},
 		simPackage, "TestForgedAttemptsGetNoEntry", "invalid entry",
 	},
 	{
