@@ -46,7 +46,7 @@ func (l *Ledger) CheckAdmission(signed *pb.SignedProposal, proposalID signing.Di
 	if err := l.checkAdmitting(); err != nil {
 		return err
 	}
-	if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+	if err := l.checkThrottle(signed.GetProposal()); err != nil {
 		return err
 	}
 	if l.isDegraded || len(l.outage.logged) > 0 {
@@ -151,7 +151,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 
 	if p == nil {
-		if err := l.throttle.checkClient(signed.GetProposal().GetClient()); err != nil {
+		if err := l.checkThrottle(signed.GetProposal()); err != nil {
 			return err
 		}
 		p = l.createProposal(candidate, ordered, position)

@@ -147,5 +147,6 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
 	if result.Outcome == pb.Outcome_OUTCOME_REFUSED || result.Reason == pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT {
 		l.throttle.addCounts(p, 0, 1)
 	}
+	l.throttle.recordUnjudged(p)
 	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -15,6 +16,8 @@ var ErrThrottled = errors.New("client is throttled")
 const (
 	// refusalAllowance is the number of recent refusals that a client gets beyond half of its recent proposals.
 	refusalAllowance = 64
+	// unjudgedAllowance is the number of recent escalations without votes that a client gets. It holds a large plan.
+	unjudgedAllowance = 1024
 	// activityHalfLifeMs is the time by the steady clock after which all counters are halved.
 	activityHalfLifeMs = 600_000
 )
@@ -26,7 +29,7 @@ type throttle struct {
 	clients    map[string]clientActivity
 }
 
-type clientActivity struct{ admittedCount, refusedCount uint64 }
+type clientActivity struct{ admittedCount, refusedCount, unjudgedCount uint64 }
 
 func (t *throttle) checkClient(name string) error {
 	if activity := t.clients[name]; activity.refusedCount >= refusalAllowance+activity.admittedCount/2 {
@@ -34,6 +37,29 @@ func (t *throttle) checkClient(name string) error {
 			ErrThrottled, activity.refusedCount, activity.admittedCount, name, activityHalfLifeMs/1000)
 	}
 	return nil
+}
+
+// checkThrottle also limits the proposals that would escalate without votes, so that one client cannot flood the operators.
+func (l *Ledger) checkThrottle(source *pb.Proposal) error {
+	name := source.GetClient()
+	if count := l.throttle.clients[name].unjudgedCount; count >= unjudgedAllowance {
+		change, err := genesis.ValidateProposal(source)
+		if err == nil && l.findBypassReason(l.current.findDomain(l.log.MatchDomain(change))) != pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED {
+			return fmt.Errorf("%w: this change has no calibrated, active domain, like %d recent proposals of %q; that count halves every %d s",
+				ErrThrottled, count, name, activityHalfLifeMs/1000)
+		}
+	}
+	return l.throttle.checkClient(name)
+}
+
+// recordUnjudged is called at each decision, when the proposal is known to be authentic.
+func (t *throttle) recordUnjudged(p *proposal) {
+	if !p.isCanary && !p.isCounted() {
+		name := p.signed.GetProposal().GetClient()
+		activity := t.clients[name]
+		activity.unjudgedCount++
+		t.clients[name] = activity
+	}
 }
 
 // isCounted is false for a canary, and for a proposal that escalates whatever its client does.
@@ -45,7 +71,7 @@ func (t *throttle) addCounts(p *proposal, admittedCount, refusedCount uint64) {
 	if p.isCounted() {
 		name := p.signed.GetProposal().GetClient()
 		activity := t.clients[name]
-		t.clients[name] = clientActivity{activity.admittedCount + admittedCount, activity.refusedCount + refusedCount}
+		t.clients[name] = clientActivity{activity.admittedCount + admittedCount, activity.refusedCount + refusedCount, activity.unjudgedCount}
 	}
 }
 
@@ -53,7 +79,7 @@ func (t *throttle) addCounts(p *proposal, admittedCount, refusedCount uint64) {
 func (t *throttle) undoAdmission(p *proposal) {
 	name := p.signed.GetProposal().GetClient()
 	if activity := t.clients[name]; p.isCounted() {
-		t.clients[name] = clientActivity{activity.admittedCount - 1, activity.refusedCount}
+		t.clients[name] = clientActivity{activity.admittedCount - 1, activity.refusedCount, activity.unjudgedCount}
 	}
 }
 
@@ -64,7 +90,7 @@ func (t *throttle) isDecayDue(steadyMs int64) bool {
 func (t *throttle) decayCounts(steadyMs int64) {
 	t.halvedAtMs = steadyMs
 	for name, activity := range t.clients {
-		t.clients[name] = clientActivity{activity.admittedCount / 2, activity.refusedCount / 2}
+		t.clients[name] = clientActivity{activity.admittedCount / 2, activity.refusedCount / 2, activity.unjudgedCount / 2}
 	}
 	maps.DeleteFunc(t.clients, func(_ string, activity clientActivity) bool { return activity == clientActivity{} })
 }
@@ -72,7 +98,9 @@ func (t *throttle) decayCounts(steadyMs int64) {
 func (t *throttle) buildState() *pb.ThrottleState {
 	state := &pb.ThrottleState{HalvedAtSteadyClockMs: t.halvedAtMs}
 	for _, name := range slices.Sorted(maps.Keys(t.clients)) {
-		state.Clients = append(state.Clients, &pb.ClientActivity{Client: name, AdmittedCount: t.clients[name].admittedCount, RefusedCount: t.clients[name].refusedCount})
+		state.Clients = append(state.Clients, &pb.ClientActivity{
+			Client: name, AdmittedCount: t.clients[name].admittedCount, RefusedCount: t.clients[name].refusedCount, UnjudgedCount: t.clients[name].unjudgedCount,
+		})
 	}
 	return state
 }
@@ -81,7 +109,7 @@ func (t *throttle) buildState() *pb.ThrottleState {
 func restoreThrottle(state *pb.ThrottleState) throttle {
 	t := throttle{halvedAtMs: state.GetHalvedAtSteadyClockMs(), clients: map[string]clientActivity{}}
 	for _, activity := range state.GetClients() {
-		t.clients[activity.GetClient()] = clientActivity{activity.GetAdmittedCount(), activity.GetRefusedCount()}
+		t.clients[activity.GetClient()] = clientActivity{activity.GetAdmittedCount(), activity.GetRefusedCount(), activity.GetUnjudgedCount()}
 	}
 	return t
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -39,4 +40,26 @@ func TestBusyClientAndCanaryAreNotThrottled(t *testing.T) {
 		h.refuseBurst(500, refusedCount)
 		h.admitProposal("next", "edge")
 	}
+}
+
+func TestEscalationsWithoutVotesAreThrottled(t *testing.T) {
+	h := newHarness(t)
+	newUncalibrated := func(index int) *pb.Attempt {
+		proposal := newProposal(fmt.Sprint(index), fmt.Sprint(index))
+		proposal.Change.Action = "dns.update"
+		return h.newAttempt(proposal, 60_000)
+	}
+	var ids []signing.Digest
+	for index := range unjudgedAllowance {
+		ids = append(ids, h.queueAttempt(index%validatorCount, newUncalibrated(index)))
+	}
+	h.executeBlock(0)
+	for _, id := range ids {
+		h.queueEvidence(id)
+	}
+	requireEqual(t, "escalated count", len(h.executeBlock(0).Entries), unjudgedAllowance)
+	h.requireIgnored(0, newUncalibrated(-1), ErrThrottled)
+	h.admitProposal("calibrated", "edge")
+	h.runFor(activityHalfLifeMs)
+	require.NoError(t, h.ledger.CheckAdmission(newUncalibrated(-2).GetSignedProposal(), signing.Digest{}))
 }

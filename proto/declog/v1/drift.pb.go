@@ -357,6 +357,8 @@ type ClientActivity struct {
 	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
 	AdmittedCount uint64                 `protobuf:"varint,2,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
 	RefusedCount  uint64                 `protobuf:"varint,3,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	// Escalations without votes, because the domain was uncalibrated or suspended.
+	UnjudgedCount uint64 `protobuf:"varint,4,opt,name=unjudged_count,json=unjudgedCount,proto3" json:"unjudged_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *ClientActivity) GetRefusedCount() uint64 {
 	return 0
 }
 
+func (x *ClientActivity) GetUnjudgedCount() uint64 {
+	if x != nil {
+		return x.UnjudgedCount
+	}
+	return 0
+}
+
 var File_declog_v1_drift_proto protoreflect.FileDescriptor
 
 const file_declog_v1_drift_proto_rawDesc = "" +
@@ -445,11 +454,12 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\"~\n" +
 	"\rThrottleState\x128\n" +
 	"\x19halved_at_steady_clock_ms\x18\x01 \x01(\x03R\x15halvedAtSteadyClockMs\x123\n" +
-	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"t\n" +
+	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"\x9b\x01\n" +
 	"\x0eClientActivity\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12%\n" +
 	"\x0eadmitted_count\x18\x02 \x01(\x04R\radmittedCount\x12#\n" +
-	"\rrefused_count\x18\x03 \x01(\x04R\frefusedCountB\x9a\x01\n" +
+	"\rrefused_count\x18\x03 \x01(\x04R\frefusedCount\x12%\n" +
+	"\x0eunjudged_count\x18\x04 \x01(\x04R\runjudgedCountB\x9a\x01\n" +
 	"\rcom.declog.v1B\n" +
 	"DriftProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
