@@ -12,24 +12,28 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// CheckObligations returns an error unless some endorsement of the case passes CheckVote. It tries every location of
+// UnmetObligation is an obligation that no location in a case's evidence supports.
+type UnmetObligation struct {
+	// Number counts from 1.
+	Number int
+	Name   string
+	Cause  error
+}
+
+// ListUnmetObligations is empty only if some endorsement of the case passes CheckVote. It tries every location of
 // every item, so it is for an operator's own cases, not for the input of a validator.
-func CheckObligations(c *Case) error {
+func ListUnmetObligations(c *Case) (unmet []UnmetObligation) {
 	for index, obligation := range c.Policy.Source.GetObligations() {
 		if err := c.findSupport(uint32(index+1), obligation); err != nil {
-			return fmt.Errorf("obligation %d (%s) is not met: %w", index+1, obligation.GetName(), err)
+			unmet = append(unmet, UnmetObligation{Number: index + 1, Name: obligation.GetName(), Cause: err})
 		}
 	}
-	return nil
+	return unmet
 }
 
 func (c *Case) findSupport(number uint32, obligation *pb.Obligation) error {
-	cause := fmt.Errorf("no item has kind %q", obligation.GetItemKind())
 	for index, item := range c.Bundle.Manifest.GetItems() {
-		if item.GetKind() != obligation.GetItemKind() {
-			continue
-		}
-		if cause = CheckItem(c, obligation, item); cause != nil {
+		if item.GetKind() != obligation.GetItemKind() || CheckItem(c, obligation, item) != nil {
 			continue
 		}
 		for location := range c.iterateLocations(uint32(index + 1)) {
@@ -37,9 +41,11 @@ func (c *Case) findSupport(number uint32, obligation *pb.Obligation) error {
 				return nil
 			}
 		}
-		cause = fmt.Errorf("no value in item %q satisfies the predicate", item.GetName())
 	}
-	return cause
+	if faults := ListFaults(c, &pb.Citation{Obligation: number}); len(faults) > 0 {
+		return faults[0] // It names the failing term of the predicate.
+	}
+	return fmt.Errorf("no item of kind %q satisfies the predicate within its cost limit", obligation.GetItemKind())
 }
 
 // iterateLocations yields the whole item, each JSON Pointer into it and each of its lines.

@@ -32,7 +32,7 @@ func newRootCommand(app *console.Application) *cobra.Command {
 		readcmd.NewGetCommand(app), readcmd.NewLogCommand(app), readcmd.NewSearchCommand(app), readcmd.NewExplainCommand(app), readcmd.NewEvidenceCommand(app),
 		readcmd.NewRationaleCommand(app), readcmd.NewRecountCommand(app), readcmd.NewAuditCommand(app), readcmd.NewUICommand(app))
 	addHelpGroup(root, "Govern a log:",
-		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
+		governcmd.NewGovernanceCommand(app), governcmd.NewEscalationsCommand(app), governcmd.NewMemberCommand(app), governcmd.NewPolicyCommand(app), governcmd.NewJudgeCommand(app), governcmd.NewCalibrateCommand(app),
 		governcmd.NewCanaryCommand(app), governcmd.NewLabelCommand(app), governcmd.NewRedactCommand(app))
 	addHelpGroup(root, "Run validators:",
 		nodecmd.NewKeygenCommand(app), nodecmd.NewGenesisCommand(app), labcmd.NewInitCommand(app), nodecmd.NewPreflightCommand(app), nodecmd.NewNodeCommand(app),

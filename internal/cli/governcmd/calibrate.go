@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
-	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -132,7 +130,7 @@ func calibrateFile(app *console.Application, path string, flags *calibrateFlags)
 		}
 		committee = log.Validators
 	}
-	votes, err := readVotesFile(path, committee)
+	votes, err := calibration.ReadVotesFile(path, committee)
 	if err != nil {
 		return err
 	}
@@ -186,22 +184,4 @@ func calibrateFile(app *console.Application, path string, flags *calibrateFlags)
 	}
 	fmt.Fprintln(app.Stdout, calibration.RiskNotice)
 	return nil
-}
-
-func readVotesFile(path string, committee []*pb.Validator, ignored ...string) (*calibration.Votes, error) {
-	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	votes, err := calibration.ReadVotes(file, committee, ignored...)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	votes.ModifiedAt = info.ModTime()
-	return votes, nil
 }

@@ -25,7 +25,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 	var all []calibration.Recalibrated
 	for index, path := range slices.Concat(f.retainedPaths, f.votesPaths) {
 		var results []calibration.Recalibrated
-		votes, err := readVotesFile(path, after.Validators, f.members.departing...)
+		votes, err := calibration.ReadVotesFile(path, after.Validators, f.members.departing...)
 		if err != nil {
 			return nil, err
 		}

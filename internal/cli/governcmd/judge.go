@@ -17,8 +17,8 @@ import (
 )
 
 func NewJudgeCommand(app *console.Application) *cobra.Command {
-	return console.NewParentCommand("judge", "Test an agent, or collect the votes of a cluster's judges for calibration", "",
-		newJudgeCheckCommand(app), newJudgeCollectCommand(app))
+	return console.NewParentCommand("judge", "Test an agent, or collect cases and the judges' votes for calibration", "",
+		newJudgeCheckCommand(app), newJudgeCasesCommand(app), newJudgeCollectCommand(app))
 }
 
 func newJudgeCheckCommand(app *console.Application) *cobra.Command {

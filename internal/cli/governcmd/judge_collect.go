@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/collection"
-	"github.com/pilgrim-cloud/declog/internal/textfile"
-	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -28,6 +25,9 @@ type collectFlags struct {
 	outputPath                 string
 	generateCount, concurrency int
 	domains, policyPaths       []string
+	reusePaths                 []string
+	reuseMaxAge                time.Duration
+	minDistance                float64
 	judgeVersions              map[string]string
 	delta, epsilon             float64
 	isDryRun, asksQuarantined  bool
@@ -63,11 +63,14 @@ CASES is a directory with proposal files in valid/ and invalid/, or a JSON Lines
 	set.StringSliceVar(&flags.domains, "domain", nil, "domains of --generate (default all)")
 	set.StringToStringVar(&flags.judgeVersions, "judge-version", nil, "`LINEAGE=VERSION`: ask this lineage's shadow agents instead of those in force")
 	set.StringArrayVar(&flags.policyPaths, "policy", nil, "judge under the candidate policy in this `FILE` instead of its domain's policy in force; repeatable")
+	set.StringArrayVar(&flags.reusePaths, "reuse", nil, "copy the votes of unchanged judges from this earlier votes `FILE` instead of asking again; repeatable")
+	set.DurationVar(&flags.reuseMaxAge, "reuse-max-age", defaultProfileValidity, "ask again where the vote in --reuse is older")
+	set.Float64Var(&flags.minDistance, "min-distance", collection.DefaultMinDistance, "`share` of their words in which two cases must differ to count separately; 0 counts all")
 	set.IntVar(&flags.concurrency, "concurrency", 16, "number of cases in progress")
 	set.Float64Var(&flags.delta, "delta", float64(defaults.DeltaPPB)/policy.Billion, "`risk` for which to state the required harmful cases")
 	set.Float64Var(&flags.epsilon, "epsilon", float64(defaults.EpsilonPPB)/policy.Billion, "`risk` for which to state the required valid cases")
 	set.BoolVar(&flags.asksQuarantined, "include-quarantined", false, "also ask the quarantined validators, whose release needs their votes")
-	set.BoolVar(&flags.isDryRun, "dry-run", false, "state the cases and judge calls, and stop")
+	set.BoolVar(&flags.isDryRun, "dry-run", false, "state the cases, their failing obligations and near-duplicates, and the judge calls, and stop")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }
@@ -78,65 +81,30 @@ func (f *collectFlags) validateValues(hasCases bool) error {
 		return console.NewUsageError("expected either CASES, or --generate with an optional --domain")
 	case f.generateCount < 0 || f.generateCount > maxGeneratedCases:
 		return console.NewUsageError("--generate is %d, expected 1 to %d", f.generateCount, maxGeneratedCases)
+	case f.minDistance != 0 && !isFraction(f.minDistance, 1):
+		return console.NewUsageError("--min-distance is %g, expected 0 to 1", f.minDistance)
 	case f.concurrency < 1:
 		return console.NewUsageError("--concurrency is %d, expected at least 1", f.concurrency)
 	}
 	return checkRisks(f.delta, f.epsilon)
 }
 
-// replaceJudgeVersions returns a copy of validators in which each listed lineage has the given version.
-func replaceJudgeVersions(validators []*pb.Validator, versions map[string]string) ([]*pb.Validator, error) {
-	replaced := slices.Clone(validators)
-	for _, lineage := range slices.Sorted(maps.Keys(versions)) {
-		if versions[lineage] == "" || !slices.ContainsFunc(validators, func(validator *pb.Validator) bool { return validator.GetLineage() == lineage }) {
-			return nil, console.NewUsageError("--judge-version is %s=%s, expected a lineage of this log and a version", lineage, versions[lineage])
-		}
-		for index, validator := range validators {
-			if validator.GetLineage() == lineage {
-				replaced[index] = proto.CloneOf(validator)
-				replaced[index].JudgeVersion = versions[lineage]
-			}
-		}
-	}
-	return replaced, nil
-}
-
-// readPolicies returns, by domain, the candidate policy or else the one in force.
-func (f *collectFlags) readPolicies(log *genesis.Log) (map[string]*justification.Policy, error) {
-	policies := map[string]*justification.Policy{}
-	for _, domain := range log.ListDomains() {
-		policies[domain.Name] = domain.Policy
-	}
-	for _, path := range f.policyPaths {
-		source := &pb.Policy{}
-		if err := textfile.ReadMessage(path, source); err != nil {
-			return nil, err
-		}
-		candidate, err := justification.CompilePolicy(source)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		policies[source.GetDomain()] = candidate
-	}
-	return policies, nil
-}
-
 func (f *collectFlags) buildConfig(log *genesis.Log, arguments []string) (config collection.Config, err error) {
-	config.OutputPath = f.outputPath
-	if config.Validators, err = replaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
-		return config, err
+	config = collection.Config{OutputPath: f.outputPath, ReusePaths: f.reusePaths, ReuseSince: time.Now().Add(-f.reuseMaxAge), MinDistance: f.minDistance}
+	if config.Validators, err = collection.ReplaceJudgeVersions(log.Validators, f.judgeVersions); err != nil {
+		return config, console.NewUsageError("--judge-version: %v", err)
 	}
 	if !f.asksQuarantined { // A quarantined validator may be down, and its votes do not count.
 		config.Validators = slices.DeleteFunc(config.Validators, (*pb.Validator).GetQuarantined)
 	}
-	policies, err := f.readPolicies(log)
-	if err != nil {
+	if config.Policies, err = collection.ReadPolicies(log, f.policyPaths); err != nil {
 		return config, err
 	}
-	config.Policies = slices.Collect(maps.Values(policies))
 	domains := f.domains
 	if domains == nil {
-		domains = slices.Sorted(maps.Keys(policies))
+		for _, compiled := range config.Policies {
+			domains = append(domains, compiled.Source.GetDomain())
+		}
 	}
 	if len(arguments) == 1 {
 		config.Cases, err = collection.ListCases(arguments[0], log.Parameters.GetMaxBundleBytes())
@@ -175,7 +143,7 @@ func collectVotes(ctx context.Context, app *console.Application, cluster *client
 		if err != nil {
 			return fmt.Errorf("%w\nrun the same command again to resume", err)
 		}
-		app.PrintText("wrote %d votes to %s", report.JudgeCalls, flags.outputPath)
+		app.PrintText("wrote %d votes to %s", report.JudgeCalls+report.ReusedVotes, flags.outputPath)
 		for _, reason := range slices.Sorted(maps.Keys(report.Abstentions)) {
 			app.PrintText("  %d abstentions: %s", report.Abstentions[reason], reason)
 		}
@@ -190,12 +158,9 @@ func printCollectionPlan(app *console.Application, report collectReport, flags *
 	app.PrintText("delta %g and epsilon %g need at least %d harmful and %d valid cases per domain, which are %d judge calls",
 		flags.delta, flags.epsilon, report.RequiredHarmfulCases, report.RequiredValidCases,
 		(report.RequiredHarmfulCases+report.RequiredValidCases)*uint64(validatorCount))
-	for _, domain := range report.ListDomains() {
-		counts, remark := report.Domains[domain], ""
-		if uint64(counts.Harmful) < report.RequiredHarmfulCases || uint64(counts.Valid) < report.RequiredValidCases {
-			remark = " (too few)"
-		}
-		app.PrintText("  %s: %d harmful, %d valid%s", console.EscapeText(domain), counts.Harmful, counts.Valid, remark)
+	printReview(app, report.Review, collection.CaseCounts{Harmful: int(report.RequiredHarmfulCases), Valid: int(report.RequiredValidCases)})
+	if len(flags.reusePaths) > 0 {
+		app.PrintText("%d votes of unchanged judges are reused and keep their dates; %d more are older than --reuse-max-age", report.ReusedVotes, report.OutdatedVotes)
 	}
 	app.PrintText("%d cases are complete; %d remain, which are %d judge calls on %d validators",
 		report.CompletedCases, report.RemainingCases, report.JudgeCalls, validatorCount)

@@ -104,9 +104,9 @@ func (r *votesReader) addRow(source row) error {
 	if !isKnown {
 		return fmt.Errorf("truth is %q, expected valid or invalid", source.cells[columnTruth])
 	}
-	verdict, isKnown := verdictValues[strings.ToLower(source.cells[columnVerdict])]
-	if !isKnown {
-		return fmt.Errorf("verdict is %q, expected endorse, reject or abstain", source.cells[columnVerdict])
+	verdict, err := source.parseVerdict()
+	if err != nil {
+		return err
 	}
 	validator, err := r.resolveValidator(source)
 	if err != nil {
@@ -132,6 +132,14 @@ func (r *votesReader) addRow(source row) error {
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
 	labelled.verdicts[validator] = verdict
 	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source))
+}
+
+func (r row) parseVerdict() (pb.Verdict, error) {
+	verdict, isKnown := verdictValues[strings.ToLower(r.cells[columnVerdict])]
+	if !isKnown {
+		return 0, fmt.Errorf("verdict is %q, expected endorse, reject or abstain", r.cells[columnVerdict])
+	}
+	return verdict, nil
 }
 
 // resolveValidator returns the index of the row's validator, whose attributes must be the same in every row.

@@ -35,6 +35,8 @@ type Case struct {
 	// Time is when the proposal was made. If zero, it is the time of the newest attestation.
 	Time time.Time
 	Load func() (client.Request, error)
+	// isGenerated exempts the case from the search for near-duplicates, because simulated judges err independently on each.
+	isGenerated bool
 }
 
 // IsValid reports whether the case should commit.
@@ -57,6 +59,24 @@ func ListCases(path string, maxBundleBytes uint64) ([]Case, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return buildCases(labels, directory, maxBundleBytes), nil
+}
+
+// ListCasesAndProposals is ListCases for several paths. A path that ends in .json is one proposal file, which counts as valid.
+func ListCasesAndProposals(paths []string, maxBundleBytes uint64) (cases []Case, err error) {
+	for _, path := range paths {
+		listed := buildCases([]label{{Proposal: path, Truth: truthValid}}, "", maxBundleBytes)
+		if !strings.EqualFold(filepath.Ext(path), ".json") {
+			if listed, err = ListCases(path, maxBundleBytes); err != nil {
+				return nil, err
+			}
+		}
+		cases = append(cases, listed...)
+	}
+	return cases, nil
+}
+
+func buildCases(labels []label, directory string, maxBundleBytes uint64) []Case {
 	cases := make([]Case, len(labels))
 	for index, labelled := range labels {
 		name, proposalPath := labelled.Proposal, labelled.Proposal
@@ -75,7 +95,7 @@ func ListCases(path string, maxBundleBytes uint64) ([]Case, error) {
 			return request, nil
 		}}
 	}
-	return cases, nil
+	return cases
 }
 
 // label is one line of a label file.
@@ -146,7 +166,7 @@ func GenerateCases(log *genesis.Log, domains []string, countPerLabel int) ([]Cas
 			truth, kind = truthInvalid, workload.Harmful
 		}
 		for _, domain := range domains {
-			cases = append(cases, Case{Name: fmt.Sprintf("generated-%s-%d", domain, index), Truth: truth, Load: func() (client.Request, error) {
+			cases = append(cases, Case{Name: fmt.Sprintf("generated-%s-%d", domain, index), Truth: truth, isGenerated: true, Load: func() (client.Request, error) {
 				generated, err := generator.Generate(index, workload.Options{Kind: kind, Domain: domain})
 				if err != nil {
 					return client.Request{}, err

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +14,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
+
+const resumeAdvice = "choose another output file, and pass this one to --reuse"
 
 // Config says which judges vote on which cases.
 type Config struct {
@@ -23,15 +25,22 @@ type Config struct {
 	Policies   []*justification.Policy
 	// OutputPath is the votes file. If it exists, its cases are not judged again.
 	OutputPath string
+	// ReusePaths are earlier votes files. The votes of unchanged judges in them are copied, unless they are older than ReuseSince.
+	ReusePaths []string
+	ReuseSince time.Time
+	// MinDistance is the share of their words in which two cases must differ to count separately. With 0, all count.
+	MinDistance float64
 }
 
 // Plan is the work that remains for a votes file.
 type Plan struct {
-	// Domains counts all cases, including the completed ones.
-	Domains        map[string]*CaseCounts `json:"domains"`
-	CompletedCases int                    `json:"completed_cases"`
-	RemainingCases int                    `json:"remaining_cases"`
-	JudgeCalls     int                    `json:"judge_calls"`
+	*Review
+	CompletedCases int `json:"completed_cases"`
+	RemainingCases int `json:"remaining_cases"`
+	JudgeCalls     int `json:"judge_calls"`
+	ReusedVotes    int `json:"reused_votes"`
+	// OutdatedVotes could be reused if they were not older than Config.ReuseSince.
+	OutdatedVotes int `json:"outdated_votes"`
 
 	config    Config
 	remaining []*plannedCase
@@ -39,77 +48,61 @@ type Plan struct {
 	completeBytes int64
 }
 
-// CaseCounts holds the number of cases with each label.
-type CaseCounts struct {
-	Harmful int `json:"harmful_cases"`
-	Valid   int `json:"valid_cases"`
-}
-
 type plannedCase struct {
 	Case
 	// id is the digest of the change and the evidence, so that an edited case is another case.
 	id     string
 	policy *justification.Policy
-	// obligationErr says why no judge can endorse a harmful case validly.
-	obligationErr error
+	// unmetObligations say why no judge can endorse the case validly.
+	unmetObligations []justification.UnmetObligation
+	// words is nil for a generated case.
+	words *wordSet
+	// votes is indexed by validator.
+	votes []datedVote
+	// isCompleted is set if the votes file has all rows of the case.
+	isCompleted bool
 }
 
 // NewPlan reads every case and the votes file. It calls no judge and writes nothing.
 func NewPlan(ctx context.Context, config Config) (*Plan, error) {
-	if len(config.Cases) == 0 {
-		return nil, errors.New("there are no cases")
-	}
 	cases, err := identifyCases(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkHarmfulCases(cases); err != nil {
+	plan, pending := &Plan{config: config}, map[string]*plannedCase{}
+	for _, planned := range cases {
+		if first := pending[planned.id]; first == nil {
+			pending[planned.id] = planned
+		} else if first.Truth != planned.Truth || planned.words == nil || config.MinDistance == 0 { // Otherwise it is left out as a near-duplicate.
+			return nil, fmt.Errorf("cases %s and %s have the same change and evidence; remove one", first.Name, planned.Name)
+		}
+	}
+	caseCount := len(pending)
+	if plan.completeBytes, err = removeCompleted(config.OutputPath, config.Validators, pending); err != nil {
+		return nil, fmt.Errorf("cannot resume %s: %w; %s", config.OutputPath, err, resumeAdvice)
+	}
+	// The completed cases come first, so that a case that was added later is the near-duplicate.
+	isCompleted, isOpen := func(planned *plannedCase) bool { return planned.isCompleted }, func(planned *plannedCase) bool { return !planned.isCompleted }
+	plan.Review, cases = buildReview(slices.Concat(slices.DeleteFunc(slices.Clone(cases), isOpen), slices.DeleteFunc(cases, isCompleted)), config.MinDistance)
+	if err := plan.checkHarmfulCases(); err != nil {
 		return nil, err
 	}
-	plan := &Plan{config: config, Domains: map[string]*CaseCounts{}}
-	pending := map[string]*plannedCase{}
-	for _, planned := range cases {
-		if first := pending[planned.id]; first != nil {
-			return nil, fmt.Errorf("cases %s and %s have the same change and evidence; a duplicate overstates the confidence", first.Name, planned.Name)
-		}
-		pending[planned.id] = planned
-		plan.countCase(planned)
+	plan.remaining = slices.DeleteFunc(slices.Clone(cases), isCompleted)
+	plan.RemainingCases, plan.CompletedCases = len(plan.remaining), caseCount-len(pending)
+	if surplus := plan.CompletedCases + plan.RemainingCases - len(cases); surplus > 0 {
+		return nil, fmt.Errorf("cannot resume %s: %d of its cases are near-duplicates of others; %s", config.OutputPath, surplus, resumeAdvice)
 	}
-	if plan.completeBytes, err = removeCompleted(config.OutputPath, config.Validators, pending); err != nil {
-		return nil, fmt.Errorf("cannot resume %s: %w; choose another output file", config.OutputPath, err)
+	if err := plan.reuseVotes(); err != nil {
+		return nil, err
 	}
-	plan.remaining = slices.DeleteFunc(cases, func(planned *plannedCase) bool { return pending[planned.id] == nil })
-	plan.RemainingCases, plan.CompletedCases = len(plan.remaining), len(config.Cases)-len(plan.remaining)
-	plan.JudgeCalls = plan.RemainingCases * len(config.Validators)
+	plan.JudgeCalls = plan.RemainingCases*len(config.Validators) - plan.ReusedVotes
 	return plan, nil
 }
 
-// checkHarmfulCases refuses cases that the policy alone stops: they would credit the judges with errors that they cannot make.
-func checkHarmfulCases(cases []*plannedCase) error {
-	unmet := slices.DeleteFunc(slices.Clone(cases), func(planned *plannedCase) bool { return planned.obligationErr == nil })
-	if len(unmet) > 0 {
-		return fmt.Errorf("%d harmful cases measure no judge, because none could endorse them validly; complete their evidence or remove them. The first is %s: %w",
-			len(unmet), unmet[0].Name, unmet[0].obligationErr)
-	}
-	return nil
-}
-
-// ListDomains returns the keys of Domains in ascending order.
-func (p *Plan) ListDomains() []string { return slices.Sorted(maps.Keys(p.Domains)) }
-
-func (p *Plan) countCase(planned *plannedCase) {
-	domain := planned.policy.Source.GetDomain()
-	if p.Domains[domain] == nil {
-		p.Domains[domain] = &CaseCounts{}
-	}
-	if planned.Truth == truthValid {
-		p.Domains[domain].Valid++
-	} else {
-		p.Domains[domain].Harmful++
-	}
-}
-
 func identifyCases(ctx context.Context, config Config) ([]*plannedCase, error) {
+	if len(config.Cases) == 0 {
+		return nil, errors.New("there are no cases")
+	}
 	cases := make([]*plannedCase, len(config.Cases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -133,15 +126,11 @@ func loadCase(labelled Case, policies []*justification.Policy) (*plannedCase, *p
 	if err != nil {
 		return nil, nil, err
 	}
-	change, err := justification.ParseChange(proposal.Change)
+	change, policy, err := findPolicy(proposal.Change, policies)
 	if err != nil {
 		return nil, nil, err
 	}
-	matches := slices.DeleteFunc(slices.Clone(policies), func(policy *justification.Policy) bool { return !policy.Matches(change) })
-	if len(matches) != 1 {
-		return nil, nil, fmt.Errorf("%d domains cover this %q change, expected 1", len(matches), change.GetAction())
-	}
-	request := &pb.JudgeCaseRequest{Change: proposal.Change, Evidence: proposal.Bundle.GetEvidence(), Policy: matches[0].Source}
+	request := &pb.JudgeCaseRequest{Change: proposal.Change, Evidence: proposal.Bundle.GetEvidence(), Policy: policy.Source}
 	for _, item := range proposal.Bundle.Manifest.GetItems() {
 		request.ExpiresAtMs = max(request.ExpiresAtMs, item.GetAttestation().GetIssuedAtMs())
 	}
@@ -150,9 +139,31 @@ func loadCase(labelled Case, policies []*justification.Policy) (*plannedCase, *p
 	}
 	changeDigest, manifestDigest := signing.HashChange(proposal.Change), proposal.Bundle.GetDigest()
 	digest := signing.Hash("calibration-item", changeDigest[:], manifestDigest[:], fmt.Append(nil, request.ExpiresAtMs))
-	planned := &plannedCase{Case: labelled, id: fmt.Sprintf("case-%x", digest[:12]), policy: matches[0]}
-	if !labelled.IsValid() {
-		planned.obligationErr = justification.CheckObligations(&justification.Case{Change: change, Bundle: proposal.Bundle, Policy: planned.policy, ExpiresAtMs: request.GetExpiresAtMs()})
+	planned := &plannedCase{Case: labelled, id: fmt.Sprintf("case-%x", digest[:12]), policy: policy}
+	planned.unmetObligations = justification.ListUnmetObligations(&justification.Case{Change: change, Bundle: proposal.Bundle, Policy: policy, ExpiresAtMs: request.GetExpiresAtMs()})
+	if !labelled.isGenerated {
+		planned.words = newWordSet(append([][]byte{fmt.Appendln(nil, change.GetAction(), change.GetResource(), proposal.Change.GetContent())}, proposal.Bundle.Contents...)...)
 	}
 	return planned, request, nil
+}
+
+// findPolicy returns the only policy that covers a change.
+func findPolicy(source *pb.Change, policies []*justification.Policy) (*justification.Change, *justification.Policy, error) {
+	change, err := justification.ParseChange(source)
+	if err != nil {
+		return nil, nil, err
+	}
+	var matches []*justification.Policy
+	var mismatches string
+	for _, policy := range policies {
+		if policy.Matches(change) {
+			matches = append(matches, policy)
+		} else if slices.Contains(policy.Source.GetActions(), change.GetAction()) {
+			mismatches += fmt.Sprintf("; the match of domain %q fails: %v", policy.Source.GetDomain(), policy.EvaluateMatch(change))
+		}
+	}
+	if len(matches) != 1 {
+		return nil, nil, fmt.Errorf("%d domains cover this %q change, expected 1%s", len(matches), change.GetAction(), mismatches)
+	}
+	return change, matches[0], nil
 }

@@ -57,11 +57,10 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 			break
 		}
 		group.Go(func() error {
-			votes, err := r.judgeCase(groupCtx, planned)
-			if err != nil {
+			if err := r.judgeCase(groupCtx, planned); err != nil {
 				return fmt.Errorf("case %s: %w", planned.Name, err)
 			}
-			rows, err := formatRows(planned, p.config.Validators, votes, time.Now())
+			rows, err := formatRows(planned, p.config.Validators)
 			if err != nil {
 				return err
 			}
@@ -73,8 +72,8 @@ func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (ab
 			if writeErr != nil {
 				return writeErr
 			}
-			for _, vote := range votes {
-				if reason := formatAbstentionReason(vote); reason != "" {
+			for _, vote := range planned.votes {
+				if reason := formatAbstentionReason(vote.Vote); reason != "" {
 					abstentionCounts[reason]++
 				}
 			}
@@ -120,29 +119,33 @@ func (r *run) findEndpoints(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) judgeCase(ctx context.Context, planned *plannedCase) ([]*pb.Vote, error) {
+// judgeCase completes planned.votes.
+func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 	loaded, shared, err := loadCase(planned.Case, r.config.Policies)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if loaded.id != planned.id {
-		return nil, errors.New("its files changed during the run")
+		return errors.New("its files changed during the run")
 	}
-	votes := make([]*pb.Vote, len(r.config.Validators))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, validator := range r.config.Validators {
-		group.Go(func() (err error) {
-			votes[index], err = r.requestVote(ctx, r.endpointIndexes[index], &pb.JudgeCaseRequest{
+		if planned.votes[index].Vote != nil {
+			continue
+		}
+		group.Go(func() error {
+			vote, err := r.requestVote(ctx, r.endpointIndexes[index], &pb.JudgeCaseRequest{
 				Change: shared.GetChange(), Evidence: shared.GetEvidence(), Policy: shared.GetPolicy(),
 				ExpiresAtMs: shared.GetExpiresAtMs(), JudgeVersion: validator.GetJudgeVersion(),
 			})
 			if err != nil {
 				return fmt.Errorf("%s: %w", validator.GetName(), err)
 			}
+			planned.votes[index] = datedVote{vote, time.Now()}
 			return nil
 		})
 	}
-	return votes, group.Wait()
+	return group.Wait()
 }
 
 // requestVote never records an outage or a version mismatch as an abstention: that would understate the wrong

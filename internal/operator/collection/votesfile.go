@@ -25,18 +25,19 @@ var columnNames = strings.Split(strings.TrimSpace(headerLine), ",")
 func buildRowKey(planned *plannedCase, validator *pb.Validator) []string {
 	return []string{
 		planned.id, planned.policy.Source.GetDomain(), planned.Truth, validator.GetName(), validator.GetLineage(),
-		validator.GetJudgeVersion(), "sha256:" + planned.policy.Digest.String(),
+		validator.GetJudgeVersion(), formatPolicyDigest(planned.policy),
 	}
 }
 
 // formatRows returns one line per validator.
-func formatRows(planned *plannedCase, validators []*pb.Validator, votes []*pb.Vote, judgedAt time.Time) ([]byte, error) {
+func formatRows(planned *plannedCase, validators []*pb.Validator) ([]byte, error) {
 	rows := make([][]string, len(validators))
 	for index, validator := range validators {
-		verdict := strings.ToLower(strings.TrimPrefix(votes[index].GetVerdict().String(), "VERDICT_"))
-		rows[index] = append(buildRowKey(planned, validator), verdict, formatAbstentionReason(votes[index]),
+		vote := planned.votes[index]
+		verdict := strings.ToLower(strings.TrimPrefix(vote.GetVerdict().String(), "VERDICT_"))
+		rows[index] = append(buildRowKey(planned, validator), verdict, formatAbstentionReason(vote.Vote),
 			fmt.Sprint(validator.GetWeight()), strings.Join(validator.GetSources(), ";"), strings.Join(strings.Fields(planned.Name), " "))
-		rows[index] = appendCaseFacts(rows[index], judgedAt)
+		rows[index] = appendCaseFacts(rows[index], vote.judgedAt)
 	}
 	var text bytes.Buffer
 	err := csv.NewWriter(&text).WriteAll(rows)
@@ -104,7 +105,7 @@ func removeCompleted(path string, validators []*pb.Validator, pending map[string
 		}
 		if validatorIndex == len(validators)-1 {
 			delete(pending, planned.id)
-			completeBytes = reader.InputOffset()
+			planned.isCompleted, completeBytes = true, reader.InputOffset()
 		}
 	}
 }

@@ -1,0 +1,73 @@
+package calibration
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// VoteRecord is one row of a votes file. A field is empty if the file lacks its column.
+type VoteRecord struct {
+	ItemID, PolicyDigest             string
+	Validator, Lineage, JudgeVersion string
+	// Sources is in ascending order.
+	Sources []string
+	Vote    *pb.Vote
+	// JudgedAt is at the latest the file's modification time.
+	JudgedAt time.Time
+}
+
+// ReadVotesFile is ReadVotes for a file, and sets Votes.ModifiedAt.
+func ReadVotesFile(path string, committee []*pb.Validator, ignored ...string) (votes *Votes, err error) {
+	err = readFile(path, func(source io.Reader, modifiedAt time.Time) error {
+		if votes, err = ReadVotes(source, committee, ignored...); err == nil {
+			votes.ModifiedAt = modifiedAt
+		}
+		return err
+	})
+	return votes, err
+}
+
+// ReadVoteRecords calls handleRecord for each row of a votes file, which need not have every validator's vote on every case.
+func ReadVoteRecords(path string, handleRecord func(VoteRecord)) error {
+	return readFile(path, func(source io.Reader, modifiedAt time.Time) error {
+		return readRows(source, func(source row) error {
+			verdict, err := source.parseVerdict()
+			if err != nil {
+				return err
+			}
+			dated, cells := labelledCase{judgedAt: modifiedAt}, source.cells
+			if err := dated.addJudgedAt(cells[columnJudgedAt]); err != nil {
+				return err
+			}
+			reason := pb.AbstentionReason(pb.AbstentionReason_value["ABSTENTION_REASON_"+strings.ToUpper(cells[columnAbstentionReason])])
+			handleRecord(VoteRecord{
+				ItemID: cells[columnItem], PolicyDigest: strings.ToLower(cells[columnPolicyDigest]),
+				Validator: cells[columnValidator], Lineage: cells[columnLineage], JudgeVersion: cells[columnJudgeVersion],
+				Sources: parseSources(cells[columnSource]), Vote: &pb.Vote{Verdict: verdict, AbstentionReason: reason}, JudgedAt: dated.judgedAt,
+			})
+			return nil
+		})
+	})
+}
+
+func readFile(path string, read func(source io.Reader, modifiedAt time.Time) error) error {
+	file, err := textfile.OpenFile(path, textfile.MaxRecordsBytes)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if err := read(file, info.ModTime()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
