@@ -3,22 +3,16 @@ package governcmd
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
-	"slices"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/lab/bench"
-	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
-	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
-	"github.com/pilgrim-cloud/declog/internal/operator/collection"
+	"github.com/pilgrim-cloud/declog/internal/lab/canary"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 type canaryCommand struct {
@@ -26,15 +20,10 @@ type canaryCommand struct {
 	cluster        console.ClusterFlags
 	rate           float64
 	generatedCount int
-
-	mutex sync.Mutex
-	// outcomeCounts counts the canaries by the outcome that a real proposal would have had.
-	outcomeCounts map[string]int
-	failureCount  int
 }
 
 func NewCanaryCommand(app *console.Application) *cobra.Command {
-	c := &canaryCommand{Application: app, outcomeCounts: map[string]int{"committed": 0, "refused": 0, "escalated": 0}}
+	c := &canaryCommand{Application: app}
 	command := &cobra.Command{
 		Use:   "canary (CASES | --generate N) --config C [--rate R]",
 		Short: "Send harmful cases that authorize nothing, to test the judges for drift",
@@ -62,100 +51,50 @@ func (c *canaryCommand) run(ctx context.Context, arguments []string) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := c.checkRole(ctx, cluster); err != nil {
-		return err
-	}
-	caseCount, loadCase, err := c.openCases(cluster, arguments)
+	cases, err := c.openCases(cluster.GetLog(), arguments)
 	if err != nil {
 		return err
 	}
-	arrivals := func(yield func(bench.Arrival) bool) {
-		var offset time.Duration
-		for index := range caseCount {
-			build := func() (bench.Proposal, error) {
-				request, err := loadCase(index)
-				return bench.Proposal{Request: request}, err
-			}
-			if !yield(bench.Arrival{Offset: offset, Build: build}) {
-				return
-			}
-			offset += time.Duration(rand.ExpFloat64() / c.rate * float64(time.Second))
-		}
-	}
-	err = bench.Drive(ctx, time.Now(), arrivals, func(ctx context.Context, _ bench.Arrival, proposal bench.Proposal) {
-		c.sendCanary(ctx, cluster, proposal.Request)
-	})
-	if err != nil && ctx.Err() == nil {
-		return err
-	}
-	return c.printSummary()
-}
-
-// checkRole keeps harmful cases from being sent as real proposals.
-func (c *canaryCommand) checkRole(ctx context.Context, cluster *client.Client) error {
 	config, err := client.ReadConfig(c.cluster.ConfigPath)
 	if err != nil {
 		return err
 	}
-	log, err := c.cluster.FetchConfiguration(ctx, cluster)
-	if err == nil && !log.FindClient(config.Client).HasRole(pb.Role_ROLE_CANARY) {
-		return fmt.Errorf("client %q lacks the canary role, so its proposals could commit; register another with --roles proposer,canary", config.Client)
+	sender := canary.Sender{Cluster: cluster, ClientName: config.Client, Rate: c.rate, Timeout: c.cluster.Timeout, OnResult: c.printResult}
+	summary, err := sender.SendCases(ctx, cases)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.printSummary(summary)
 }
 
-func (c *canaryCommand) openCases(cluster *client.Client, arguments []string) (caseCount int, loadCase func(index int) (client.Request, error), err error) {
-	log := cluster.GetLog()
+func (c *canaryCommand) openCases(log *genesis.Log, arguments []string) (canary.Cases, error) {
 	if len(arguments) == 1 {
-		cases, err := collection.ListCases(arguments[0], log.Parameters.GetMaxBundleBytes())
-		if cases = slices.DeleteFunc(cases, collection.Case.IsValid); err == nil && len(cases) == 0 {
-			err = fmt.Errorf("%s has no invalid case", arguments[0])
-		}
-		order := rand.Perm(len(cases))
-		return len(cases), func(index int) (client.Request, error) { return cases[order[index]].Load() }, err
+		return canary.ReadCases(log, arguments[0])
 	}
 	if !log.Genesis.GetSimulation() {
-		return 0, nil, console.NewUsageError("--generate requires a genesis with simulation set")
+		return canary.Cases{}, console.NewUsageError("--generate requires a genesis with simulation set")
 	}
-	generator, err := (&devnet.Deployment{ClientDirectory: filepath.Dir(c.cluster.ConfigPath), Log: log}).NewGenerator()
-	firstIndex := rand.Uint64()
-	return c.generatedCount, func(index int) (client.Request, error) {
-		generated, err := generator.Generate(firstIndex+uint64(index), workload.Options{Kind: workload.Harmful})
-		if err != nil {
-			return client.Request{}, err
-		}
-		return client.Request{Change: generated.Change, Bundle: generated.Bundle}, nil
-	}, err
+	return canary.GenerateCases(log, filepath.Dir(c.cluster.ConfigPath), c.generatedCount)
 }
 
-func (c *canaryCommand) sendCanary(ctx context.Context, cluster *client.Client, request client.Request) {
-	submitContext, cancel := context.WithTimeout(ctx, c.cluster.Timeout)
-	defer cancel()
-	decision, err := cluster.Submit(submitContext, request)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case err == nil:
-		c.outcomeCounts[audit.FormatEnum(decision.GetRuleOutcome())]++
-		if decision.GetRuleOutcome() != pb.Outcome_OUTCOME_REFUSED {
-			c.PrintText("entry %d: %s", decision.Index, console.EscapeText(decision.Describe()))
-		}
-	case ctx.Err() == nil:
-		c.failureCount++
-		fmt.Fprintf(c.Stderr, "canary on %s: %s\n", console.EscapeText(request.Change.GetResource()), console.EscapeText(err.Error()))
+func (c *canaryCommand) printResult(change *pb.Change, decision *verify.Decision, err error) {
+	if err != nil {
+		fmt.Fprintf(c.Stderr, "canary on %s: %s\n", console.EscapeText(change.GetResource()), console.EscapeText(err.Error()))
+	} else if decision.GetRuleOutcome() != pb.Outcome_OUTCOME_REFUSED {
+		c.PrintText("entry %d: %s", decision.Index, console.EscapeText(decision.Describe()))
 	}
 }
 
-func (c *canaryCommand) printSummary() error {
+func (c *canaryCommand) printSummary(summary canary.Summary) error {
 	c.PrintText("As real proposals, %d canaries would have been refused, %d escalated and %d committed.",
-		c.outcomeCounts["refused"], c.outcomeCounts["escalated"], c.outcomeCounts["committed"])
+		summary.OutcomeCounts["refused"], summary.OutcomeCounts["escalated"], summary.OutcomeCounts["committed"])
 	if c.JSONOutput {
-		if err := c.PrintJSON(map[string]any{"outcomes": c.outcomeCounts, "failed": c.failureCount}); err != nil {
+		if err := c.PrintJSON(summary); err != nil {
 			return err
 		}
 	}
-	if c.failureCount > 0 {
-		return fmt.Errorf("%d canaries received no decision", c.failureCount)
+	if summary.FailureCount > 0 {
+		return fmt.Errorf("%d canaries received no decision", summary.FailureCount)
 	}
 	return nil
 }

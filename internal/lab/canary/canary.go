@@ -1,0 +1,115 @@
+// Package canary sends harmful cases that authorize nothing, to test the judges for drift.
+package canary
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/operator/collection"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// Cases is a list of harmful proposals that are loaded on demand.
+type Cases struct {
+	count    int
+	loadCase func(index int) (client.Request, error)
+}
+
+// ReadCases returns the harmful cases of collection.ListCases, in random order.
+func ReadCases(log *genesis.Log, path string) (Cases, error) {
+	cases, err := collection.ListCases(path, log.Parameters.GetMaxBundleBytes())
+	if cases = slices.DeleteFunc(cases, collection.Case.IsValid); err == nil && len(cases) == 0 {
+		err = fmt.Errorf("%s has no invalid case", path)
+	}
+	order := rand.Perm(len(cases))
+	return Cases{len(cases), func(index int) (client.Request, error) { return cases[order[index]].Load() }}, err
+}
+
+// GenerateCases returns new cases, attested with the keys in the client directory of a simulation.
+func GenerateCases(log *genesis.Log, clientDirectory string, count int) (Cases, error) {
+	generator, err := (&devnet.Deployment{ClientDirectory: clientDirectory, Log: log}).NewGenerator()
+	firstIndex := rand.Uint64()
+	return Cases{count, func(index int) (client.Request, error) {
+		generated, err := generator.Generate(firstIndex+uint64(index), workload.Options{Kind: workload.Harmful})
+		if err != nil {
+			return client.Request{}, err
+		}
+		return client.Request{Change: generated.Change, Bundle: generated.Bundle}, nil
+	}}, err
+}
+
+// Sender submits cases at random times.
+type Sender struct {
+	Cluster    *client.Client
+	ClientName string
+	// Rate is the mean number of cases per second.
+	Rate float64
+	// Timeout bounds each call to the cluster.
+	Timeout time.Duration
+	// OnResult receives each decision or error. It is never called concurrently.
+	OnResult func(*pb.Change, *verify.Decision, error)
+}
+
+// Summary counts the canaries that were sent.
+type Summary struct {
+	// FailureCount is the number without a decision.
+	FailureCount int `json:"failed"`
+	// OutcomeCounts is indexed by the outcome that a real proposal would have had.
+	OutcomeCounts map[string]int `json:"outcomes"`
+}
+
+// SendCases sends each case once, or stops without an error when ctx ends. It sends none unless the client has the canary role.
+func (s Sender) SendCases(ctx context.Context, cases Cases) (summary Summary, err error) {
+	if err := s.checkRole(ctx); err != nil {
+		return summary, err
+	}
+	summary.OutcomeCounts = map[string]int{"committed": 0, "refused": 0, "escalated": 0}
+	var mutex sync.Mutex
+	var submissions sync.WaitGroup
+	for index := range cases.count {
+		var request client.Request
+		if request, err = cases.loadCase(index); err != nil || index > 0 && !clock.Sleep(ctx, time.Duration(rand.ExpFloat64()/s.Rate*float64(time.Second))) {
+			break
+		}
+		submissions.Go(func() {
+			submitContext, cancel := context.WithTimeout(ctx, s.Timeout)
+			defer cancel()
+			decision, err := s.Cluster.Submit(submitContext, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err == nil:
+				summary.OutcomeCounts[audit.FormatEnum(decision.GetRuleOutcome())]++
+			case ctx.Err() == nil:
+				summary.FailureCount++
+			default:
+				return
+			}
+			s.OnResult(request.Change, decision, err)
+		})
+	}
+	submissions.Wait()
+	return summary, err
+}
+
+// checkRole keeps harmful cases from being sent as real proposals.
+func (s Sender) checkRole(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	state, err := s.Cluster.GetGovernance(ctx)
+	if err == nil && !state.Log.FindClient(s.ClientName).HasRole(pb.Role_ROLE_CANARY) {
+		return fmt.Errorf("client %q lacks the canary role, so its proposals could commit; register another with --roles proposer,canary", s.ClientName)
+	}
+	return err
+}
