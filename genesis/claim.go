@@ -18,7 +18,7 @@ const (
 // ValidateClaim checks everything about a claim that depends on no log.
 func ValidateClaim(claim *pb.Claim) error {
 	if kind := claim.GetKind(); kind == pb.ClaimKind_CLAIM_KIND_UNSPECIFIED || pb.ClaimKind_name[int32(kind)] == "" {
-		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE, CLAIM_KIND_APPLIED or CLAIM_KIND_FAILED", kind)
+		return fmt.Errorf("claim has kind %v, expected CLAIM_KIND_ACQUIRE, CLAIM_KIND_APPLIED, CLAIM_KIND_FAILED or CLAIM_KIND_EXEMPT", kind)
 	}
 	if err := cmp.Or(validateName("client", claim.GetClient()), validateText("claim ID", claim.GetClaimId(), MaxClaimIDLength)); err != nil {
 		return err
@@ -27,10 +27,10 @@ func ValidateClaim(claim *pb.Claim) error {
 		return fmt.Errorf("nonce has %d bytes, expected %d", length, ClaimNonceLength)
 	}
 	indexes := claim.GetEntryIndexes()
-	if len(indexes) == 0 || len(indexes) > MaxClaimIndexes {
-		return fmt.Errorf("claim has %d entry indexes, expected 1 to %d", len(indexes), MaxClaimIndexes)
+	if (len(indexes) == 0) != (claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT) || len(indexes) > MaxClaimIndexes {
+		return fmt.Errorf("claim has %d entry indexes, expected 1 to %d, or 0 with CLAIM_KIND_EXEMPT", len(indexes), MaxClaimIndexes)
 	}
-	for offset, index := range indexes[1:] {
+	for offset, index := range indexes[min(1, len(indexes)):] {
 		if index <= indexes[offset] {
 			return fmt.Errorf("entry index %d follows %d, expected a strictly ascending order", index, indexes[offset])
 		}

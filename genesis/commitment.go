@@ -54,7 +54,7 @@ func commitToConfiguration(sequence uint64, membership *pb.Membership, configura
 		AttestorsDigest: attestorsDigest[:], DomainsDigest: domainsDigest[:],
 		ClientCount: uint64(len(c.clients.records)), ClientRoot: c.clients.root,
 		RouteCount: uint64(len(c.routes.records)), RouteRoot: c.routes.root,
-		MembershipDigest: IdentifyMembership(membership),
+		MembershipDigest: IdentifyMembership(membership), ExemptionsDigest: IdentifyExemptions(configuration.GetExemptions()),
 	}
 	if holds := configuration.GetLegalHolds(); len(holds) > 0 {
 		digest := signing.Hash("legal-holds", signing.Marshal(&pb.Configuration{LegalHolds: holds}))

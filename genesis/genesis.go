@@ -114,7 +114,7 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	if err := signing.CheckProtocolVersion("configuration", l.GetProtocolVersion()); err != nil {
 		return err
 	}
-	if err := errors.Join(l.validateParameters(), l.validateArchive()); err != nil {
+	if err := errors.Join(l.validateParameters(), l.validateArchive(), ValidateExemptions(l.Configuration.GetExemptions())); err != nil {
 		return err
 	}
 	if err := l.addMembers(configuration); err != nil {

@@ -41,6 +41,8 @@ func DescribeAction(action *pb.Action) []string {
 			lines = append(lines, describePolicy(source)...)
 		} else if change := operation.GetSetMembership(); change != nil {
 			lines = append(lines, describeMembership(change)...)
+		} else if list := operation.GetSetExemptions(); list != nil {
+			lines = append(lines, describeExemptions(list)...)
 		} else {
 			lines = append(lines, describeOperation(operation))
 		}

@@ -132,6 +132,8 @@ func (e *editor) applyOperation(operation *pb.Operation) (err error) {
 		e.LegalHolds = setNamed(e.LegalHolds, body.PlaceHold, (*pb.LegalHold).GetName)
 	case *pb.Operation_ReleaseHold:
 		e.LegalHolds, err = removeNamed(e.LegalHolds, "legal hold", body.ReleaseHold, (*pb.LegalHold).GetName)
+	case *pb.Operation_SetExemptions:
+		e.setExemptions(body.SetExemptions)
 	case *pb.Operation_Quarantine:
 		err = e.setQuarantined(body.Quarantine, true)
 	case *pb.Operation_Release:

@@ -218,7 +218,7 @@ func wasGranted(m *resourceMapper, added grant, action string) bool {
 
 // checkPolicyName reports a gap if policy can overwrite another one, which AWS does without an error.
 func checkPolicyName(m *resourceMapper, policy inlinePolicy) {
-	configured := m.findConfiguration()
+	configured := m.plan.findConfiguration(m.resource.Address)
 	isGenerated := configured != nil && configured.Expressions["name"] == nil
 	for _, other := range m.plan.principals[strings.ToLower(policy.principal)] {
 		for _, existing := range slices.Concat(other.oldEffects.policies, other.newEffects.policies) {

@@ -63,7 +63,7 @@ func (p *Plan) checkConsistency(priorResources []stateResource) error {
 			continue
 		}
 		// OpenTofu does not mark a targeted plan, so there only a missing deletion shows.
-		isConfigured := p.configuredResources[instanceKey.ReplaceAllString(prior.Address, "")] != nil
+		isConfigured := p.findConfiguration(prior.Address) != nil
 		if !isTargeted && (!isConfigured || d.Complete != nil && len(changes) > 0 || len(changes)+len(d.ResourceDrift) == 0) {
 			return fmt.Errorf("resource_changes lacks %.200s of prior_state", prior.Address)
 		}

@@ -17,6 +17,7 @@ var dataStoreTypes = []string{
 var protectionAttributes = []string{"deletion_protection", "deletion_protection_enabled", "object_lock_configuration", "object_lock_enabled"}
 
 var (
+	tagAttributes = []string{"tags", "tags_all"}
 	protectionTag = regexp.MustCompile(`(?i)(\b|_|legal|litigation)hold|retain|protect|do.?not.?(delete|destroy)|prevent.?destroy`)
 	negativeTag   = regexp.MustCompile(`(?i)^(false|no|none|off|0|disabled|released)$`)
 )
@@ -34,9 +35,9 @@ func addDeletionChange(m *resourceMapper) {
 			m.addGap("attribute %s protects the data", name)
 		}
 	}
-	for _, name := range []string{"tags", "tags_all"} {
+	for _, name := range tagAttributes {
 		for key, value := range readAttribute[attributes](m, m.before, name) {
-			if text, isText := value.(string); !isText || protectionTag.MatchString(key+" "+text) && !negativeTag.MatchString(text) {
+			if isProtectionTag(key, value) {
 				m.addGap("a tag may protect the data")
 			}
 		}
@@ -44,4 +45,9 @@ func addDeletionChange(m *resourceMapper) {
 	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
 		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, false)
 	}
+}
+
+func isProtectionTag(key string, value any) bool {
+	text, isText := value.(string)
+	return !isText || protectionTag.MatchString(key+" "+text) && !negativeTag.MatchString(text)
 }

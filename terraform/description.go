@@ -27,6 +27,8 @@ type resourceDescription struct {
 	// ValuesFile is the digest of Change.Values.
 	ValuesFile string `json:"values_file,omitempty"`
 	Digest     string `json:"digest"`
+	// Plan identifies the plan, if Digest covers all of it. Operators resolve the escalations of one plan together.
+	Plan string `json:"plan,omitempty"`
 }
 
 // describeResource sets m.description. If values do not fit into it, it returns all of them as a JSON document.
@@ -35,7 +37,7 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	m.description = resourceDescription{
 		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
 	}
-	m.description.Digest = m.computeDigest(isUnmapped)
+	m.setDigest(isUnmapped)
 	before, after, changed := maps.Clone(m.before), maps.Clone(m.after), r.listChangedAttributes()
 	maps.DeleteFunc(before, func(name string, _ any) bool { return after != nil && !slices.Contains(changed, name) })
 	if !isUnmapped { // Each inline rule is a change of its own.
@@ -71,9 +73,9 @@ func (m *resourceMapper) fitAttributes(values attributes) (fitted attributes, is
 	return fitted, len(fitted) == len(values)
 }
 
-// computeDigest covers all values of the resource, including sensitive ones, and its target. If anything else in the
+// setDigest covers all values of the resource, including sensitive ones, and its target. If anything else in the
 // plan can decide a value or the account, it covers the whole plan.
-func (m *resourceMapper) computeDigest(isUnmapped bool) string {
+func (m *resourceMapper) setDigest(isUnmapped bool) {
 	inputs := []any{m.resource.digest[:], m.plan.providersDigest[:], m.plan.Account, m.description.Target}
 	// The identifier of a security group implies its account.
 	hasAccount := len(m.description.Target.Accounts) > 0 || m.after["security_group_id"] != nil || m.before["arn"] != nil
@@ -83,11 +85,19 @@ func (m *resourceMapper) computeDigest(isUnmapped bool) string {
 	})
 	if isUnmapped || hasUnknownInput || !hasAccount || m.plan.hasComputedProvider {
 		inputs = append(inputs, m.plan.digest[:])
+		m.description.Plan = m.plan.computeID(m.plan.digestKey)
 	}
 	if isUnmapped { // This makes Change.CreatedAt true.
 		inputs = append(inputs, m.plan.ReferenceTime.Unix())
 	}
 	digest := hmac.New(sha256.New, m.plan.digestKey)
 	digest.Write(m.encodeJSON(inputs))
-	return fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil))
+	m.description.Digest = fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil))
+}
+
+// computeID returns 12 hexadecimal digits that identify the plan in one workspace.
+func (p *Plan) computeID(digestKey []byte) string {
+	digest := hmac.New(sha256.New, digestKey)
+	digest.Write(p.digest[:])
+	return fmt.Sprintf("%.6x", digest.Sum(nil))
 }

@@ -27,8 +27,7 @@ const (
 	maxGapCount  = 12
 )
 
-// awsProvider matches the provider's name in plans of Terraform 0.12, of later versions and of OpenTofu.
-var awsProvider = regexp.MustCompile(`^(aws(\.[\w-]+)?|registry\.(terraform\.io|opentofu\.org)/hashicorp/aws)$`)
+const awsProvider = "hashicorp/aws"
 
 // readOnlyType matches the data sources that are known only to describe. Others can run code or create credentials.
 var readOnlyType = regexp.MustCompile(`^aws_(acm_certificate|ami|ami_ids|arn|availability_zones?|caller_identity|cloudwatch_log_groups?|` +
@@ -74,7 +73,7 @@ type effects struct {
 }
 
 func findResourceType(resource *resourceChange) (resourceType, bool) {
-	if !resource.isManaged() || !awsProvider.MatchString(resource.ProviderName) {
+	if !resource.isManaged() || normalizeProvider(resource.ProviderName) != awsProvider {
 		return resourceType{}, false
 	}
 	if slices.Contains(dataStoreTypes, resource.Type) {
@@ -107,7 +106,7 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	}
 	var mappers []*resourceMapper
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
-		if mapper := shared.readResource(&resource); resource.hasEffect() {
+		if mapper := shared.readResource(&resource); resource.hasEffect() && p.findExemption(&resource) == nil {
 			mappers = append(mappers, mapper)
 		}
 	}
@@ -134,9 +133,22 @@ func (r *resourceChange) hasEffect() bool {
 	case "no-op":
 		return !reflect.DeepEqual(r.Change.Before, r.Change.After)
 	case "read", "open":
-		return r.Mode == "managed" || !awsProvider.MatchString(r.ProviderName) || !readOnlyType.MatchString(r.Type)
+		return r.Mode == "managed" || normalizeProvider(r.ProviderName) != awsProvider || !readOnlyType.MatchString(r.Type)
 	}
 	return true
+}
+
+// hasRegularValues reports whether actions are a creation, update, deletion or replacement, with the values that it needs.
+func hasRegularValues(actions string, before, after attributes) bool {
+	switch actions {
+	case "create":
+		return before == nil && after != nil
+	case "delete":
+		return before != nil && after == nil
+	case "update", "delete,create", "create,delete":
+		return before != nil && after != nil
+	}
+	return false
 }
 
 // resourceMapper collects the changes of one resource, and the gaps: what those changes do not account for.
@@ -166,8 +178,7 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 	switch {
 	case !isFound:
 		m.addGap("resource type %s of provider %s has no mapping", resource.Type, resource.ProviderName)
-	case actions == "create" && m.before == nil && m.after != nil, actions == "delete" && m.before != nil && m.after == nil,
-		(m.isUpdate || actions == "delete,create" || actions == "create,delete") && m.before != nil && m.after != nil:
+	case hasRegularValues(actions, m.before, m.after):
 		m.mapping = mapping
 	default:
 		m.addGap("actions %q have no mapping", actions)
@@ -208,6 +219,7 @@ func (m *resourceMapper) mapResource() {
 		}
 		m.mapping.addChanges(m)
 		m.checkAttributes()
+		m.checkAccount()
 	}
 	if len(m.changes)+len(m.gaps) == 0 {
 		m.addGap("no domain covers the changed attributes")

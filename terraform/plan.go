@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const maxPlanBytes = 512 << 20
@@ -30,12 +31,16 @@ type Plan struct {
 	ReferenceTime time.Time
 	// Account, if set, names the account of the credentials in the environment, which a plan need not show.
 	Account string
+	// Exemptions, if set, cover changes that ListChanges leaves out. A gate must verify that they are in force.
+	Exemptions *pb.ExemptionList
 
 	document planDocument
 	// digest covers the whole document, and providersDigest all in it that selects an account or a region.
 	digest, providersDigest [sha256.Size]byte
 	// hasComputedProvider is set if a provider block depends on more than constants and root variables.
 	hasComputedProvider bool
+	// hasConfiguration is set for every plan that Terraform or OpenTofu wrote.
+	hasConfiguration bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
@@ -170,6 +175,7 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 		}
 	}
 	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
+	plan.hasConfiguration = gjson.GetBytes(text, "configuration").Exists()
 	priorResources := document.PriorState.Values.RootModule.listResources()
 	if err := errors.Join(plan.computeDigests(text), plan.readTargets(priorResources)); err != nil {
 		return nil, err

@@ -18,6 +18,9 @@ var (
 	instanceKey = regexp.MustCompile(`\[(\d+|"(\\.|[^"\\])*")\]`)
 )
 
+// credentialArguments are those of the AWS provider that select credentials, beside assume_role.
+var credentialArguments = []string{"access_key", "assume_role_with_web_identity", "profile", "shared_config_files", "shared_credentials_file", "shared_credentials_files"}
+
 // target says where a resource is applied, as far as the plan shows.
 type target struct {
 	Provider string `json:"provider"`
@@ -26,6 +29,8 @@ type target struct {
 	// Accounts has several elements if the plan does not show which one applies.
 	Accounts []string `json:"accounts,omitempty"`
 	Region   string   `json:"region,omitempty"`
+	// isBound is set if other credentials cannot apply the plan to another account.
+	isBound bool
 }
 
 // readTargets collects what decides the accounts and regions: the provider blocks, their variables, and the state.
@@ -105,12 +110,12 @@ func appendAccounts(accounts []string, values ...any) []string {
 }
 
 // findConfiguration returns nil for a resource that the configuration no longer has.
-func (m *resourceMapper) findConfiguration() *resourceConfiguration {
-	return m.plan.configuredResources[instanceKey.ReplaceAllString(m.resource.Address, "")]
+func (p *Plan) findConfiguration(address string) *resourceConfiguration {
+	return p.configuredResources[instanceKey.ReplaceAllString(address, "")]
 }
 
 func (m *resourceMapper) findProviderKey() string {
-	if configured := m.findConfiguration(); configured != nil {
+	if configured := m.plan.findConfiguration(m.resource.Address); configured != nil {
 		return configured.ProviderKey
 	}
 	var keys []string
@@ -136,7 +141,7 @@ func (m *resourceMapper) findTarget() target {
 	if p.Account != "" {
 		result.Accounts = []string{shortenText(p.Account)}
 	}
-	if !awsProvider.MatchString(m.resource.ProviderName) {
+	if normalizeProvider(m.resource.ProviderName) != awsProvider {
 		return result
 	}
 	var role attributes
@@ -144,14 +149,34 @@ func (m *resourceMapper) findTarget() target {
 		role, _ = roles[len(roles)-1].(attributes)
 	}
 	allowed, _ := p.evaluateExpression(expressions["allowed_account_ids"]).([]any)
-	for _, accounts := range [][]string{
-		appendAccounts(nil, p.evaluateExpression(role["role_arn"])), appendAccounts(nil, m.before["arn"]), result.Accounts,
-		appendAccounts(nil, allowed...), p.callerAccounts, p.stateAccounts,
-	} {
+	roleAccounts, allowedAccounts := appendAccounts(nil, p.evaluateExpression(role["role_arn"])), appendAccounts(nil, allowed...)
+	accessKey, _ := p.evaluateExpression(expressions["access_key"]).(string)
+	// Plan.Account is the account of the environment, which these arguments override.
+	usesEnvironment := role == nil && !slices.ContainsFunc(credentialArguments, func(name string) bool { return expressions[name] != nil })
+	if !usesEnvironment {
+		result.Accounts = nil
+	}
+	result.isBound = len(roleAccounts)+len(allowedAccounts)+len(result.Accounts) > 0 || role == nil && accessKey != ""
+	for _, accounts := range [][]string{roleAccounts, appendAccounts(nil, m.before["arn"]), result.Accounts, allowedAccounts, p.callerAccounts, p.stateAccounts} {
 		if len(accounts) > 0 {
 			result.Accounts = accounts[:min(len(accounts), maxShownAccounts)]
 			break
 		}
 	}
 	return result
+}
+
+// checkAccount reports a gap if a commit for one account could be applied to another. The ID of a security group or a VPC
+// exists in one account only, but the name of a role or a table need not.
+func (m *resourceMapper) checkAccount() {
+	hasUniqueID := slices.ContainsFunc([]any{m.after["security_group_id"], m.after["vpc_id"]}, isKnownText) ||
+		m.after == nil && slices.ContainsFunc([]any{m.before["security_group_id"], m.before["vpc_id"]}, isKnownText)
+	if m.plan.hasConfiguration && !m.description.Target.isBound && !hasUniqueID {
+		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids")
+	}
+}
+
+func isKnownText(value any) bool {
+	text, _ := value.(string)
+	return text != ""
 }

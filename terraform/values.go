@@ -73,10 +73,15 @@ func (r *resourceChange) redactValues() (before, after any) {
 func (r *resourceChange) listChangedAttributes() []string {
 	before, _ := r.Change.Before.(attributes)
 	after, _ := maskValue(r.Change.After, r.Change.AfterUnknown, unknownValue).(attributes)
+	return listDifferences(before, after, isEmpty)
+}
+
+// listDifferences returns the sorted names of the attributes that differ. All values that satisfy isAbsent are equal.
+func listDifferences(before, after attributes, isAbsent func(any) bool) []string {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return isEmpty(before[name]) && isEmpty(after[name]) || reflect.DeepEqual(before[name], after[name])
+		return isAbsent(before[name]) && isAbsent(after[name]) || reflect.DeepEqual(before[name], after[name])
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
@@ -27,7 +28,12 @@ var unsafeNameCharacters = regexp.MustCompile(`[^A-Za-z0-9_.]+`)
 // Workspace is the directory in which a pipeline collects the evidence and the certificates of one plan.
 type Workspace struct {
 	Directory string
-	Changes   []Change
+	// PlanID is the member terraform.plan in the content of the unmapped changes.
+	PlanID  string
+	Changes []Change
+	// ExemptResources are not in Changes, because Exemptions cover them.
+	ExemptResources []ExemptResource
+	Exemptions      *pb.ExemptionList
 }
 
 // GetDefaultDirectory returns the workspace beside a plan file: plan.declog for plan.json.
@@ -85,7 +91,7 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Workspace{Directory: directory, Changes: changes}, nil
+	return &Workspace{Directory: directory, PlanID: plan.computeID(key), Changes: changes, ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions}, nil
 }
 
 func (w *Workspace) writeChange(change Change) error {

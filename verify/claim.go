@@ -80,6 +80,9 @@ func getClaimOutcome(record *pb.ClaimRecord) pb.Outcome {
 
 func (d *Decision) describeClaim() string {
 	claim := d.GetClaim()
+	if claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT {
+		return fmt.Sprintf("%s with claim ID %q relied on exemptions: %s", claim.GetClient(), claim.GetClaimId(), claim.GetNote())
+	}
 	indexes := claim.GetEntryIndexes()
 	subject := fmt.Sprintf("entry %d", indexes[0])
 	if len(indexes) > 1 {

@@ -25,7 +25,7 @@ func (v *Verifier) VerifyEntry(entry *pb.Entry) (*Decision, error) {
 
 func (v *Verifier) verifyEntryUnder(log *genesis.Log, entry *pb.Entry) (decision *Decision, err error) {
 	// A claim and a configuration change name no configuration. verifyChange checks the epoch of the latter.
-	namesConfiguration := entry.GetGovernance().GetInstalled() == nil && entry.GetClaim() == nil
+	namesConfiguration := entry.GetGovernance().GetInstalled() == nil && (entry.GetClaim() == nil || entry.GetClaim().GetClaim().GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT)
 	switch {
 	case entry.GetVersion() != policy.Version && entry.GetVersion() != policy.Version1 || entry.GetEpoch() != log.Committee.Epoch && namesConfiguration:
 		err = fmt.Errorf("version is %d and epoch is %d, expected 1 to %d and %d", entry.GetVersion(), entry.GetEpoch(), policy.Version, log.Committee.Epoch)

@@ -62,23 +62,31 @@ func (d *Decision) GetExecuteBy() time.Time {
 // CheckExecutable returns nil only if the decision allows its own change to be applied at the time now.
 // It is for readers of the log. A caller who brings a change must use AuthorizeChange.
 func (d *Decision) CheckExecutable(options GateOptions, now time.Time) error {
-	// Clients tolerate the same clock skew when they sign a proposal.
-	maxSkew := time.Duration(d.Configuration.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond
-	decidedAt := time.UnixMilli(d.Entry.GetLedgerTimeMs()).UTC()
 	switch isResolution := d.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED; {
 	case d.Outcome != pb.Outcome_OUTCOME_COMMITTED && !isResolution:
 		return fmt.Errorf("%w: %s", ErrNotCommitted, d.Describe())
 	case isResolution && !options.AcceptResolution:
 		return ErrResolution
+	}
+	if err := d.checkValidity(options, now); err != nil || d.client == nil {
+		return err
+	}
+	// VerifyEntry leaves the signature out, and only f+1 validators need have verified it.
+	return d.verifyClientSignature(d.Entry.GetDecision().GetSignedProposal())
+}
+
+// checkValidity makes the checks of a gate that do not depend on the kind of the entry.
+func (d *Decision) checkValidity(options GateOptions, now time.Time) error {
+	// Clients tolerate the same clock skew when they sign a proposal.
+	maxSkew := time.Duration(d.Configuration.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond
+	decidedAt := time.UnixMilli(d.Entry.GetLedgerTimeMs()).UTC()
+	switch {
 	case d.IsSimulation && !options.AllowSimulation:
 		return ErrSimulation
 	case now.After(d.GetExecuteBy()):
 		return fmt.Errorf("%w: it was %s", ErrExpired, d.GetExecuteBy().Format(time.RFC3339))
 	case now.Before(decidedAt.Add(-maxSkew)):
 		return fmt.Errorf("local time %s is more than %s before the decision at %s", now.UTC().Format(time.RFC3339), maxSkew, decidedAt.Format(time.RFC3339))
-	case d.client != nil:
-		// VerifyEntry leaves the signature out, and only f+1 validators need have verified it.
-		return d.verifyClientSignature(d.Entry.GetDecision().GetSignedProposal())
 	}
 	return nil
 }

@@ -31,11 +31,15 @@ type changeReport struct {
 
 // changeList is the output of plan, submit and gate.
 type changeList struct {
-	Summary string         `json:"summary"`
-	Changes []changeReport `json:"changes"`
+	Summary string                     `json:"summary"`
+	Changes []changeReport             `json:"changes"`
+	PlanID  string                     `json:"plan,omitempty"`
+	Exempt  []terraform.ExemptResource `json:"exempt,omitempty"`
+	// ResolveCommand drafts one resolution for all escalated changes.
+	ResolveCommand string `json:"resolve_command,omitempty"`
 }
 
-func listChangeReports(workspace *terraform.Workspace) []changeReport {
+func newChangeList(workspace *terraform.Workspace) changeList {
 	reports := make([]changeReport, len(workspace.Changes))
 	for index, change := range workspace.Changes {
 		reports[index] = changeReport{
@@ -43,14 +47,20 @@ func listChangeReports(workspace *terraform.Workspace) []changeReport {
 			Directory: workspace.GetChangeDirectory(change), Reason: strings.Join(change.Gaps, "; "),
 		}
 	}
-	return reports
+	return changeList{Changes: reports, PlanID: workspace.PlanID, Exempt: workspace.ExemptResources}
 }
 
 func printChangeList(app *console.Application, report changeList) error {
+	if len(report.Exempt) > 0 {
+		report.Summary += fmt.Sprintf("; %d resources are exempt", len(report.Exempt))
+	}
 	if app.JSONOutput {
 		return app.PrintJSON(report)
 	}
 	var text strings.Builder
+	for _, resource := range report.Exempt {
+		fmt.Fprintln(&text, console.EscapeText(fmt.Sprintf("exempt: %s %s %v, by exemption %q", strings.Join(resource.Operations, ","), resource.Address, resource.Attributes, resource.Exemption)))
+	}
 	for _, change := range report.Changes {
 		heading := change.Action + " " + change.Resource
 		if change.Status != "" {
@@ -68,13 +78,16 @@ func printChangeList(app *console.Application, report changeList) error {
 			}
 		}
 	}
+	if report.ResolveCommand != "" {
+		fmt.Fprintf(&text, "Operators can review and resolve the escalations of plan %s together:\n  %s\n", report.PlanID, report.ResolveCommand)
+	}
 	_, err := fmt.Fprintln(app.Stdout, text.String()+report.Summary)
 	return err
 }
 
-// finishReport prints reports, each of which has one element of failures. It returns nil if all elements are nil,
+// finishReport prints list, whose changes each have one element of failures. It returns nil if all elements are nil,
 // and otherwise the lowest of their exit codes, which is the most serious.
-func finishReport(app *console.Application, reports []changeReport, failures []error, successStatus string) error {
+func finishReport(app *console.Application, list changeList, failures []error, successStatus string) error {
 	var codes []int
 	for _, failure := range failures {
 		if exit, hasCode := errors.AsType[*console.ExitError](failure); hasCode {
@@ -83,8 +96,8 @@ func finishReport(app *console.Application, reports []changeReport, failures []e
 			codes = append(codes, console.ExitFailure)
 		}
 	}
-	summary := fmt.Sprintf("%d of %d changes %s", len(reports)-len(codes), len(reports), successStatus)
-	if err := printChangeList(app, changeList{Summary: summary, Changes: reports}); err != nil || len(codes) == 0 {
+	list.Summary = fmt.Sprintf("%d of %d changes %s", len(list.Changes)-len(codes), len(list.Changes), successStatus)
+	if err := printChangeList(app, list); err != nil || len(codes) == 0 {
 		return err
 	}
 	return &console.ExitError{Code: slices.Min(codes)}

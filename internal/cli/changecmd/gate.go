@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -25,8 +26,10 @@ type gateCommand struct {
 	plan                      planFlags
 	options                   verify.GateOptions
 
+	// workspace is nil without a plan.
+	workspace *terraform.Workspace
+	list      changeList
 	// These have one element per change. A decision is nil if its certificate is invalid.
-	reports   []changeReport
 	decisions []*verify.Decision
 	failures  []error
 }
@@ -37,7 +40,7 @@ func NewGateCommand(app *console.Application) *cobra.Command {
 		Use:   "gate (CERTIFICATE --proposal FILE | --terraform-plan FILE) (--config C [--claim-id ID] | --offline --genesis G)",
 		Short: "Claim the authorization of a change or a whole plan, and exit 0 only for the first claimant",
 		Long: `Run this immediately before applying. It needs a valid certificate of this log that commits exactly this change and
-whose execute-by time has not passed; a plan needs one for each change. It then claims them all in the log, and passes only if
+whose execute-by time has not passed; a plan needs one for each change that is not exempt. It then claims them all in the log, and passes only if
 nobody else has, and no suspension, revocation or harmful label has withdrawn any. Without a quorum of validators it fails.
 
 Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another reason; a resolution as for verify.`,
@@ -67,7 +70,12 @@ func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error 
 	case command.Flags().Changed("claim-id") && g.options.ClaimID == "":
 		return console.NewUsageError("--claim-id is empty")
 	case g.isOffline && g.genesisPath != "":
-		err = g.RunWithVerifier(g.genesisPath, func(verifier *verify.Verifier) error { return g.checkCertificates(verifier, arguments) })
+		err = g.RunWithVerifier(g.genesisPath, func(verifier *verify.Verifier) error {
+			if err := g.checkCertificates(verifier, arguments); err != nil || len(g.list.Exempt) == 0 {
+				return err
+			}
+			return g.explainExemptionFailure(pipeline.CheckExemptionsOffline(verifier, g.workspace, g.options))
+		})
 	case g.cluster.ConfigPath != "":
 		err = g.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 			return g.claimChanges(ctx, cluster, arguments)
@@ -78,7 +86,7 @@ func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error 
 	if err != nil {
 		return err
 	}
-	return finishReport(g.Application, g.reports, g.failures, "passed")
+	return finishReport(g.Application, g.list, g.failures, "passed")
 }
 
 // claimChanges claims nothing unless every certificate passes the offline checks.
@@ -92,15 +100,23 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 			return fmt.Errorf("--config is for log %s, but --genesis is that of log %s", cluster.GetLog().ID, pinned.ID)
 		}
 	}
-	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || len(g.reports) == 0 || errors.Join(g.failures...) != nil {
+	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
+	}
+	if len(g.list.Exempt) > 0 {
+		if err := pipeline.ClaimExemptions(ctx, cluster, g.workspace, g.options); err != nil {
+			return g.explainExemptionFailure(err)
+		}
+	}
+	if len(g.decisions) == 0 {
+		return nil
 	}
 	granted, err := cluster.ClaimChanges(ctx, g.options, g.decisions...)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no quorum of validators answered within %s: %w", g.cluster.Timeout, err)
 	}
-	for index := range g.reports {
-		report := &g.reports[index]
+	for index := range g.list.Changes {
+		report := &g.list.Changes[index]
 		if g.failures[index] = err; err != nil {
 			report.Status, report.Reason, report.ExecuteBy = "blocked", err.Error(), ""
 		} else {
@@ -110,23 +126,30 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 	return nil
 }
 
+func (g *gateCommand) explainExemptionFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("blocked: %d resources, such as %s, have neither a decision nor a proven exemption: %w", len(g.list.Exempt), g.list.Exempt[0].Address, err)
+}
+
 func (g *gateCommand) checkCertificates(verifier *verify.Verifier, arguments []string) error {
 	if g.plan.path == "" {
 		change, err := client.ReadProposalChange(g.proposalPath)
 		if err != nil {
 			return err
 		}
-		g.reports = []changeReport{{Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent())}}
-		g.failures = []error{g.checkChange(verifier, arguments[0], change, &g.reports[0])}
+		g.list.Changes = []changeReport{{Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent())}}
+		g.failures = []error{g.checkChange(verifier, arguments[0], change, &g.list.Changes[0])}
 		return nil
 	}
-	workspace, err := g.plan.loadWorkspace(terraform.OpenWorkspace)
+	workspace, err := g.plan.loadWorkspace(pipeline.OpenSubmitted)
 	if err != nil {
 		return err
 	}
-	g.reports = listChangeReports(workspace)
+	g.workspace, g.list = workspace, newChangeList(workspace)
 	for index, change := range workspace.Changes {
-		g.failures = append(g.failures, g.checkChange(verifier, workspace.GetCertificatePath(change), change.Change, &g.reports[index]))
+		g.failures = append(g.failures, g.checkChange(verifier, workspace.GetCertificatePath(change), change.Change, &g.list.Changes[index]))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package changecmd
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -41,7 +43,7 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 	}
 }
 
-// loadWorkspace reads the plan and passes it to terraform.CreateWorkspace or terraform.OpenWorkspace.
+// loadWorkspace reads the plan and passes it to load, with the directory of its workspace.
 func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
 	plan, err := terraform.ReadPlanFile(f.path)
 	if err != nil {
@@ -53,22 +55,37 @@ func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform
 
 func NewPlanCommand(app *console.Application) *cobra.Command {
 	var plan planFlags
-	var devDirectory string
+	var devDirectory, exemptionsPath string
+	cluster := console.ClusterFlags{Timeout: console.DefaultReadTimeout}
 	command := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "List the changes of a Terraform or OpenTofu plan and create a directory for the evidence of each",
-		Long: `Map the output of 'terraform show -json' to changes, and create the plan's workspace. It contacts no validator.
+		Long: `Map the output of 'terraform show -json' to changes, and create the plan's workspace. Only --config contacts validators.
 Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.`,
 		Example: "  declog plan plan.json --simulate-evidence D",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			plan.path = arguments[0]
-			workspace, err := plan.loadWorkspace(terraform.CreateWorkspace)
+			workspace, err := plan.loadWorkspace(func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
+				if cluster.ConfigPath != "" {
+					err = cluster.CallCluster(command, func(ctx context.Context, connection *client.Client) error {
+						workspace, err = pipeline.CreateWorkspace(ctx, connection, directory, parsed)
+						return err
+					})
+					return workspace, err
+				}
+				if exemptionsPath != "" {
+					if parsed.Exemptions, err = pipeline.ReadExemptionsFile(exemptionsPath); err != nil {
+						return nil, err
+					}
+				}
+				return terraform.CreateWorkspace(directory, parsed)
+			})
 			if err != nil {
 				return err
 			}
 			if devDirectory != "" {
-				if err := simulateEvidence(workspace, devDirectory); err != nil {
+				if err := devnet.FabricatePlanEvidence(workspace, devDirectory); err != nil {
 					return fmt.Errorf("--simulate-evidence: %w", err)
 				}
 			}
@@ -78,37 +95,15 @@ Put attested evidence into each change's directory evidence/, then run 'declog s
 					unmappedCount++
 				}
 			}
-			return printChangeList(app, changeList{
-				Summary: fmt.Sprintf("%d of %d changes are mapped to a domain", len(workspace.Changes)-unmappedCount, len(workspace.Changes)),
-				Changes: listChangeReports(workspace),
-			})
+			list := newChangeList(workspace)
+			list.Summary = fmt.Sprintf("%d of %d changes are mapped to a domain", len(workspace.Changes)-unmappedCount, len(workspace.Changes))
+			return printChangeList(app, list)
 		},
 	}
 	plan.addWorkspaceFlags(command)
+	command.Flags().StringVar(&cluster.ConfigPath, "config", "", "leave out the resources that are exempt in the log of this client configuration `FILE`")
+	command.Flags().StringVar(&exemptionsPath, "exemptions", "", "preview the exemptions in this `FILE`; submit and gate use those in force")
+	command.MarkFlagsMutuallyExclusive("config", "exemptions")
 	command.Flags().StringVar(&devDirectory, "simulate-evidence", "", "fabricate favorable evidence and attest it with the keys in the `DIRECTORY` of 'declog dev'")
 	return command
-}
-
-func simulateEvidence(workspace *terraform.Workspace, devDirectory string) error {
-	deployment, err := devnet.Load(devDirectory)
-	if err != nil {
-		return err
-	}
-	if !deployment.Log.Genesis.GetSimulation() {
-		return fmt.Errorf("the log in %s is not a simulation", devDirectory)
-	}
-	generator, err := deployment.NewGenerator()
-	if err != nil {
-		return err
-	}
-	for _, change := range workspace.Changes {
-		evidence, err := generator.FabricateEvidence(change.Change)
-		if err != nil {
-			return fmt.Errorf("resource %s: %w", change.Address, err)
-		}
-		if _, err := client.WriteEvidenceFiles(workspace.GetEvidenceDirectory(change), evidence); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -50,7 +50,7 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 
 func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
 	if r.plan.path != "" {
-		workspace, err := r.plan.loadWorkspace(terraform.OpenWorkspace)
+		workspace, err := r.plan.loadWorkspace(pipeline.OpenSubmitted)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (r *recordCommand) recordResult(ctx context.Context, app *console.Applicati
 		indexes = append(indexes, decision.Index)
 	}
 	if len(indexes) == 0 {
-		return finishReport(app, []changeReport{}, nil, "recorded")
+		return finishReport(app, changeList{Changes: []changeReport{}}, nil, "recorded")
 	}
 	recorded, err := cluster.RecordResult(ctx, r.claimID, r.isApplied, r.note, indexes...)
 	if err != nil {

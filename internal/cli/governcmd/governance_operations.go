@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -33,6 +34,10 @@ var operationFlags = []operationFlag{
 	{"policy", "add or replace a domain's policy, from a `FILE` in JSON or, named *.txtpb, in protobuf text format", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
 		source := &pb.Policy{}
 		return &pb.Operation{Body: &pb.Operation_SetPolicy{SetPolicy: source}}, textfile.ReadMessage(path, source)
+	}},
+	{"exemptions", "replace the list of Terraform changes that need no decision, from a `FILE` in the formats of --policy", func(_ *changeFlags, _ governance.State, path string) (*pb.Operation, error) {
+		list, err := pipeline.ReadExemptionsFile(path)
+		return &pb.Operation{Body: &pb.Operation_SetExemptions{SetExemptions: list}}, err
 	}},
 	{"release", "end the quarantine of the validator or lineage `NAME`", func(_ *changeFlags, _ governance.State, name string) (*pb.Operation, error) {
 		return &pb.Operation{Body: &pb.Operation_Release{Release: name}}, nil
@@ -67,6 +72,9 @@ var operationFlags = []operationFlag{
 func (f *changeFlags) listOperations(state governance.State) ([]*pb.Operation, error) {
 	if f.Changed("roles") && !f.Changed("register-client") {
 		return nil, console.NewUsageError("--roles requires --register-client")
+	}
+	if count := len(f.listValues("exemptions")); count > 1 {
+		return nil, console.NewUsageError("--exemptions is given %d times, expected one file with the complete list", count)
 	}
 	operations, err := f.members.listOperations(f.FlagSet, state.Log)
 	if err != nil {

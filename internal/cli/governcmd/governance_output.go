@@ -130,6 +130,9 @@ func printGovernanceStatus(app *console.Application, state governance.State) err
 	table := tabwriter.NewWriter(app.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "configuration %d\n  operators:\t%d of %q\n", state.Log.Sequence, configuration.GetOperators().GetThreshold(), operators)
 	fmt.Fprintf(table, "  judge versions:\t%q\n  quarantined:\t%q\n", slices.Compact(slices.Sorted(slices.Values(versions))), quarantined)
+	for _, exemption := range configuration.GetExemptions().GetExemptions() {
+		fmt.Fprintf(table, "  exemption:\t%s\n", governance.DescribeExemption(exemption))
+	}
 	for _, hold := range configuration.GetLegalHolds() {
 		fmt.Fprintf(table, "  legal hold:\t%q from entry %d\n", hold.GetName(), hold.GetFirstIndex())
 	}

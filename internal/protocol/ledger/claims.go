@@ -129,7 +129,11 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 		}
 	}
 	id, keyID := signing.IdentifyClaimRecord(record)
-	l.appendGovernance(&pb.Entry{Claim: record}, id, keyID)
+	entry := &pb.Entry{Claim: record}
+	if claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT {
+		entry.Configuration = l.log.Reference
+	}
+	l.appendGovernance(entry, id, keyID)
 	return nil
 }
 

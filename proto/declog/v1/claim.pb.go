@@ -30,6 +30,8 @@ const (
 	// The results that the holder of a claim can record.
 	ClaimKind_CLAIM_KIND_APPLIED ClaimKind = 2
 	ClaimKind_CLAIM_KIND_FAILED  ClaimKind = 3
+	// Relies on exemptions, and names no authorization. The answer's receipt proves which exemptions are in force.
+	ClaimKind_CLAIM_KIND_EXEMPT ClaimKind = 4
 )
 
 // Enum value maps for ClaimKind.
@@ -39,12 +41,14 @@ var (
 		1: "CLAIM_KIND_ACQUIRE",
 		2: "CLAIM_KIND_APPLIED",
 		3: "CLAIM_KIND_FAILED",
+		4: "CLAIM_KIND_EXEMPT",
 	}
 	ClaimKind_value = map[string]int32{
 		"CLAIM_KIND_UNSPECIFIED": 0,
 		"CLAIM_KIND_ACQUIRE":     1,
 		"CLAIM_KIND_APPLIED":     2,
 		"CLAIM_KIND_FAILED":      3,
+		"CLAIM_KIND_EXEMPT":      4,
 	}
 )
 
@@ -579,12 +583,13 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"withdrawal\x12.\n" +
 	"\x10withdrawal_index\x18\b \x01(\x04H\x01R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
 	"\x11_escalation_indexB\x13\n" +
-	"\x11_withdrawal_index*n\n" +
+	"\x11_withdrawal_index*\x85\x01\n" +
 	"\tClaimKind\x12\x1a\n" +
 	"\x16CLAIM_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CLAIM_KIND_ACQUIRE\x10\x01\x12\x16\n" +
 	"\x12CLAIM_KIND_APPLIED\x10\x02\x12\x15\n" +
-	"\x11CLAIM_KIND_FAILED\x10\x03*\xc1\x02\n" +
+	"\x11CLAIM_KIND_FAILED\x10\x03\x12\x15\n" +
+	"\x11CLAIM_KIND_EXEMPT\x10\x04*\xc1\x02\n" +
 	"\vClaimDenial\x12\x1c\n" +
 	"\x18CLAIM_DENIAL_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cCLAIM_DENIAL_ALREADY_CLAIMED\x10\x01\x12\x1f\n" +

@@ -174,6 +174,8 @@ type Configuration struct {
 	// Without operators, the configuration never changes.
 	Operators  *OperatorSet `protobuf:"bytes,8,opt,name=operators,proto3" json:"operators,omitempty"`
 	LegalHolds []*LegalHold `protobuf:"bytes,20,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	// Absent if every change needs a decision.
+	Exemptions *ExemptionList `protobuf:"bytes,21,opt,name=exemptions,proto3" json:"exemptions,omitempty"`
 	// The rules under which proposals are decided. Absent in version 1.
 	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -269,6 +271,13 @@ func (x *Configuration) GetOperators() *OperatorSet {
 func (x *Configuration) GetLegalHolds() []*LegalHold {
 	if x != nil {
 		return x.LegalHolds
+	}
+	return nil
+}
+
+func (x *Configuration) GetExemptions() *ExemptionList {
+	if x != nil {
+		return x.Exemptions
 	}
 	return nil
 }
@@ -1691,7 +1700,7 @@ var File_declog_v1_genesis_proto protoreflect.FileDescriptor
 
 const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\"\xbb\x01\n" +
+	"\x17declog/v1/genesis.proto\x12\tdeclog.v1\x1a\x19declog/v1/exemption.proto\"\xbb\x01\n" +
 	"\aGenesis\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
@@ -1699,7 +1708,7 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"\n" +
 	"simulation\x18\x04 \x01(\bR\n" +
 	"simulation\x12>\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xfc\x03\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x18.declog.v1.ConfigurationR\rconfiguration\"\xb6\x04\n" +
 	"\rConfiguration\x124\n" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x14.declog.v1.ValidatorR\n" +
@@ -1714,7 +1723,10 @@ const file_declog_v1_genesis_proto_rawDesc = "" +
 	"parameters\x124\n" +
 	"\toperators\x18\b \x01(\v2\x16.declog.v1.OperatorSetR\toperators\x125\n" +
 	"\vlegal_holds\x18\x14 \x03(\v2\x14.declog.v1.LegalHoldR\n" +
-	"legalHolds\x12)\n" +
+	"legalHolds\x128\n" +
+	"\n" +
+	"exemptions\x18\x15 \x01(\v2\x18.declog.v1.ExemptionListR\n" +
+	"exemptions\x12)\n" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"Z\n" +
 	"\vOperatorSet\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.declog.v1.OperatorR\amembers\x12\x1c\n" +
@@ -1893,6 +1905,7 @@ var file_declog_v1_genesis_proto_goTypes = []any{
 	(*LineageProfile)(nil),    // 16: declog.v1.LineageProfile
 	(*ArchiveParameters)(nil), // 17: declog.v1.ArchiveParameters
 	(*LegalHold)(nil),         // 18: declog.v1.LegalHold
+	(*ExemptionList)(nil),     // 19: declog.v1.ExemptionList
 }
 var file_declog_v1_genesis_proto_depIdxs = []int32{
 	2,  // 0: declog.v1.Genesis.configuration:type_name -> declog.v1.Configuration
@@ -1904,27 +1917,28 @@ var file_declog_v1_genesis_proto_depIdxs = []int32{
 	9,  // 6: declog.v1.Configuration.parameters:type_name -> declog.v1.Parameters
 	3,  // 7: declog.v1.Configuration.operators:type_name -> declog.v1.OperatorSet
 	18, // 8: declog.v1.Configuration.legal_holds:type_name -> declog.v1.LegalHold
-	4,  // 9: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
-	5,  // 10: declog.v1.Membership.validators:type_name -> declog.v1.Validator
-	9,  // 11: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
-	0,  // 12: declog.v1.Client.roles:type_name -> declog.v1.Role
-	17, // 13: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
-	11, // 14: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
-	12, // 15: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 16: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
-	16, // 17: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
-	14, // 18: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
-	12, // 19: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
-	15, // 20: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
-	12, // 21: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
-	12, // 22: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
-	12, // 23: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
-	12, // 24: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 9: declog.v1.Configuration.exemptions:type_name -> declog.v1.ExemptionList
+	4,  // 10: declog.v1.OperatorSet.members:type_name -> declog.v1.Operator
+	5,  // 11: declog.v1.Membership.validators:type_name -> declog.v1.Validator
+	9,  // 12: declog.v1.Membership.parameters:type_name -> declog.v1.Parameters
+	0,  // 13: declog.v1.Client.roles:type_name -> declog.v1.Role
+	17, // 14: declog.v1.Parameters.archive:type_name -> declog.v1.ArchiveParameters
+	11, // 15: declog.v1.Policy.obligations:type_name -> declog.v1.Obligation
+	12, // 16: declog.v1.Profile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 17: declog.v1.Profile.unusable_votes:type_name -> declog.v1.Histogram
+	16, // 18: declog.v1.Profile.lineages:type_name -> declog.v1.LineageProfile
+	14, // 19: declog.v1.Profile.panels:type_name -> declog.v1.PanelSet
+	12, // 20: declog.v1.PanelSet.reach:type_name -> declog.v1.Histogram
+	15, // 21: declog.v1.PanelSet.steps:type_name -> declog.v1.WideningStep
+	12, // 22: declog.v1.LineageProfile.wrong_endorsements:type_name -> declog.v1.Histogram
+	12, // 23: declog.v1.LineageProfile.wrong_rejections:type_name -> declog.v1.Histogram
+	12, // 24: declog.v1.LineageProfile.abstentions:type_name -> declog.v1.Histogram
+	12, // 25: declog.v1.LineageProfile.unusable_remainder:type_name -> declog.v1.Histogram
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_genesis_proto_init() }
@@ -1932,6 +1946,7 @@ func file_declog_v1_genesis_proto_init() {
 	if File_declog_v1_genesis_proto != nil {
 		return
 	}
+	file_declog_v1_exemption_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -285,6 +285,7 @@ type Operation struct {
 	//	*Operation_SetMembership
 	//	*Operation_PlaceHold
 	//	*Operation_ReleaseHold
+	//	*Operation_SetExemptions
 	//	*Operation_SetProtocolVersion
 	//	*Operation_SetParameters
 	Body          isOperation_Body `protobuf_oneof:"body"`
@@ -464,6 +465,15 @@ func (x *Operation) GetReleaseHold() string {
 	return ""
 }
 
+func (x *Operation) GetSetExemptions() *ExemptionList {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetExemptions); ok {
+			return x.SetExemptions
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetProtocolVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Operation_SetProtocolVersion); ok {
@@ -554,6 +564,11 @@ type Operation_ReleaseHold struct {
 	ReleaseHold string `protobuf:"bytes,22,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
 
+type Operation_SetExemptions struct {
+	// Replaces all exemptions.
+	SetExemptions *ExemptionList `protobuf:"bytes,23,opt,name=set_exemptions,json=setExemptions,proto3,oneof"`
+}
+
 type Operation_SetProtocolVersion struct {
 	// Ends the epoch, and converts the profiles in use to the new version. It must be the first operation.
 	SetProtocolVersion uint32 `protobuf:"varint,50,opt,name=set_protocol_version,json=setProtocolVersion,proto3,oneof"`
@@ -593,6 +608,8 @@ func (*Operation_SetMembership) isOperation_Body() {}
 func (*Operation_PlaceHold) isOperation_Body() {}
 
 func (*Operation_ReleaseHold) isOperation_Body() {}
+
+func (*Operation_SetExemptions) isOperation_Body() {}
 
 func (*Operation_SetProtocolVersion) isOperation_Body() {}
 
@@ -1510,6 +1527,8 @@ type ConfigurationHeader struct {
 	MembershipDigest []byte `protobuf:"bytes,20,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	// Empty without legal holds.
 	LegalHoldsDigest []byte `protobuf:"bytes,21,opt,name=legal_holds_digest,json=legalHoldsDigest,proto3" json:"legal_holds_digest,omitempty"`
+	// Empty without exemptions.
+	ExemptionsDigest []byte `protobuf:"bytes,22,opt,name=exemptions_digest,json=exemptionsDigest,proto3" json:"exemptions_digest,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1617,6 +1636,13 @@ func (x *ConfigurationHeader) GetMembershipDigest() []byte {
 func (x *ConfigurationHeader) GetLegalHoldsDigest() []byte {
 	if x != nil {
 		return x.LegalHoldsDigest
+	}
+	return nil
+}
+
+func (x *ConfigurationHeader) GetExemptionsDigest() []byte {
+	if x != nil {
+		return x.ExemptionsDigest
 	}
 	return nil
 }
@@ -1888,7 +1914,7 @@ var File_declog_v1_governance_proto protoreflect.FileDescriptor
 
 const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\xad\x03\n" +
+	"\x1adeclog/v1/governance.proto\x12\tdeclog.v1\x1a\x15declog/v1/drift.proto\x1a\x19declog/v1/exemption.proto\x1a\x17declog/v1/genesis.proto\x1a\x16declog/v1/outage.proto\x1a\x18declog/v1/proposal.proto\x1a\x19declog/v1/redaction.proto\"\xad\x03\n" +
 	"\x06Action\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x128\n" +
@@ -1909,7 +1935,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.declog.v1.OperationR\n" +
 	"operations\x121\n" +
-	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xab\a\n" +
+	"\x14configuration_digest\x18\x03 \x01(\fR\x13configurationDigest\"\xee\a\n" +
 	"\tOperation\x122\n" +
 	"\n" +
 	"set_policy\x18\x01 \x01(\v2\x11.declog.v1.PolicyH\x00R\tsetPolicy\x12=\n" +
@@ -1930,7 +1956,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\x0eset_membership\x18\x14 \x01(\v2\x1b.declog.v1.MembershipChangeH\x00R\rsetMembership\x125\n" +
 	"\n" +
 	"place_hold\x18\x15 \x01(\v2\x14.declog.v1.LegalHoldH\x00R\tplaceHold\x12#\n" +
-	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHold\x122\n" +
+	"\frelease_hold\x18\x16 \x01(\tH\x00R\vreleaseHold\x12A\n" +
+	"\x0eset_exemptions\x18\x17 \x01(\v2\x18.declog.v1.ExemptionListH\x00R\rsetExemptions\x122\n" +
 	"\x14set_protocol_version\x182 \x01(\rH\x00R\x12setProtocolVersion\x12>\n" +
 	"\x0eset_parameters\x183 \x01(\v2\x15.declog.v1.ParametersH\x00R\rsetParametersB\x06\n" +
 	"\x04body\"c\n" +
@@ -2005,7 +2032,7 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\ventry_index\x18\x02 \x01(\x04R\n" +
 	"entryIndex\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xc4\x03\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xf1\x03\n" +
 	"\x13ConfigurationHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\x0ejudge_versions\x18\x02 \x03(\v2\x17.declog.v1.JudgeVersionR\rjudgeVersions\x12 \n" +
@@ -2020,7 +2047,8 @@ const file_declog_v1_governance_proto_rawDesc = "" +
 	"route_root\x18\b \x01(\fR\trouteRoot\x12%\n" +
 	"\x0edomains_digest\x18\t \x01(\fR\rdomainsDigest\x12+\n" +
 	"\x11membership_digest\x18\x14 \x01(\fR\x10membershipDigest\x12,\n" +
-	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\"Q\n" +
+	"\x12legal_holds_digest\x18\x15 \x01(\fR\x10legalHoldsDigest\x12+\n" +
+	"\x11exemptions_digest\x18\x16 \x01(\fR\x10exemptionsDigest\"Q\n" +
 	"\x05Route\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x120\n" +
 	"\atargets\x18\x02 \x03(\v2\x16.declog.v1.RouteTargetR\atargets\"Y\n" +
@@ -2088,14 +2116,15 @@ var file_declog_v1_governance_proto_goTypes = []any{
 	(*Client)(nil),                 // 28: declog.v1.Client
 	(*Attestor)(nil),               // 29: declog.v1.Attestor
 	(*LegalHold)(nil),              // 30: declog.v1.LegalHold
-	(*Parameters)(nil),             // 31: declog.v1.Parameters
-	(*Operator)(nil),               // 32: declog.v1.Operator
-	(*Validator)(nil),              // 33: declog.v1.Validator
-	(*DriftEvidence)(nil),          // 34: declog.v1.DriftEvidence
-	(*Proposal)(nil),               // 35: declog.v1.Proposal
-	(*Configuration)(nil),          // 36: declog.v1.Configuration
-	(*Membership)(nil),             // 37: declog.v1.Membership
-	(*OperatorSet)(nil),            // 38: declog.v1.OperatorSet
+	(*ExemptionList)(nil),          // 31: declog.v1.ExemptionList
+	(*Parameters)(nil),             // 32: declog.v1.Parameters
+	(*Operator)(nil),               // 33: declog.v1.Operator
+	(*Validator)(nil),              // 34: declog.v1.Validator
+	(*DriftEvidence)(nil),          // 35: declog.v1.DriftEvidence
+	(*Proposal)(nil),               // 36: declog.v1.Proposal
+	(*Configuration)(nil),          // 37: declog.v1.Configuration
+	(*Membership)(nil),             // 38: declog.v1.Membership
+	(*OperatorSet)(nil),            // 39: declog.v1.OperatorSet
 }
 var file_declog_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: declog.v1.Action.change:type_name -> declog.v1.ConfigurationChange
@@ -2116,36 +2145,37 @@ var file_declog_v1_governance_proto_depIdxs = []int32{
 	3,  // 15: declog.v1.Operation.set_operators:type_name -> declog.v1.OperatorChange
 	5,  // 16: declog.v1.Operation.set_membership:type_name -> declog.v1.MembershipChange
 	30, // 17: declog.v1.Operation.place_hold:type_name -> declog.v1.LegalHold
-	31, // 18: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
-	4,  // 19: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
-	32, // 20: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
-	6,  // 21: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
-	33, // 22: declog.v1.Member.validator:type_name -> declog.v1.Validator
-	34, // 23: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
-	35, // 24: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
-	0,  // 25: declog.v1.Governance.action:type_name -> declog.v1.Action
-	13, // 26: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
-	15, // 27: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
-	36, // 28: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
-	16, // 29: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
-	37, // 30: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
-	38, // 31: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
-	13, // 32: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
-	8,  // 33: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
-	20, // 34: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
-	18, // 35: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
-	16, // 36: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
-	28, // 37: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
-	22, // 38: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
-	19, // 39: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
-	22, // 40: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
-	26, // 41: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
-	29, // 42: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	31, // 18: declog.v1.Operation.set_exemptions:type_name -> declog.v1.ExemptionList
+	32, // 19: declog.v1.Operation.set_parameters:type_name -> declog.v1.Parameters
+	4,  // 20: declog.v1.OperatorChange.members:type_name -> declog.v1.ProvenOperator
+	33, // 21: declog.v1.ProvenOperator.operator:type_name -> declog.v1.Operator
+	6,  // 22: declog.v1.MembershipChange.members:type_name -> declog.v1.Member
+	34, // 23: declog.v1.Member.validator:type_name -> declog.v1.Validator
+	35, // 24: declog.v1.Suspension.drift:type_name -> declog.v1.DriftEvidence
+	36, // 25: declog.v1.Resolution.proposal:type_name -> declog.v1.Proposal
+	0,  // 26: declog.v1.Governance.action:type_name -> declog.v1.Action
+	13, // 27: declog.v1.Governance.signatures:type_name -> declog.v1.OperatorSignature
+	15, // 28: declog.v1.Governance.installed:type_name -> declog.v1.ConfigurationVersion
+	37, // 29: declog.v1.ConfigurationVersion.configuration:type_name -> declog.v1.Configuration
+	16, // 30: declog.v1.ConfigurationVersion.approvals:type_name -> declog.v1.Approval
+	38, // 31: declog.v1.ConfigurationVersion.membership:type_name -> declog.v1.Membership
+	39, // 32: declog.v1.Approval.operators:type_name -> declog.v1.OperatorSet
+	13, // 33: declog.v1.Approval.signatures:type_name -> declog.v1.OperatorSignature
+	8,  // 34: declog.v1.ConfigurationHeader.judge_versions:type_name -> declog.v1.JudgeVersion
+	20, // 35: declog.v1.Route.targets:type_name -> declog.v1.RouteTarget
+	18, // 36: declog.v1.ConfigurationExcerpt.header:type_name -> declog.v1.ConfigurationHeader
+	16, // 37: declog.v1.ConfigurationExcerpt.approvals:type_name -> declog.v1.Approval
+	28, // 38: declog.v1.ConfigurationExcerpt.client:type_name -> declog.v1.Client
+	22, // 39: declog.v1.ConfigurationExcerpt.client_proof:type_name -> declog.v1.LeafProof
+	19, // 40: declog.v1.ConfigurationExcerpt.route:type_name -> declog.v1.Route
+	22, // 41: declog.v1.ConfigurationExcerpt.route_proof:type_name -> declog.v1.LeafProof
+	26, // 42: declog.v1.ConfigurationExcerpt.policies:type_name -> declog.v1.Policy
+	29, // 43: declog.v1.ConfigurationExcerpt.attestors:type_name -> declog.v1.Attestor
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_governance_proto_init() }
@@ -2154,6 +2184,7 @@ func file_declog_v1_governance_proto_init() {
 		return
 	}
 	file_declog_v1_drift_proto_init()
+	file_declog_v1_exemption_proto_init()
 	file_declog_v1_genesis_proto_init()
 	file_declog_v1_outage_proto_init()
 	file_declog_v1_proposal_proto_init()
@@ -2183,6 +2214,7 @@ func file_declog_v1_governance_proto_init() {
 		(*Operation_SetMembership)(nil),
 		(*Operation_PlaceHold)(nil),
 		(*Operation_ReleaseHold)(nil),
+		(*Operation_SetExemptions)(nil),
 		(*Operation_SetProtocolVersion)(nil),
 		(*Operation_SetParameters)(nil),
 	}

@@ -1,0 +1,94 @@
+package pipeline
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/terraform"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// planConcurrency is the number of a plan's proposals that are pending at once.
+const planConcurrency = 16
+
+// Result is the answer to one change of a plan. The other fields are valid only if Err is nil.
+type Result struct {
+	// Decision is the resolution if operators have resolved the change's escalation.
+	Decision *verify.Decision
+	// Reasons holds the reason for the outcome and, unless it is a commit, the cause of the main objection.
+	Reasons []string
+	Err     error
+}
+
+// SubmitPlan submits every change of the workspace, also after a refusal, so that one run shows all that blocks the plan.
+// It stores the certificates, full ones if isFull, and returns one result per change.
+func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool) ([]Result, error) {
+	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
+	for _, change := range workspace.Changes {
+		if _, err := readRequest(cluster, workspace, change); err != nil {
+			return nil, fmt.Errorf("resource %s: %w", change.Address, err)
+		}
+	}
+	if err := storeExemptions(ctx, cluster, workspace); err != nil {
+		return nil, err
+	}
+	results := make([]Result, len(workspace.Changes))
+	var group errgroup.Group
+	group.SetLimit(planConcurrency)
+	for index, change := range workspace.Changes {
+		group.Go(func() error {
+			results[index] = submitChange(ctx, cluster, workspace, change, isFull)
+			return nil
+		})
+	}
+	return results, group.Wait()
+}
+
+func readRequest(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (client.Request, error) {
+	evidence, err := client.ReadEvidenceDirectories(cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes(),
+		workspace.GetEvidenceDirectory(change), workspace.GetSharedEvidenceDirectory())
+	if err != nil {
+		return client.Request{}, err
+	}
+	// A refusal for lack of evidence would use up one of the change's few attempts.
+	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
+		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", workspace.GetEvidenceDirectory(change))
+	}
+	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}
+	return request, request.CheckSecrets()
+}
+
+func submitChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change, isFull bool) Result {
+	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
+	path := workspace.GetCertificatePath(change)
+	if err := os.RemoveAll(path); err != nil {
+		return Result{Err: err}
+	}
+	request, err := readRequest(cluster, workspace, change)
+	if err != nil {
+		return Result{Err: err}
+	}
+	decision, err := cluster.Submit(ctx, request)
+	if err == nil {
+		decision, err = cluster.FollowEscalation(ctx, decision)
+	}
+	if err == nil && isFull {
+		decision, err = cluster.GetFullCertificate(ctx, decision)
+	}
+	if err != nil {
+		return Result{Err: err}
+	}
+	reasons := []string{decision.Describe()}
+	if decision.RejectingWeight > 0 && decision.Outcome != pb.Outcome_OUTCOME_COMMITTED {
+		if objections := audit.ListObjections(decision, request.Bundle); len(objections) > 0 {
+			reasons = append(reasons, objections[0].Cause)
+		}
+	}
+	return Result{Decision: decision, Reasons: reasons, Err: verify.WriteCertificateFile(path, decision.Certificate)}
+}

@@ -1,0 +1,95 @@
+package terraform_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+func getDescription(change terraform.Change, path string) string {
+	return gjson.Get(change.GetContent(), "terraform."+path).String()
+}
+
+func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
+	const localRole, allowedAccount = `"assume_role":[{"role_arn":{"references":["local.role"]}}]`, `"allowed_account_ids":{"constant_value":["111122223333"]}`
+	for _, test := range []struct {
+		expressions, account string
+		isBound              bool
+	}{
+		{``, "", false},
+		{``, "111122223333", true},
+		{localRole, "", false},
+		{localRole, "111122223333", false},
+		{`"profile":{"constant_value":"deploy"}`, "111122223333", false},
+		{`"access_key":{"references":["local.key"]}`, "111122223333", false},
+		{`"allowed_account_ids":{"references":["local.accounts"]}`, "", false},
+		{localRole + "," + allowedAccount, "", true},
+		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", true},
+	} {
+		plan := require.Value(terraform.ParsePlan(strings.NewReader(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
+			`"variables":{"role":{"value":"arn:aws:iam::111122223333:role/a"}},"configuration":{"provider_config":{"aws":{"name":"aws","expressions":{`+test.expressions+`}}}}`))))
+		plan.Account = test.account
+		changes := require.Value(plan.ListChanges(nil))
+		isEscalated := slices.ContainsFunc(changes, func(change terraform.Change) bool { return change.GetAction() == terraform.ActionUnmapped })
+		if accounts := getDescription(changes[0], "target.accounts"); isEscalated == test.isBound || (accounts == `["111122223333"]`) != test.isBound {
+			t.Errorf("%+v gives the accounts %q and the changes %q", test, accounts, summarizeChanges(changes))
+		}
+	}
+}
+
+func TestResourceInAModuleHasTheTargetOfItsProviderAlias(t *testing.T) {
+	const provider = `%q:{"name":"aws","expressions":{"region":{"constant_value":%q},"assume_role":[{"role_arn":{"constant_value":"arn:aws:iam::%d:role/a"}}]}}`
+	text := addMembers(strings.Replace(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
+		"aws_iam_role_policy.a", `module.team[\"a.b]\"].module.grants.aws_iam_role_policy.a[0]`, 1),
+		`"configuration":{"provider_config":{`+fmt.Sprintf(provider+","+provider, "aws", "eu-west-1", 111122223333, "aws.production", "us-east-1", 444455556666)+`},
+		"root_module":{"resources":[{"address":"aws_iam_role_policy.a","provider_config_key":"aws"}],
+		"module_calls":{"team":{"module":{"module_calls":{"grants":{"module":{"resources":[{"address":"aws_iam_role_policy.a","provider_config_key":"aws.production"}]}}}}}}}}`)
+	changes := listChanges(t, text)
+	const expected = `{"accounts":["444455556666"],"configuration":"aws.production","provider":"registry.opentofu.org/hashicorp/aws","region":"us-east-1"}`
+	if target := getDescription(changes[0], "target"); len(changes) != 1 || target != expected {
+		t.Errorf("target of the first of %d changes is %s, expected %s", len(changes), target, expected)
+	}
+	for _, edit := range [][2]string{{"role/a", "role/b"}, {`key":"aws.production"`, `key":"aws"`}} {
+		if listChanges(t, strings.ReplaceAll(text, edit[0], edit[1]))[0].GetDigest() == changes[0].GetDigest() {
+			t.Errorf("edit %q keeps the digest", edit)
+		}
+	}
+}
+
+func TestOversizedValuesEscalateWithAValuesFile(t *testing.T) {
+	var tags []string
+	for index := range 400 {
+		tags = append(tags, fmt.Sprintf(`"team-%d":"storage"`, index))
+	}
+	changes := listChanges(t, formatCreation("aws_security_group_rule", sshRule+`,"cidr_blocks":["10.0.0.0/8"],"tags":{`+strings.Join(tags, ",")+`}`, ""))
+	checkSummaries(t, changes, []string{"firewall.add_rule security-group/sg-1 ingress tcp 10.0.0.0/8 22 22", "unmapped: the values do not fit into a change"})
+	unmapped := changes[1]
+	if getDescription(unmapped, "values_file") != fmt.Sprintf("sha256:%x", sha256.Sum256(unmapped.Values)) || getDescription(unmapped, "new.from_port") != "22" ||
+		gjson.GetBytes(unmapped.Values, "new.tags.team-399").String() != "storage" {
+		t.Errorf("content is %s, with %d bytes of values", unmapped.GetContent(), len(unmapped.Values))
+	}
+}
+
+func TestDescriptiveValuesAreShownAndOthersWithheld(t *testing.T) {
+	change := listChanges(t, formatPlan("aws_example", `"actions":["update"],"before":{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess","port":5432},
+		"after":{"policy_arn":"arn:aws:iam::aws:policy/AdministratorAccess","port":5432,"publicly_accessible":true,"cidr":"0.0.0.0/0","password":"unmarked","pin":1234,
+		"marked":"copied-text","description":"has copied-text inside","environment":[{"variables":{"name":"unmarked"}}],"policy":"{\"Statement\":[{\"Action\":\"s3:*\"}]}"},
+		"after_sensitive":{"marked":true},"after_unknown":{"id":true}`))[0]
+	for path, expected := range map[string]string{
+		"old.{policy_arn,port}": `{"policy_arn":"arn:aws:iam::aws:policy/ReadOnlyAccess"}`, "new.policy_arn": "arn:aws:iam::aws:policy/AdministratorAccess",
+		"new.port": "5432", "new.publicly_accessible": "true", "new.cidr": "0.0.0.0/0", "new.policy.Statement.0.Action": "s3:*",
+		"new.password": "(withheld)", "new.pin": "(withheld)", "new.description": "(withheld)", "new.environment.0.variables.name": "(withheld)",
+		"new.marked": "(sensitive)", "new.id": "(unknown)",
+	} {
+		if actual := getDescription(change, path); actual != expected {
+			t.Errorf("%s is %s, expected %s", path, actual, expected)
+		}
+	}
+}

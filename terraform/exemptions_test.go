@@ -1,0 +1,88 @@
+package terraform_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/pipeline"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+// addMembers adds JSON members to the document of a plan.
+func addMembers(plan, members string) string { return "{" + members + "," + plan[1:] }
+
+func formatCreation(resourceType, after, unknown string) string {
+	return formatPlan(resourceType, `"actions":["create"],"after":{`+after+`},"after_unknown":{`+unknown+`}`)
+}
+
+func formatUpdate(resourceType, before, after string) string {
+	return formatPlan(resourceType, `"actions":["update"],"before":{`+before+`},"after":{`+after+`}`)
+}
+
+func checkExempt(t *testing.T, list *pb.ExemptionList, text string, isExpected bool) {
+	t.Helper()
+	plan := require.Value(terraform.ParsePlan(strings.NewReader(text)))
+	plan.Exemptions = list
+	if exempt, changes := plan.ListExemptResources(), require.Value(plan.ListChanges(nil)); (len(exempt) == 1) != isExpected || (len(changes) == 0) != isExpected {
+		t.Errorf("exempt resources are %v beside %d changes, expected exempt = %t for %s", exempt, len(changes), isExpected, text)
+	}
+}
+
+func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
+	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
+	configureBucket := func(after, unknown, members string) string {
+		return addMembers(formatCreation("aws_s3_bucket", after, unknown),
+			`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket.a","type":"aws_s3_bucket","name":"a",`+members+`}]}}`)
+	}
+	const blocks = `"block_public_acls":true,"block_public_policy":true,"ignore_public_acls":true`
+	for _, text := range []string{
+		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a","tags":{"team":"data"}`),
+		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"yes","team":"data"}`),
+		formatCreation("aws_s3_bucket", `"bucket":"logs","acl":"private"`, ""),
+		configureBucket(`"bucket":"logs"`, `"acl":true,"policy":true,"id":true`, `"expressions":{"bucket":{}}`),
+		formatCreation("aws_s3_bucket_public_access_block", blocks+`,"restrict_public_buckets":true`, ""),
+		strings.Replace(formatCreation("aws_sqs_queue", `"name":"jobs"`, ""), "registry.opentofu.org/hashicorp/aws", "aws.west", 1),
+	} {
+		checkExempt(t, list, text, true)
+		checkExempt(t, nil, text, false)
+	}
+	for _, text := range []string{
+		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"b","tags":{"team":"data"}`),
+		formatUpdate("aws_instance", `"source_dest_check":null`, `"source_dest_check":false,"tags":{"team":"data"}`),
+		formatUpdate("aws_instance", `"ami":"a"`, `"ami":"a"`),
+		formatPlan("aws_instance", `"actions":["update"],"before":{},"after":{"tags":{"a":"b"}},"after_unknown":{"iam_instance_profile":true}`),
+		formatPlan("aws_db_instance", `"actions":["update"],"before":{"password":"a"},"after":{"password":"b","tags":{"a":"b"}},"after_sensitive":{"password":true}`),
+		formatUpdate("aws_iam_role", "", `"tags":{"team":"admin"}`),
+		formatUpdate("aws_s3_bucket", `"tags":{"legal-hold":"yes"}`, `"tags":{"legal-hold":"no"}`),
+		formatUpdate("aws_cloudwatch_log_group", `"retention_in_days":365`, `"retention_in_days":1`),
+		formatCreation("aws_s3_bucket", `"acl":"public-read"`, ""),
+		formatCreation("aws_s3_bucket", `"bucket":"logs"`, `"policy":true`),
+		configureBucket("", `"policy":true`, `"expressions":{"policy":{}}`),
+		configureBucket("", `"acl":true`, `"expressions":{"acl":{"references":["local.acl"]}}`),
+		configureBucket(`"grant":[{"type":"Group"}]`, "", `"expressions":{}`),
+		configureBucket("", "", `"provisioners":[{}]`),
+		formatCreation("aws_s3_bucket_public_access_block", blocks, ""),
+		formatCreation("aws_s3_bucket_policy", `"bucket":"logs"`, ""),
+		formatCreation("aws_sqs_queue", `"policy":"{}"`, ""),
+		formatCreation("aws_ebs_volume", `"snapshot_id":"snap-1"`, ""),
+		formatCreation("aws_subnet", `"map_public_ip_on_launch":true`, ""),
+		formatCreation("aws_route_table", `"route":[{"cidr_block":"0.0.0.0/0"}]`, ""),
+		formatCreation("aws_eip", `"instance":"i-1"`, ""),
+		formatPlan("aws_sqs_queue", `"actions":["create"],"after":{},"after_unknown":true`),
+		formatPlan("aws_sqs_queue", `"actions":["delete"],"before":{"arn":"arn:q"}`),
+		formatPlan("aws_sqs_queue", `"actions":["create","delete"],"before":{"arn":"arn:q"},"after":{}`),
+		strings.Replace(formatCreation("aws_sqs_queue", "", ""), "registry.opentofu.org", "example.com", 1),
+	} {
+		checkExempt(t, list, text, false)
+	}
+}
+
+func TestExemptionNeedsEveryOperation(t *testing.T) {
+	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "delete"}, Attributes: []string{"*"}}}}
+	for actions, isExpected := range map[string]bool{`"delete","create"`: true, `"update"`: false, `"forget","create"`: false, `"read"`: false} {
+		checkExempt(t, list, formatPlan("aws_example", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"ami":"a"}`, actions)), isExpected)
+	}
+}
