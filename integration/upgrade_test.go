@@ -73,6 +73,11 @@ func TestUpgrade(t *testing.T) {
 
 		c.runCommand("governance apply --upgrade" + operatorFlags)
 		c.requireCommit("after-upgrade")
+		// The released policies do not know the member terraform of a change, so operators decide.
+		plan := require.Value(filepath.Abs("../examples/terraform/plan.json")) + " --workspace plan.declog"
+		c.runCommand("plan " + plan + " --simulate-evidence cluster")
+		c.requireFailure("submit --terraform-plan "+plan+clientFlags, "--output draft.json\n0 of 3 changes committed")
+		c.requireFailure("gate --allow-simulation --terraform-plan "+plan+clientFlags, "0 of 3 changes passed")
 		c.requireFailure("governance apply --parameter leader_timeout_ms=1500"+operatorFlags, "responsive_window_ms is 3000, expected at least 6000")
 		c.runCommand("governance apply --parameter leader_timeout_ms=750 --parameter cooldown_ms=2h" + operatorFlags)
 		if status := c.runCommand("governance status" + clientFlags); !regexp.MustCompile(`(?s)judge_timeout_ms: +90000\n.*leader_timeout_ms: +750\n`).MatchString(status) {

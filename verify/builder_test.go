@@ -40,10 +40,15 @@ type builder struct {
 
 // newBuilder returns a proposal of the given kind on which error-free judges have voted.
 func newBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind) *builder {
+	return newDomainBuilder(t, fixture, kind, "")
+}
+
+// newDomainBuilder lets the generator choose if domain is empty.
+func newDomainBuilder(t testing.TB, fixture *genesistest.Fixture, kind workload.Kind, domain string) *builder {
 	t.Helper()
 	generator, err := workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: workload.Small, NowMs: testTimeMs})
 	require.NoError(t, err)
-	labelled, err := generator.Generate(1, workload.Options{Kind: kind})
+	labelled, err := generator.Generate(1, workload.Options{Kind: kind, Domain: domain})
 	require.NoError(t, err)
 	manifestDigest := labelled.Bundle.GetDigest()
 	proposal := &pb.Proposal{

@@ -209,6 +209,19 @@ func TestReceiptStaysSmallAfterGovernance(t *testing.T) {
 	}
 }
 
+func TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile(t *testing.T) {
+	const maxReceiptBytes, maxProfileBytes = 12_000, 2_500
+	fixture, _ := newGovernedFixture(t, 64, 1000)
+	for _, domain := range fixture.Log.ListDomains() {
+		receipt := newDomainBuilder(t, fixture, workload.Valid, domain.Name).buildReceipt()
+		size := measureReceipt(receipt) - proto.Size(receipt.GetProfile())
+		t.Logf("%s: %d bytes without the profile", domain.Name, size)
+		if size+maxProfileBytes > maxReceiptBytes {
+			t.Errorf("%s: receipt has %d bytes without its profile, expected at most %d", domain.Name, size, maxReceiptBytes-maxProfileBytes)
+		}
+	}
+}
+
 // BenchmarkVerifyGovernedReceipt compiles the policy and derives the rule in each cold iteration.
 func BenchmarkVerifyGovernedReceipt(b *testing.B) {
 	fixture, _ := newGovernedFixture(b, 64, 1000)
