@@ -84,11 +84,11 @@ func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names 
 	}
 	values, configured := maps.Clone(after), p.findConfiguration(r.Address)
 	for _, name := range listDifferences(nil, after, isUnset) {
-		// The configuration in a plan omits dynamic blocks, so a known list always counts.
-		_, isList := after[name].([]any)
+		// The configuration in a plan omits dynamic blocks, so a known list or object always counts.
+		_, isScalar := formatScalar(after[name])
 		switch {
 		case configured == nil && after[name] == false:
-		case configured == nil || configured.Expressions[name] != nil || isList:
+		case configured == nil || configured.Expressions[name] != nil || !isScalar && after[name] != unknownValue:
 			names = append(names, name)
 		case after[name] == unknownValue:
 			delete(values, name)

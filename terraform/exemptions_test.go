@@ -63,6 +63,7 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 		configureBucket("", `"policy":true`, `"expressions":{"policy":{}}`),
 		configureBucket("", `"acl":true`, `"expressions":{"acl":{"references":["local.acl"]}}`),
 		configureBucket(`"grant":[{"type":"Group"}]`, "", `"expressions":{}`),
+		configureBucket(`"grant":{"type":"Group"}`, "", `"expressions":{}`),
 		configureBucket("", "", `"provisioners":[{}]`),
 		formatCreation("aws_s3_bucket_public_access_block", blocks, ""),
 		formatCreation("aws_s3_bucket_policy", `"bucket":"logs"`, ""),

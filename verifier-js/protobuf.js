@@ -13,7 +13,7 @@ const messages = new Map();
 /** @type {Map<string, Map<string, bigint>>} */
 const enums = new Map();
 
-for (const file of ['genesis', 'governance', 'log', 'proposal']) {
+for (const file of ['exemption', 'genesis', 'governance', 'log', 'proposal']) {
   const schema = readFileSync(new URL(`../proto/declog/v1/${file}.proto`, import.meta.url), 'utf8').replace(/\/\/.*/g, '');
   for (const [, kind, name, body] of schema.matchAll(/^(message|enum) (\w+) \{(\}|[^]*?^\})/gm)) {
     if (kind === 'enum') {
