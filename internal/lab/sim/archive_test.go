@@ -159,7 +159,7 @@ func TestLossOfDisksAndObjectStores(t *testing.T) {
 	})
 }
 
-// TestSealedEvidenceIsRetrievableDuringReplay asks a node that has kept its floor but has lost the catalog with its snapshots.
+// TestSealedEvidenceIsRetrievableDuringReplay asks a node that has kept its low watermark but has lost the catalog with its snapshots.
 func TestSealedEvidenceIsRetrievableDuringReplay(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
@@ -174,8 +174,8 @@ func TestSealedEvidenceIsRetrievableDuringReplay(t *testing.T) {
 			}
 		}
 		n.start()
-		if floor, status := n.process.store.GetFloor(), n.getArchiveStatus(); floor.Index == 0 || status.GetSealedSegments() > 0 {
-			s.failf("%v has the floor %v and the status {%v}, expected a floor without a catalog", n, floor, status)
+		if lowWatermark, status := n.process.store.GetLowWatermark(), n.getArchiveStatus(); lowWatermark.Index == 0 || status.GetSealedSegments() > 0 {
+			s.failf("%v has the low watermark %v and the status {%v}, expected a low watermark without a catalog", n, lowWatermark, status)
 		}
 		result := errors.New("the retrieval has not ended")
 		n.process.replica.RetrieveBundle(first.Entry, func(restored *bundle.Bundle, err error) {

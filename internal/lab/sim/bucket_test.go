@@ -138,7 +138,7 @@ func readHistory[T any](n *node, operation func(*archive.Reader) (T, error)) (re
 // checkSealedHistory reads, through one honest node, the retained entries and blocks that it need not hold itself.
 func (s *simulation) checkSealedHistory() {
 	n := drawElement(s, s.listHonestNodes())
-	floor, checkpoint := n.process.store.GetFloor(), n.process.replica.GetView().Certificate
+	lowWatermark, checkpoint := n.process.store.GetLowWatermark(), n.process.replica.GetView().Certificate
 	var index, height uint64 = n.getArchiveStatus().GetFirstRetainedIndex(), 1
 	if index > 0 {
 		if !s.isExpired(index - 1) {
@@ -146,7 +146,7 @@ func (s *simulation) checkSealedHistory() {
 		}
 		height = s.checker.entries[min(index, uint64(len(s.checker.entries)-1))].Entry.GetHeight() + 1
 	}
-	for ; index < min(floor.Index, uint64(len(s.checker.entries))); index++ {
+	for ; index < min(lowWatermark.Index, uint64(len(s.checker.entries))); index++ {
 		receipt, err := readHistory(n, func(r *archive.Reader) (*pb.Certificate, error) { return r.GetReceipt(index, checkpoint) })
 		if err == nil {
 			configuration := s.log
@@ -160,7 +160,7 @@ func (s *simulation) checkSealedHistory() {
 			s.failf("%v has no valid receipt for the sealed entry %d: %v", n, index, err)
 		}
 	}
-	for ; height < min(floor.Height, uint64(len(s.checker.finalizedIDs))); height += 1 + s.random.Uint64N(8) {
+	for ; height < min(lowWatermark.Height, uint64(len(s.checker.finalizedIDs))); height += 1 + s.random.Uint64N(8) {
 		block, err := readHistory(n, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
 		if (!errors.Is(err, archive.ErrPruned) || !s.isExpired(0)) && (err != nil || signing.HashBlockHeader(block.GetHeader()) != s.checker.finalizedIDs[height-1]) {
 			s.failf("%v does not return the sealed block %d: %v", n, height, err)

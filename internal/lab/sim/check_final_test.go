@@ -105,9 +105,9 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		return fmt.Errorf("it has %d of %d entries and %d of %d blocks", status.GetLogSize(), entryCount, status.GetHeight(), height)
 	}
 	var lastErr error
-	floor := p.store.GetFloor()
+	lowWatermark := p.store.GetLowWatermark()
 	for index, decision := range n.checker.entries[:entryCount] {
-		if uint64(index) < floor.Index {
+		if uint64(index) < lowWatermark.Index {
 			continue
 		}
 		if encoded, err := p.store.GetEntries(uint64(index), 1, math.MaxInt32); err != nil {
@@ -124,7 +124,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		}
 	}
 	for index, id := range n.checker.finalizedIDs[:height] {
-		if uint64(index+1) < floor.Height {
+		if uint64(index+1) < lowWatermark.Height {
 			continue
 		}
 		if block, err := p.store.GetBlock(uint64(index + 1)); err != nil {

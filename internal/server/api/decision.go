@@ -170,9 +170,9 @@ func (s *service) waitForProposal(ctx context.Context, proposalID signing.Digest
 		return 0, 0, fmt.Errorf("find proposal %s: %w", proposalID, findErr)
 	case !view.HasAllEntries:
 		return 0, 0, fmt.Errorf("validator is restoring its history and cannot tell whether proposal %s exists", proposalID)
-	case backend.Store.GetFloor().Index > 0:
+	case backend.Store.GetLowWatermark().Index > 0:
 		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither pending nor decided from index %d on; Search covers earlier entries",
-			proposalID, backend.Store.GetFloor().Index)
+			proposalID, backend.Store.GetLowWatermark().Index)
 	default:
 		return 0, 0, newError(connect.CodeNotFound, "proposal %s is neither decided nor pending", proposalID)
 	}

@@ -111,7 +111,7 @@ func (s *service) findResolution(ctx context.Context, escalationIndex uint64) (u
 		return 0, err
 	}
 	query := &pb.SearchQuery{ResolutionOf: &escalationIndex}
-	if escalationIndex < backend.Store.GetFloor().Index { // The time range bounds the search of the archive.
+	if escalationIndex < backend.Store.GetLowWatermark().Index { // The time range bounds the search of the archive.
 		escalation, err := backend.readEntry(ctx, escalationIndex)
 		if err != nil {
 			return 0, err

@@ -39,13 +39,13 @@ type retrieval struct {
 }
 
 func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	isSealed, isBelowFloor := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetFloor().Index
+	isSealed, isBelowLowWatermark := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetLowWatermark().Index
 	switch {
 	case isSealed:
 		started := &retrieval{retriever: r, entry: entry, done: done}
-		started.askTier(isBelowFloor || r.prefersColdTier)
-	case isBelowFloor || r.finalized.GetView() == nil:
-		// A replica that lost its snapshots, with or without its floor, regains the catalog only as it catches up.
+		started.askTier(isBelowLowWatermark || r.prefersColdTier)
+	case isBelowLowWatermark || r.finalized.GetView() == nil:
+		// A replica that lost its snapshots, with or without its low watermark, regains the catalog only as it catches up.
 		r.environment.Scheduler.RunAfter(environment.MaintenanceInterval, func() { r.retrieveBundle(entry, done) })
 	default:
 		r.retrieveHot(entry, func(restored *bundle.Bundle, err error) {

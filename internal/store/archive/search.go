@@ -204,5 +204,5 @@ func (r *Reader) FindIndexed(query *pb.SearchQuery, logSize uint64) (index uint6
 	if _, hasGap := r.store.GetEntryGap(); hadGap || hasGap {
 		return logSize, false, nil
 	}
-	return min(r.store.GetFloor().Index, logSize), false, nil
+	return min(r.store.GetLowWatermark().Index, logSize), false, nil
 }

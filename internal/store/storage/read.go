@@ -244,11 +244,11 @@ func markCorrupt(err error) error {
 }
 
 func (s *Store) registerEntryLoss(index uint64, cause error) error {
-	return s.registerLoss(&s.entryGaps, s.GetFloor().Index, "entry", index, cause)
+	return s.registerLoss(&s.entryGaps, s.GetLowWatermark().Index, "entry", index, cause)
 }
 
 func (s *Store) registerBlockLoss(height uint64, cause error) error {
-	return s.registerLoss(&s.blockGaps, s.GetFloor().Height, "block", height, cause)
+	return s.registerLoss(&s.blockGaps, s.GetLowWatermark().Height, "block", height, cause)
 }
 
 // registerLoss classifies a failed read of the entry or block with the given number. Data loss below

@@ -26,7 +26,7 @@ type ScrubCursor struct{ Index, Height uint64 }
 // shards and rationales in one log segment.
 func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	height, logSize := s.getProgress()
-	next, lowWatermark := cursor, s.GetFloor()
+	next, lowWatermark := cursor, s.GetLowWatermark()
 	err := s.runWrite(func() error {
 		var entryErr, blockErr error
 		next.Index, entryErr = s.scrubEntries(max(cursor.Index, lowWatermark.Index), logSize)

@@ -68,8 +68,8 @@ func (s *Store) SuspendEviction(isSuspended bool) {
 	s.isEvictionSuspended = isSuspended
 }
 
-// GetFloor returns the history that the store may lack without reporting a gap. It does not block.
-func (s *Store) GetFloor() Position {
+// GetLowWatermark returns the history that the store may lack without reporting a gap. It does not block.
+func (s *Store) GetLowWatermark() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.window.LowWatermark
