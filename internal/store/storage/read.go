@@ -47,7 +47,7 @@ func (s *Store) GetShards(roots []signing.Digest) []*pb.Shard {
 	}
 	s.mutex.Unlock()
 	shards := make([]*pb.Shard, len(roots))
-	payloads, _ := runRead(s, func() ([][]byte, error) { return s.log.readCachedPayloads(targets, kindShard), nil })
+	payloads, _ := runRead(s, func() ([][]byte, error) { return s.log.readPayloads(targets, kindShard), nil })
 	for i, payload := range payloads {
 		if encoded, hasKey := bytes.CutPrefix(payload, roots[i][:]); hasKey {
 			shards[i] = decodeShard(encoded)
@@ -197,7 +197,7 @@ func (s *Store) readEntryBatch(first, end uint64, maxBytes int) [][]byte {
 		}
 		targets, maxBytes = append(targets, target), maxBytes-int(target.length)
 	}
-	entries := s.log.readCachedPayloads(targets, kindEntry)
+	entries := s.log.readPayloads(targets, kindEntry)
 	for offset, payload := range entries {
 		if entries[offset] = nil; len(payload) >= entryKeyBytes && binary.BigEndian.Uint64(payload) == first+uint64(offset) {
 			entries[offset] = payload[entryKeyBytes:]

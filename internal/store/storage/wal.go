@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// Chunks are cut from buffers of appendBufferBytes, until less than minFreeBufferBytes remain.
-	appendBufferBytes  = 512 << 10
-	minFreeBufferBytes = 32 << 10
+	// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
+	maxSpareBytes = 1 << 20
 	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
 	// fdatasync (journal/storage.md). Each restart leaves up to one step unused.
 	preallocationBytes = 4 << 20
@@ -29,8 +28,6 @@ type chunk struct {
 	data  []byte
 }
 
-func (c chunk) getEnd() address { return c.start + address(len(c.data)) }
-
 // writeAheadLog appends records to numbered segment files. It never modifies a durable byte, and
 // never continues a segment of an earlier process, whose tail may be torn.
 type writeAheadLog struct {
@@ -43,7 +40,7 @@ type writeAheadLog struct {
 	mutex   sync.Mutex // guards the next three fields; never held during I/O
 	current chunk
 	sealed  []chunk // queued for sync or being written, in address order
-	tail    logTail
+	spare   []byte
 
 	// The caller of sync serializes access to these.
 	file           vfs.File
@@ -55,7 +52,7 @@ type writeAheadLog struct {
 func (w *writeAheadLog) getEnd() address {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.current.getEnd()
+	return w.current.start + address(len(w.current.data))
 }
 
 // getDurableEnd returns the address of the first record that is not yet durable.
@@ -74,9 +71,6 @@ func (w *writeAheadLog) appendRecord(kind recordKind, appendPayload func([]byte)
 	defer w.mutex.Unlock()
 	if w.current.start.getOffset()+int64(len(w.current.data)) >= w.segmentBytes {
 		w.endSegment()
-	}
-	if len(w.current.data) == 0 && cap(w.current.data) < minFreeBufferBytes {
-		w.current.data = make([]byte, 0, appendBufferBytes)
 	}
 	offset := len(w.current.data)
 	w.current.data = appendPayload(append(w.current.data, make([]byte, recordHeaderBytes)...))
@@ -103,7 +97,7 @@ func (w *writeAheadLog) sealChunk() {
 		return
 	}
 	w.sealed = append(w.sealed, w.current)
-	w.current = chunk{w.current.getEnd(), w.current.data[len(w.current.data):]}
+	w.current, w.spare = chunk{w.current.start + address(len(w.current.data)), w.spare}, nil
 }
 
 // sync makes all buffered records durable. Calls must not overlap, or follow a failed call.
@@ -125,7 +119,9 @@ func (w *writeAheadLog) sync() error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.tail.addChunks(chunks)
+	if cap(chunks[0].data) <= maxSpareBytes {
+		w.spare = chunks[0].data[:0]
+	}
 	w.sealed = slices.Delete(w.sealed, 0, len(chunks))
 	return nil
 }
@@ -228,7 +224,7 @@ func (w *writeAheadLog) readPayloads(targets []location, kind recordKind) [][]by
 // copyBuffered fills data from address start and reports true if that address is not yet durable.
 func (w *writeAheadLog) copyBuffered(data []byte, start address) bool {
 	copyFromChunk := func(source chunk) bool {
-		isInside := start >= source.start && start < source.getEnd()
+		isInside := start >= source.start && start < source.start+address(len(source.data))
 		if isInside {
 			copy(data, source.data[start-source.start:])
 		}
