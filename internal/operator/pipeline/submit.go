@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
@@ -14,8 +15,12 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// planConcurrency is the number of a plan's proposals that are pending at once.
-const planConcurrency = 16
+const (
+	// These bound a plan's pending proposals. They are high because each waits for judges; the client slows down if the cluster asks it to.
+	maxPendingCount, maxPendingBytes = 512, 256 << 20
+	// maxFullCertificates bounds the concurrent downloads, of megabytes each.
+	maxFullCertificates = 16
+)
 
 // Result is the answer to one change of a plan. The other fields are valid only if Err is nil.
 type Result struct {
@@ -30,20 +35,31 @@ type Result struct {
 // It stores the certificates, full ones if isFull, and returns one result per change.
 func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool) ([]Result, error) {
 	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
-	for _, change := range workspace.Changes {
-		if _, err := readRequest(cluster, workspace, change); err != nil {
+	sizes := make([]int64, len(workspace.Changes))
+	for index, change := range workspace.Changes {
+		request, err := readRequest(cluster, workspace, change)
+		if err != nil {
 			return nil, fmt.Errorf("resource %s: %w", change.Address, err)
 		}
+		sizes[index] = int64(min(request.Bundle.GetSize(), maxPendingBytes))
 	}
 	if err := storeExemptions(ctx, cluster, workspace); err != nil {
 		return nil, err
 	}
 	results := make([]Result, len(workspace.Changes))
 	var group errgroup.Group
-	group.SetLimit(planConcurrency)
+	group.SetLimit(maxPendingCount)
+	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
+	var fullSlots *semaphore.Weighted
+	if isFull {
+		fullSlots = semaphore.NewWeighted(maxFullCertificates)
+	}
 	for index, change := range workspace.Changes {
 		group.Go(func() error {
-			results[index] = submitChange(ctx, cluster, workspace, change, isFull)
+			// It cannot fail. Also after a timeout, submitChange must remove an earlier certificate.
+			_ = pendingBytes.Acquire(context.WithoutCancel(ctx), sizes[index])
+			defer pendingBytes.Release(sizes[index])
+			results[index] = submitChange(ctx, cluster, workspace, change, fullSlots)
 			return nil
 		})
 	}
@@ -64,7 +80,8 @@ func readRequest(cluster *client.Client, workspace *terraform.Workspace, change 
 	return request, request.CheckSecrets()
 }
 
-func submitChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change, isFull bool) Result {
+// submitChange stores a full certificate unless fullSlots is nil.
+func submitChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change, fullSlots *semaphore.Weighted) Result {
 	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
 	path := workspace.GetCertificatePath(change)
 	if err := os.RemoveAll(path); err != nil {
@@ -78,8 +95,11 @@ func submitChange(ctx context.Context, cluster *client.Client, workspace *terraf
 	if err == nil {
 		decision, err = cluster.FollowEscalation(ctx, decision)
 	}
-	if err == nil && isFull {
-		decision, err = cluster.GetFullCertificate(ctx, decision)
+	if err == nil && fullSlots != nil {
+		if err = fullSlots.Acquire(ctx, 1); err == nil {
+			defer fullSlots.Release(1)
+			decision, err = cluster.GetFullCertificate(ctx, decision)
+		}
 	}
 	if err != nil {
 		return Result{Err: err}
