@@ -59,7 +59,7 @@ type operation[T any] struct {
 	// progressDelay is the least hedge delay once the call is known to make progress.
 	progressDelay time.Duration
 	// rankEndpoint, if not nil, returns a number of requests that counts as already sent to an endpoint.
-	rankEndpoint func(*endpoint) int
+	rankEndpoint func(target *endpoint, isInProgress bool) int
 	// avoided lists endpoints that are asked only after the others.
 	avoided []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
@@ -200,7 +200,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 				return -1
 			}
 			if e.rankEndpoint != nil {
-				return e.useCount[candidate] + e.rankEndpoint(candidate)
+				return e.useCount[candidate] + e.rankEndpoint(candidate, e.isInProgress)
 			}
 			return e.useCount[candidate]
 		})

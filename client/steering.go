@@ -15,7 +15,7 @@ const (
 	// minPreferredCount keeps a hint from directing a client to one validator.
 	minPreferredCount = 3
 	standbyCount      = 6
-	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint contradicts it.
+	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint or a hedge contradicts it.
 	minReferenceAge, maxReferenceAge = 2 * time.Second, time.Minute
 	referenceHedgeDelay              = 100 * time.Millisecond
 	// A burst continues at the next ingress after batchSize unstored submissions. That number grows, up to twice, with a storage delay
@@ -92,9 +92,19 @@ func (p *pool) recordHint(hint *pb.IngressHint, isReference bool) {
 			sharedCount++
 		}
 	}
-	if state.isContradicted = 3*sharedCount < max(len(resolved.preferred), len(state.reference.preferred)); !state.isContradicted {
+	if 3*sharedCount < max(len(resolved.preferred), len(state.reference.preferred)) {
+		state.isContradicted = true
+	} else {
 		state.latest = resolved
 	}
+}
+
+// recordHedge counts a hedge as contradicting the reference.
+func (p *pool) recordHedge() {
+	p.hedgeCount.Add(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current.Load().steering.isContradicted = true
 }
 
 // refreshReference asks for a reference hint if one is due, and waits only for the first.
@@ -109,7 +119,7 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 	age, isFirst := time.Since(state.referenceAt), state.referenceAt.IsZero()
 	isDue := age > maxReferenceAge || state.isContradicted && age > minReferenceAge
 	if isDue {
-		state.referenceAt = time.Now()
+		state.referenceAt, state.isContradicted = time.Now(), false
 	}
 	p.mutex.Unlock()
 	if isFirst {
@@ -145,9 +155,13 @@ func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Di
 }
 
 // rankIngress returns how often a submission asks each preferred endpoint before it asks target. The caller holds the mutex.
-func (p *pool) rankIngress(target *endpoint) int {
+func (p *pool) rankIngress(target *endpoint, isInProgress bool) int {
 	current := p.current.Load()
-	switch isPreferred := slices.Contains(current.steering.latest.preferred, target); {
+	preferred := current.steering.latest.preferred
+	if isInProgress { // The validators that a liar has hinted could all report false progress.
+		preferred = current.rotation[:min(minPreferredCount, len(current.rotation))]
+	}
+	switch isPreferred := slices.Contains(preferred, target); {
 	case isPreferred && !target.isSuspect(time.Now()):
 		return 0
 	case isPreferred || slices.Contains(current.listStandbys(), target):

@@ -172,3 +172,20 @@ func TestRetryUploadsOnlyWhenItWouldBeAdmitted(t *testing.T) {
 		t.Errorf("the bundle was sent %d times after %d lookups, expected 2 after 3", count, lookupCount.Load())
 	}
 }
+
+func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
+	t.Parallel()
+	var lookupCount atomic.Int64
+	claimStored := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+		if _, isUpload := request.(*pb.SubmitRequest); isUpload {
+			return staySilent(ctx, request, honest)
+		}
+		lookupCount.Add(1)
+		return &pb.GetDecisionResponse{State: pb.ProposalState_PROPOSAL_STATE_STORED}, nil
+	}
+	c, _ := startCluster(t, newMockLog(), answerHonestly, answerHonestly, answerHonestly, claimStored, claimStored, claimStored)
+	c.pool.current.Load().steering.latest.preferred = c.pool.listEndpoints()[3:]
+	if requireDecision(t, c, "a"); lookupCount.Load() != 1 || !c.pool.current.Load().steering.isContradicted {
+		t.Errorf("the liars answered %d lookups, expected 1 and then a new reference", lookupCount.Load())
+	}
+}

@@ -233,7 +233,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 		if !s.approveHedge(response, waitingTime, silent) {
 			return nil, errKeepWaiting
 		}
-		pool.hedgeCount.Add(1)
+		pool.recordHedge()
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}

@@ -13,6 +13,7 @@ const (
 	// A report that has changed by a quarter is sent after minReportInterval, and any other after maxReportInterval.
 	minReportInterval, maxReportInterval = time.Second, 10 * time.Second
 	reportLifetime                       = 5 * maxReportInterval / 2
+	minUrgentDelayMs                     = 100
 	// minPendingLimit keeps the log usable if the validators lack memory even when idle.
 	minPendingLimit = 8
 )
@@ -43,7 +44,9 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
 	}
 	previous, age := r.reports[r.self], now-r.receivedAt[r.self]
 	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs())
-	isDue := previous == nil || age >= maxReportInterval || hasChanged && age >= minReportInterval
+	// Clients hedge until they learn of a long delay.
+	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
+	isDue := previous == nil || hasDoubled || age >= maxReportInterval || hasChanged && age >= minReportInterval
 	if isDue {
 		r.RecordReport(r.self, report, now)
 	}
