@@ -185,16 +185,21 @@ func (p *proposal) hasEquivalentAttempt(subject authenticitySubject) bool {
 func (l *Ledger) verifyRivals(batch *Batch) {
 	var subjects []authenticitySubject
 	candidates := batch.listCandidates(l.log)
+	// newSubjects holds the block's first attempt of each key that the ledger lacks.
+	newSubjects := make(map[signing.Digest]authenticitySubject, len(candidates))
 	for offset := range candidates {
 		candidate := &candidates[offset]
-		rival := l.proposals[candidate.keyID]
-		if candidate.err != nil || rival == nil {
-			continue
-		}
-		if !l.hasAuthenticAttempts(rival) {
-			subjects = append(subjects, rival.attempts[0].getSubject())
-		}
-		if subject := (authenticitySubject{l.log, candidate.id, batch.Attempts[offset].Attempt}); !rival.hasEquivalentAttempt(subject) {
+		subject := authenticitySubject{l.log, candidate.id, batch.Attempts[offset].Attempt}
+		first, isRepeated := newSubjects[candidate.keyID]
+		switch rival := l.proposals[candidate.keyID]; {
+		case candidate.err != nil:
+		case isRepeated:
+			subjects = append(subjects, first, subject)
+		case rival == nil:
+			newSubjects[candidate.keyID] = subject
+		case !l.hasAuthenticAttempts(rival):
+			subjects = append(subjects, rival.attempts[0].getSubject(), subject)
+		case !rival.hasEquivalentAttempt(subject):
 			subjects = append(subjects, subject)
 		}
 	}

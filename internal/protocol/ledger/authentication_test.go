@@ -155,3 +155,14 @@ func TestEachClientSignatureOfRepeatedAttemptsIsVerifiedOnceInPrepare(t *testing
 		requireEqual(t, step.name+": signatures verified in all", verifier.claimCount, step.expectedCount)
 	}
 }
+
+func TestPreparedStatementsSkipAnAttemptThatTheirBlockRemovesFirst(t *testing.T) {
+	h := newHarness(t)
+	h.ledger.throttle.halvedAtMs = h.ledger.steadyMs + 1 - activityHalfLifeMs
+	h.restored.throttle.halvedAtMs = h.ledger.throttle.halvedAtMs
+	id := h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal("key", "network"), 60_000)))
+	h.queueEvidence(id)
+	result := h.executeBlock(20)
+	requireIDs(t, "closed", result.Closed, id)
+	requireIDs(t, "available", result.Available)
+}

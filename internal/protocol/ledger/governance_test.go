@@ -343,3 +343,11 @@ func (h *harness) requireConsistentGovernance(observed map[string]bool) {
 	}
 	requireEqual(h.t, "configuration digest", state.Log.GetDigest(), h.ledger.log.GetDigest())
 }
+
+func TestQuarantineAppliesToThePreparedVotesOfItsBlock(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("pending", "a")
+	h.queueVote(firstLineage, id, newEndorsement(""))
+	h.applyAction(h.draftCalibratedChange(newQuarantine("lineage-0")))
+	requireEqual(t, "verdict", h.requirePending(id).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
+}

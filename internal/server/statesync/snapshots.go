@@ -16,7 +16,7 @@ const (
 	// servedSnapshotCount snapshots stay in memory, so that a download can outlast a snapshot interval.
 	servedSnapshotCount = 3
 	// maxSaveDelay bounds the blocks that the delay adds to the replay after a crash.
-	maxSaveDelay = 2 * time.Second
+	maxSaveDelay = time.Second
 	// maxDownloadFailures consecutive failed requests suggest that no peer serves a snapshot any more.
 	maxDownloadFailures = 4
 )
