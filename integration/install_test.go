@@ -4,7 +4,10 @@ package integration
 
 import (
 	"debug/elf"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -25,6 +28,26 @@ func checkInstalledProgram(t *testing.T, s *shell) {
 	s.runScript("declog demo --validators 8")
 }
 
+// checkLinks requires that the target of each relative link in the archive's pages exists.
+func checkLinks(t *testing.T, directory string) {
+	linkCount := 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		for _, match := range regexp.MustCompile(`\]\(([^):#\s]+)[)#]`).FindAllStringSubmatch(string(require.Value(os.ReadFile(path))), -1) {
+			linkCount++
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+				t.Errorf("%s has a dead link: %v", path, err)
+			}
+		}
+		return nil
+	}))
+	if linkCount == 0 {
+		t.Error("the archive has no relative link")
+	}
+}
+
 func TestInstallFromArchive(t *testing.T) {
 	s := newShell(t)
 	s.runScript(`
@@ -32,8 +55,10 @@ func TestInstallFromArchive(t *testing.T) {
 		tar --extract --strip-components 1 --file "$(source/scripts/build-archive archives)"
 		rm -rf source
 		declog plan examples/terraform/plan.json
+		test -x bin/declog-agent -a -f policies/firewall.txtpb -a -f proto/declog/v1/api.proto -a -f verifier-js/client.js
 		source completions/declog.bash
 		complete -p declog`)
+	checkLinks(t, s.directory)
 	checkInstalledProgram(t, s)
 }
 
