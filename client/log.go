@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -66,6 +67,19 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 			}
 		}
 	}
+}
+
+// GetLogSize returns the largest verified log size among more validators than may lie, or among all that are reachable.
+func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
+	request := pageRequest{position: logPosition{nextIndex: math.MaxInt64}}
+	for range c.pool.getClaimQuorum() {
+		page, err := c.fetchPage(ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		logSize, request.avoided = max(logSize, page.checkpoint.GetLogSize()), append(request.avoided, page.source)
+	}
+	return logSize, nil
 }
 
 // logPosition is the next index to read, with the checkpoint that every later one must extend.

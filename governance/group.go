@@ -104,3 +104,16 @@ func (d *Draft) ListActions() []*pb.SignedAction {
 	}
 	return buildGroup(d.Signed, d.ListEscalations())
 }
+
+// ListEffects is DescribeAction for everything that a signature on the draft covers.
+func (d *Draft) ListEffects() []string {
+	if len(d.Group) == 0 {
+		return DescribeAction(d.Signed.GetAction())
+	}
+	var lines []string
+	escalations := d.ListEscalations()
+	for position, member := range d.ListActions() {
+		lines = append(append(lines, DescribeAction(member.GetAction())...), "  escalated: "+escalations[position].Describe())
+	}
+	return append(lines, fmt.Sprintf("One signature covers these %d resolutions.", len(escalations)))
+}

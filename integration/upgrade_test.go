@@ -250,6 +250,10 @@ func (c *savedCluster) checkHistory() {
 	if actual := c.parseEntries(c.runCommand("log --json --count " + strconv.Itoa(len(expected)) + clientFlags)); !slices.Equal(actual, expected) {
 		c.t.Errorf("log begins with\n%v\nexpected\n%v", actual, expected)
 	}
+	scanned := c.runCommand("escalations list --json --from 0" + clientFlags)
+	if indexed := c.runCommand("escalations list --json" + clientFlags); indexed != scanned || c.parseEntries(scanned)[0].Index >= len(expected) {
+		c.t.Errorf("the index lists\n%s\nexpected those of the log, with one of version 1:\n%s", indexed, scanned)
+	}
 	for _, file := range require.Value(os.ReadDir(filepath.Join(c.directory, "observed/certificates"))) {
 		path := "observed/certificates/" + file.Name()
 		// The exit codes above 2 name the outcomes of valid certificates.

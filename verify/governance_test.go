@@ -102,7 +102,11 @@ func TestChangingAnyFieldFailsAfterGovernance(t *testing.T) {
 func TestValidatorsCannotAlterGovernance(t *testing.T) {
 	fixture, change := newGovernedFixture(t, 8, 1)
 	b := newBuilder(t, fixture, workload.Valid)
+	groupMember := b.newResolution()
+	groupMember.GetResolution().Approved = false
+	signing.LinkGroup([]*pb.Action{b.newResolution(), b.newResolution(), groupMember})
 	for expected, record := range map[pb.Outcome]*pb.Governance{
+		pb.Outcome_OUTCOME_RESOLVED_DENIED:   b.signGovernance(groupMember, "operator-1", "operator-2"),
 		pb.Outcome_OUTCOME_CONFIGURED:        proto.CloneOf(change),
 		pb.Outcome_OUTCOME_RESOLVED_APPROVED: b.signGovernance(b.newResolution(), "operator-1", "operator-2"),
 		pb.Outcome_OUTCOME_SUSPENDED:         b.signGovernance(b.newSuspension(), "operator-2"),

@@ -32,6 +32,9 @@ func (f *CertificateFlags) AddFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.Full, "full", false, "fetch and verify the full certificate, with signed ballots and evidence")
 }
 
+// HasOutputPath reports whether --certificate is set.
+func (f *CertificateFlags) HasOutputPath() bool { return f.outputPath != "" }
+
 // CheckOutputPath catches a mistyped path before a proposal is sent.
 func (f *CertificateFlags) CheckOutputPath() error {
 	if f.outputPath == "" {

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 )
 
 // PrintJSON writes value to standard output as one line. A protobuf message uses its canonical JSON mapping.
@@ -47,18 +47,8 @@ func EscapeLines(text, indent string) string {
 	return escaped.String()
 }
 
-// EscapeText makes untrusted text safe for a terminal: control and formatting characters become escape sequences.
-func EscapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if unicode.IsPrint(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
-}
+// EscapeText makes untrusted text safe for a terminal.
+func EscapeText(text string) string { return audit.EscapeText(text) }
 
 // PrintText writes a line to standard output unless --json is set.
 func (app *Application) PrintText(format string, arguments ...any) {
@@ -80,4 +70,13 @@ func (app *Application) NewLogger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(app.Stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(app.Stderr, options))
+}
+
+// PrintNote writes to standard error, as one JSON object if --json is set.
+func (app *Application) PrintNote(text string) error {
+	if app.JSONOutput {
+		return WriteJSON(app.Stderr, map[string]string{"note": text})
+	}
+	_, err := fmt.Fprintln(app.Stderr, "note:", EscapeText(text))
+	return err
 }

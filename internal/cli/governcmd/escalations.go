@@ -1,18 +1,15 @@
 package governcmd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/cli/readcmd"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
@@ -24,73 +21,6 @@ func NewEscalationsCommand(app *console.Application) *cobra.Command {
 	return console.NewParentCommand("escalations", "List, inspect and resolve escalated proposals",
 		"A resolution is an entry of its own that m of the n operators sign. The escalated entry stays escalated.",
 		newListEscalationsCommand(app), newShowEscalationCommand(app), newResolveCommand(app))
-}
-
-func newListEscalationsCommand(app *console.Application) *cobra.Command {
-	var reader readcmd.LogCommand
-	var filter audit.EscalationFilter
-	var limit uint16
-	command := &cobra.Command{
-		Use:   "list --config C",
-		Short: "List escalations, by default the open ones",
-		Long:  "List escalations in log order. It reads and verifies the log from --from to its end, so pass --from on a long log.",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if err := filter.Validate(); err != nil {
-				return console.NewUsageError("%w", err)
-			}
-			cluster, err := reader.Cluster.OpenClient()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
-			reader.SelectFirstIndex(command, app, cluster)
-			collector := audit.EscalationCollector{Filter: filter}
-			err = reader.ReadEntries(command.Context(), cluster, func(decision *verify.Decision) error {
-				collector.AddEntry(decision)
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-			escalations := collector.ListEscalations()
-			if excessCount := len(escalations) - int(limit); limit > 0 && excessCount > 0 {
-				fmt.Fprintf(app.Stderr, "%d earlier escalations exceed --limit and are not listed.\n", excessCount)
-				escalations = escalations[excessCount:]
-			}
-			return printEscalations(app, escalations)
-		},
-	}
-	reader.Cluster.AddFlags(command, console.DefaultReadTimeout)
-	flags := command.Flags()
-	flags.Uint64Var(&reader.FirstIndex, "from", 0, "start at index `N` (default: the first retained entry)")
-	flags.Uint16Var(&limit, "limit", 0, "list only the latest `N`; 0 means no limit")
-	flags.StringVar(&filter.State, "state", audit.StateOpen, "`STATE`: open, approved, denied or all")
-	flags.StringVar(&filter.Reason, "reason", "", "only this `REASON`, such as lineage_dissent or uncalibrated")
-	flags.StringVar(&filter.Domain, "domain", "", "only this `DOMAIN`")
-	flags.StringVar(&filter.Client, "client", "", "only proposals of this `CLIENT`")
-	flags.StringVar(&filter.Lineage, "lineage", "", "only escalations that name this `LINEAGE`")
-	flags.StringVar(&filter.ResourcePrefix, "resource", "", "only resources with this `PREFIX`")
-	return command
-}
-
-func printEscalations(app *console.Application, escalations []audit.Escalation) error {
-	if app.JSONOutput {
-		for _, escalation := range escalations {
-			if err := app.PrintJSON(escalation); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	table := tabwriter.NewWriter(app.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "INDEX\tTIME\tSTATE\tREASON\tDOMAIN\tCLIENT\tCHANGE")
-	for _, escalation := range escalations {
-		reason := strings.Join(append([]string{escalation.EscalationReason}, escalation.Lineages...), " ")
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", escalation.Index, escalation.Time, escalation.State, console.EscapeText(reason),
-			console.EscapeText(cmp.Or(escalation.Domain, "-")), console.EscapeText(escalation.Client), console.EscapeText(escalation.Change.Action+" "+escalation.Change.Resource))
-	}
-	return table.Flush()
 }
 
 func fetchEscalation(ctx context.Context, cluster *client.Client, selector console.EntrySelector) (*verify.Decision, error) {
@@ -130,7 +60,7 @@ func showEscalation(ctx context.Context, app *console.Application, cluster *clie
 	if err != nil {
 		return err
 	}
-	explanation, err := readcmd.FetchExplanation(ctx, cluster, decision, omitsEvidence)
+	explanation, err := audit.FetchExplanation(ctx, cluster, decision, omitsEvidence)
 	if err != nil {
 		return err
 	}
@@ -159,36 +89,4 @@ func showEscalation(ctx context.Context, app *console.Application, cluster *clie
 		app.PrintText("\n%s: entry %d, %s", report.Resolution.Outcome, report.Resolution.Index, console.EscapeText(report.Resolution.Reason))
 	}
 	return nil
-}
-
-func newResolveCommand(app *console.Application) *cobra.Command {
-	var flags actionFlags
-	var isApproved, isDenied bool
-	command := &cobra.Command{
-		Use:   "resolve INDEX|ID (--approve | --deny) --config C (--key K... | --output FILE)",
-		Short: "Approve or deny an escalated change, with m operators' keys",
-		Long: `Record the operators' answer to an escalation, at most once and within 90 days.
-With --output, continue with 'declog governance sign' and 'declog governance submit'.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			selector, err := console.ParseEntrySelector(arguments[0])
-			if err != nil {
-				return err
-			}
-			if isApproved == isDenied {
-				return console.NewUsageError("expected exactly one of --approve and --deny")
-			}
-			return flags.runAction(command, app, func(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
-				escalation, err := fetchEscalation(ctx, cluster, selector)
-				if err != nil {
-					return nil, err
-				}
-				return wrapDraft(state)(state.DraftResolution(flags.reason, escalation, isApproved))
-			})
-		},
-	}
-	flags.addFlags(command, true, true)
-	command.Flags().BoolVar(&isApproved, "approve", false, "approve the change")
-	command.Flags().BoolVar(&isDenied, "deny", false, "deny the change")
-	return command
 }

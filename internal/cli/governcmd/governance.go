@@ -94,7 +94,7 @@ func signDraft(draft *governance.Draft, keyPaths []string) error {
 		if err != nil {
 			return err
 		}
-		if err := governance.Sign(draft.Before.Log, draft.Signed, key); err != nil {
+		if err := draft.Sign(key); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -114,6 +114,9 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	}
 	if missingCount := draft.CountMissingSignatures(); missingCount > 0 {
 		return fmt.Errorf("the action has the signatures of %q and needs %d more", draft.ListSigners(), missingCount)
+	}
+	if len(draft.Group) > 0 {
+		return submitGroup(ctx, app, cluster, draft, certificate)
 	}
 	if err := checkMembershipChange(ctx, cluster, draft.Before.Log, draft.After.Log, isForced); err != nil {
 		return err

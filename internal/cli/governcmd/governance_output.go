@@ -44,10 +44,10 @@ func printDraft(app *console.Application, draft *governance.Draft) error {
 	action, nowMs := draft.Signed.GetAction(), time.Now().UnixMilli()
 	report := draftReport{
 		ActionID: signing.HashAction(action).String(), LogID: draft.Before.Log.ID.String(), ConfigurationSequence: draft.Before.Log.Sequence,
-		Reason: action.GetReason(), Effects: governance.DescribeAction(action), Domains: []domainState{},
+		Reason: action.GetReason(), Effects: draft.ListEffects(), Domains: []domainState{},
 		SignedBy: draft.ListSigners(), MissingSignatures: draft.CountMissingSignatures(),
 	}
-	if draft.Escalation != nil {
+	if len(draft.ListEscalations()) == 1 {
 		report.Escalation = draft.Escalation.Describe()
 	}
 	for _, domain := range draft.After.Log.ListDomains() {

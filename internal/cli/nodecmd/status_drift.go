@@ -6,34 +6,12 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
 
-// driftStatus is the state of one domain's drift test.
-type driftStatus struct {
-	Domain    string `json:"domain"`
-	Suspended bool   `json:"suspended"`
-	CaseCount uint64 `json:"case_count"`
-	LevelBits uint32 `json:"level_bits"`
-	LimitBits uint32 `json:"limit_bits"`
-	Lineage   string `json:"lineage,omitempty"`
-}
-
-func listDriftStatuses(response *pb.GetStatusResponse) []driftStatus {
-	statuses := []driftStatus{}
-	for _, status := range response.GetDrift() {
-		evidence := status.GetEvidence()
-		statuses = append(statuses, driftStatus{
-			Domain: status.GetDomain(), Suspended: status.GetSuspended(), CaseCount: evidence.GetCaseCount(),
-			LevelBits: evidence.GetLevelBits(), LimitBits: evidence.GetLimitBits(), Lineage: evidence.GetLineage(),
-		})
-	}
-	return statuses
-}
-
 // describeDrift returns the evidence of drift in a domain, or "-" if it has no drift test.
-func describeDrift(statuses []driftStatus, domain string) string {
-	index := slices.IndexFunc(statuses, func(status driftStatus) bool { return status.Domain == domain })
+func describeDrift(statuses []health.DriftStatus, domain string) string {
+	index := slices.IndexFunc(statuses, func(status health.DriftStatus) bool { return status.Domain == domain })
 	if index < 0 {
 		return "-"
 	}

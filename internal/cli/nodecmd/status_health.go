@@ -10,16 +10,19 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
 
-func (r *statusReport) writeSummary(output io.Writer) {
+func writeSummary(output io.Writer, r health.Summary) {
 	if r.Report != nil && r.ReadyCount > 0 {
 		fmt.Fprintf(output, "Leader %s in term %d; ordering tolerates %d more unresponsive validators\n", console.EscapeText(r.Leader), r.Term, r.QuorumMargin)
+	}
+	if r.OpenEscalations > 0 {
+		fmt.Fprintf(output, "Open escalations: %d\n", r.OpenEscalations)
 	}
 	if r.LeastRedundancy != nil {
 		fmt.Fprintf(output, "The least redundant data tolerates %d more lost shards\n", *r.LeastRedundancy)
 	}
 }
 
-func (r *statusReport) writeHealth(table io.Writer) {
+func writeHealth(table io.Writer, r health.Summary) {
 	if r.Report == nil || r.ReadyCount == 0 { // The margins of a validator that is not ready are stale.
 		return
 	}

@@ -2,10 +2,8 @@ package readcmd
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -16,9 +14,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
-	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
-	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -132,49 +128,20 @@ func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, p
 				return nil
 			}
 			savedAt = time.Now()
-			return a.saveProgress(progress)
+			return progress.WriteFile(a.statePath)
 		},
 	}
-	return errors.Join(sweep.Run(ctx, progress), a.saveProgress(progress))
+	return errors.Join(sweep.Run(ctx, progress), progress.WriteFile(a.statePath))
 }
 
 func (a *auditCommand) loadProgress(logID string, hasFirstIndex bool) (*audit.Progress, error) {
-	progress := &audit.Progress{LogID: logID, FirstIndex: a.firstIndex, NextIndex: a.firstIndex, Outcomes: map[string]uint64{}, Failures: []audit.Failure{}}
-	if a.statePath == "" {
-		return progress, nil
-	}
-	content, err := textfile.ReadFile(a.statePath, textfile.MaxMessageBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return progress, a.saveProgress(progress)
-	}
-	progress = &audit.Progress{}
-	if err == nil {
-		err = json.Unmarshal(content, progress)
-	}
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("--state %s: %w", a.statePath, err)
-	case progress.LogID != logID || progress.NextIndex < progress.FirstIndex:
-		return nil, fmt.Errorf("--state %s is not the state of an audit of log %s", a.statePath, logID)
-	case hasFirstIndex && progress.FirstIndex != a.firstIndex:
+	progress, err := audit.OpenProgress(a.statePath, logID, a.firstIndex)
+	if err != nil {
+		return nil, fmt.Errorf("--state %w", err)
+	} else if hasFirstIndex && progress.FirstIndex != a.firstIndex {
 		return nil, console.NewUsageError("--from is %d, but the audit in %s began at %d", a.firstIndex, a.statePath, progress.FirstIndex)
 	}
 	return progress, nil
-}
-
-// saveProgress replaces the file by a rename, so that an interruption leaves the previous state.
-func (a *auditCommand) saveProgress(progress *audit.Progress) error {
-	if a.statePath == "" {
-		return nil
-	}
-	content, err := json.MarshalIndent(progress, "", "  ")
-	if err == nil {
-		err = durable.WriteFile(a.statePath, append(content, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("--state: %w", err)
-	}
-	return nil
 }
 
 func (a *auditCommand) printProgress(progress *audit.Progress) error {

@@ -2,7 +2,6 @@ package readcmd
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func NewExplainCommand(app *console.Application) *cobra.Command {
@@ -39,14 +37,14 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if err != nil {
 		return err
 	}
-	explanation, err := FetchExplanation(ctx, cluster, decision, omitsEvidence)
+	explanation, err := audit.FetchExplanation(ctx, cluster, decision, omitsEvidence)
 	if err != nil {
 		return err
 	}
 	if !omitsEvidence {
 		explanation.AddRationale(ctx, cluster, decision)
 	}
-	if explanation.Execution, err = fetchExecution(ctx, cluster, decision); err != nil {
+	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); err != nil {
 		return err
 	}
 	if app.JSONOutput {
@@ -64,24 +62,6 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 		PrintCitation(app, citation)
 	}
 	return nil
-}
-
-func FetchExplanation(ctx context.Context, cluster *client.Client, decision *verify.Decision, omitsEvidence bool) (*audit.Explanation, error) {
-	if omitsEvidence || len(decision.Entry.GetDecision().GetVotes().GetCitations()) == 0 {
-		return audit.ExplainDecision(decision, nil)
-	}
-	evidence, err := cluster.GetBundle(ctx, decision)
-	if errors.Is(err, client.ErrRedacted) {
-		explanation, explainErr := audit.ExplainDecision(decision, nil)
-		if explainErr == nil {
-			explanation.Redaction = err.Error()
-		}
-		return explanation, explainErr
-	}
-	if err != nil {
-		return nil, fmt.Errorf("fetch the evidence, which --no-evidence skips: %w", err)
-	}
-	return audit.ExplainDecision(decision, evidence)
 }
 
 func printRules(app *console.Application, explanation *audit.Explanation) {

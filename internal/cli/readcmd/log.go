@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,36 +76,7 @@ func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, o
 
 // ReadEntries calls handleEntry for each entry of the selected range.
 func (l *LogCommand) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(l.Cluster.Timeout, func() { cancel(context.DeadlineExceeded) })
-	defer stallTimer.Stop()
-	entries := cluster.ReadLog(ctx, l.FirstIndex)
-	if l.follow {
-		stallTimer.Stop()
-		entries = cluster.FollowLog(ctx, l.FirstIndex)
-	}
-	for decision, err := range entries {
-		switch {
-		case errors.Is(context.Cause(ctx), context.DeadlineExceeded):
-			return errors.Join(fmt.Errorf("no answer within %s", l.Cluster.Timeout), err)
-		case l.follow && ctx.Err() != nil:
-			return nil
-		case err != nil:
-			return err
-		}
-		stallTimer.Stop() // A slow consumer of the output is not a stalled cluster.
-		if err := handleEntry(decision); err != nil {
-			return err
-		}
-		if decision.Index-l.FirstIndex+1 == l.count {
-			break
-		}
-		if !l.follow {
-			stallTimer.Reset(l.Cluster.Timeout)
-		}
-	}
-	return nil
+	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout}.ReadEntries(ctx, cluster, handleEntry)
 }
 
 func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,17 +11,6 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 )
-
-// rationaleTimeout bounds the wait for a voter that is down, whose rationale no other validator stores.
-const rationaleTimeout = 5 * time.Second
-
-type rationaleReport struct {
-	Validator string `json:"validator"`
-	Lineage   string `json:"lineage"`
-	Verdict   string `json:"verdict"`
-	Text      string `json:"text,omitempty"`
-	Error     string `json:"error,omitempty"`
-}
 
 func NewRationaleCommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
@@ -45,28 +32,10 @@ func printRationales(ctx context.Context, app *console.Application, cluster *cli
 	if err != nil {
 		return err
 	}
-	references, err := cluster.ListRationales(ctx, decision)
+	reports, err := audit.FetchRationales(ctx, cluster, decision)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
-	defer cancel()
-	reports := make([]rationaleReport, len(references))
-	var group sync.WaitGroup
-	for index, reference := range references {
-		group.Go(func() {
-			validator := decision.Configuration.Validators[reference.Validator]
-			text, err := cluster.GetRationale(ctx, reference)
-			reports[index] = rationaleReport{
-				Validator: validator.GetName(), Lineage: validator.GetLineage(), Verdict: audit.FormatEnum(reference.Verdict), Text: string(text),
-			}
-			if err != nil {
-				reports[index].Error = err.Error()
-			}
-		})
-	}
-	group.Wait()
-
 	if app.JSONOutput {
 		return app.PrintJSON(map[string]any{"index": decision.Index, "rationales": reports})
 	}

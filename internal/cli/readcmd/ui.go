@@ -1,26 +1,21 @@
 package readcmd
 
 import (
-	"context"
-	"errors"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/operator/ui"
-	"github.com/pilgrim-cloud/declog/internal/server/health"
 )
-
-// defaultUIEntries is the number of past entries that the page verifies at its start.
-const defaultUIEntries = 100_000
 
 func NewUICommand(app *console.Application) *cobra.Command {
 	var flags console.ClusterFlags
 	var options ui.Options
+	var firstIndex uint64
 	command := &cobra.Command{
 		Use:   "ui --config C",
-		Short: "Serve a local web page with the log, decisions, escalations and calibration",
+		Short: "Serve a local web page with the log, search, escalations, health and calibration",
 		Long: `Serve a read-only page on 127.0.0.1 until interrupted, and print its address. The address contains a token, with which
 any program on this machine can read the log and its evidence as the configured client.`,
 		Args: cobra.NoArgs,
@@ -30,10 +25,11 @@ any program on this machine can read the log and its evidence as the configured 
 				return err
 			}
 			defer cluster.Close()
-			if options.Timeout = flags.Timeout; !command.Flags().Changed("from") {
-				if options.FirstIndex, err = findRecentIndex(command.Context(), cluster); err != nil {
-					return err
-				}
+			if options.Timeout = flags.Timeout; command.Flags().Changed("from") {
+				options.FirstIndex = &firstIndex
+			}
+			if options.ConfigPath, err = filepath.Abs(flags.ConfigPath); err != nil {
+				return err
 			}
 			server, err := ui.Listen(cluster, options)
 			if err != nil {
@@ -50,14 +46,6 @@ any program on this machine can read the log and its evidence as the configured 
 	}
 	flags.AddFlags(command, console.DefaultReadTimeout)
 	command.Flags().Uint16Var(&options.Port, "port", 0, "`PORT` on 127.0.0.1 (default a free one)")
-	command.Flags().Uint64Var(&options.FirstIndex, "from", 0, "follow the log from index `N` (default 100,000 entries before its end)")
+	command.Flags().Uint64Var(&firstIndex, "from", 0, "follow the log from index `N` (default 100 entries before its end)")
 	return command
-}
-
-func findRecentIndex(ctx context.Context, cluster *client.Client) (uint64, error) {
-	status := health.CollectCluster(ctx, cluster, console.DefaultStatusTimeout).Reference
-	if !status.GetReady() {
-		return 0, errors.New("no validator is ready; see 'declog status', or pass --from")
-	}
-	return max(status.GetLogSize()-min(status.GetLogSize(), defaultUIEntries), status.GetArchive().GetFirstRetainedIndex()), nil
 }

@@ -1,11 +1,11 @@
 package audit
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -22,13 +22,16 @@ const (
 // Escalation is one line of 'declog escalations list --json'.
 type Escalation struct {
 	Summary
+	Plan            string  `json:"plan,omitempty"`
 	State           string  `json:"state"`
 	ResolutionIndex *uint64 `json:"resolution_index,omitempty"`
 }
 
 // EscalationFilter selects escalations. Each field except State may be empty, and then selects all.
 type EscalationFilter struct {
-	State, Reason, Domain, Client, Lineage, ResourcePrefix string
+	State, Reason, Domain, Client, Lineage, Plan, ResourcePrefix string
+	// GroupIndex selects an open escalation and the earlier ones of its group.
+	GroupIndex *uint64
 }
 
 // Validate returns an error for a state or a reason that no escalation can have.
@@ -46,10 +49,31 @@ func (f EscalationFilter) Validate() error {
 	return nil
 }
 
-func (f EscalationFilter) matchesSummary(summary Summary) bool {
+func (f EscalationFilter) matchesGroup(group *pb.EscalationGroup) bool {
 	matches := func(expected, actual string) bool { return expected == "" || expected == actual }
-	return matches(f.Reason, summary.EscalationReason) && matches(f.Domain, summary.Domain) && matches(f.Client, summary.Client) &&
-		(f.Lineage == "" || slices.Contains(summary.Lineages, f.Lineage)) && strings.HasPrefix(summary.Change.Resource, f.ResourcePrefix)
+	return matches(f.Reason, FormatEnum(group.GetReason())) && matches(f.Domain, group.GetDomain()) && matches(f.Client, group.GetClient()) &&
+		matches(f.Plan, group.GetPlan()) && (f.Lineage == "" || slices.Contains(group.GetLineages(), f.Lineage))
+}
+
+// matchesEntry ignores State and GroupIndex.
+func (f EscalationFilter) matchesEntry(decision *verify.Decision) bool {
+	return decision.Outcome == pb.Outcome_OUTCOME_ESCALATED && strings.HasPrefix(decision.GetProposal().GetChange().GetResource(), f.ResourcePrefix) &&
+		f.matchesGroup(search.GroupEscalations([]search.Escalation{search.DescribeEscalation(decision.Entry)})[0])
+}
+
+// DescribeEscalation takes a nil resolution for an open escalation.
+func DescribeEscalation(decision, resolution *verify.Decision) Escalation {
+	escalation := Escalation{Summary: SummarizeDecision(decision), Plan: search.GetPlanID(decision.GetProposal().GetChange()), State: StateOpen}
+	if resolution != nil {
+		escalation.setResolution(resolution)
+	}
+	return escalation
+}
+
+func (e *Escalation) setResolution(resolution *verify.Decision) {
+	if e.State, e.ResolutionIndex = StateDenied, new(resolution.Index); resolution.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED {
+		e.State = StateApproved
+	}
 }
 
 // EscalationCollector joins escalations with their resolutions, which come later in the log.
@@ -60,21 +84,15 @@ type EscalationCollector struct {
 
 // AddEntry takes the entries in log order.
 func (c *EscalationCollector) AddEntry(decision *verify.Decision) {
-	if decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
-		if summary := SummarizeDecision(decision); c.Filter.matchesSummary(summary) {
-			c.escalations = append(c.escalations, Escalation{Summary: summary, State: StateOpen})
-		}
+	if c.Filter.matchesEntry(decision) {
+		c.escalations = append(c.escalations, DescribeEscalation(decision, nil))
 	}
 	resolution := decision.GetAction().GetResolution()
 	if resolution == nil {
 		return
 	}
-	compareIndex := func(escalation Escalation, index uint64) int { return cmp.Compare(escalation.Index, index) }
-	if position, isFound := slices.BinarySearchFunc(c.escalations, resolution.GetEscalationIndex(), compareIndex); isFound {
-		escalation := &c.escalations[position]
-		if escalation.State, escalation.ResolutionIndex = StateDenied, new(decision.Index); resolution.GetApproved() {
-			escalation.State = StateApproved
-		}
+	if position, isFound := findEscalation(c.escalations, resolution.GetEscalationIndex()); isFound {
+		c.escalations[position].setResolution(decision)
 	}
 }
 
@@ -83,14 +101,4 @@ func (c *EscalationCollector) ListEscalations() []Escalation {
 	return slices.DeleteFunc(slices.Clone(c.escalations), func(escalation Escalation) bool {
 		return c.Filter.State != StateAll && escalation.State != c.Filter.State
 	})
-}
-
-// DropOldest keeps the latest maxCount escalations. If it drops any, it returns the index after the last dropped one.
-func (c *EscalationCollector) DropOldest(maxCount int) (firstIndex uint64, hasDropped bool) {
-	excessCount := len(c.escalations) - maxCount
-	if excessCount <= 0 {
-		return 0, false
-	}
-	firstIndex, c.escalations = c.escalations[excessCount-1].Index+1, c.escalations[excessCount:]
-	return firstIndex, true
 }

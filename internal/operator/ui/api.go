@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
+	"time"
 
 	"github.com/tidwall/pretty"
 
@@ -20,26 +22,10 @@ import (
 
 // The results of these handlers are declared for the page in types.d.ts.
 
-var errInvalidSelector = errors.New("expected an entry index or a proposal ID of 64 hexadecimal digits")
+var errInvalidRequest = errors.New("invalid request")
 
-type logPage struct {
-	page[audit.Summary]
-	LogName    string `json:"log_name"`
-	LogID      string `json:"log_id"`
-	Simulation bool   `json:"simulation"`
-}
-
-func (s *Server) getLog(context.Context, *http.Request) (any, error) {
-	log, recent := s.cluster.GetLog(), s.follower.listRecent()
-	recent.Gap = describeGap(s.health.Load(), recent.FirstIndex, recent.EndIndex)
-	return logPage{recent, log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, nil
-}
-
-func (s *Server) getEscalations(context.Context, *http.Request) (any, error) {
-	escalations := s.follower.listEscalations()
-	escalations.Gap = describeGap(s.health.Load(), escalations.FirstIndex, escalations.EndIndex)
-	return escalations, nil
-}
+// partTimeout bounds the optional parts of an entry while no validator is ready, because most need a quorum.
+const partTimeout = 4 * time.Second
 
 type entryDetail struct {
 	*audit.Explanation
@@ -49,6 +35,8 @@ type entryDetail struct {
 	Resolution *audit.Summary        `json:"resolution,omitempty"`
 	Label      *audit.Summary        `json:"label,omitempty"`
 	IsHarmful  bool                  `json:"harmful"`
+	// Commands resolve an open escalation.
+	Commands []string `json:"commands,omitempty"`
 	// Warnings tell which parts could not be fetched.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -59,30 +47,58 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 		return nil, err
 	}
 	detail := entryDetail{Validators: audit.ListValidatorVotes(decision), Content: string(pretty.Pretty([]byte(decision.GetProposal().GetChange().GetContent())))}
-	if decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
-		if resolution, err := s.cluster.GetResolution(ctx, decision.Index); err == nil {
-			detail.Resolution = new(audit.SummarizeDecision(resolution))
-		} else if !errors.Is(err, client.ErrNotFound) {
-			detail.Warnings = append(detail.Warnings, fmt.Sprintf("It is unknown whether operators have resolved this: %v", err))
-		}
+	if describeUnavailability(s.health.Load()) != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, partTimeout)
+		defer cancel()
 	}
-	if decision.Entry.GetDecision() != nil {
-		if label, err := s.cluster.GetLabel(ctx, decision); err == nil {
-			detail.Label, detail.IsHarmful = new(audit.SummarizeDecision(label)), label.GetAction().GetLabel().GetHarmful()
-		} else if !errors.Is(err, client.ErrNotFound) {
-			detail.Warnings = append(detail.Warnings, fmt.Sprintf("It is unknown whether operators have labelled this: %v", err))
-		}
-	}
+	var resolution, label *verify.Decision
 	var evidence *bundle.Bundle
-	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
-		if evidence, err = s.cluster.GetBundle(ctx, decision); err != nil {
-			detail.Warnings = append(detail.Warnings, fmt.Sprintf("The evidence is unavailable: %v", err))
-		}
+	var execution []audit.Summary
+	var resolutionErr, labelErr, evidenceErr, executionErr error
+	var requests sync.WaitGroup
+	requests.Go(func() { resolution, resolutionErr = s.cluster.FollowEscalation(ctx, decision) })
+	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
+	if decision.Entry.GetDecision() != nil {
+		requests.Go(func() { label, labelErr = s.cluster.GetLabel(ctx, decision) })
 	}
+	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
+		requests.Go(func() { evidence, evidenceErr = s.cluster.GetBundle(ctx, decision) })
+	}
+	requests.Wait()
+
+	if resolutionErr == nil && resolution != decision {
+		detail.Resolution = new(audit.SummarizeDecision(resolution))
+	} else if decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index))
+	}
+	if labelErr == nil && label != nil {
+		detail.Label, detail.IsHarmful = new(audit.SummarizeDecision(label)), label.GetAction().GetLabel().GetHarmful()
+	} else if !errors.Is(labelErr, client.ErrNotFound) {
+		detail.addWarning("It is unknown whether operators have labelled this", labelErr)
+	}
+	detail.addWarning("It is unknown whether operators have resolved this", resolutionErr)
+	detail.addWarning("It is unknown whether this was claimed", executionErr)
+	detail.addWarning("The evidence is unavailable", evidenceErr)
 	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
+		detail.Execution = execution
 		detail.AddRationale(ctx, s.cluster, decision)
 	}
 	return detail, err
+}
+
+func (d *entryDetail) addWarning(text string, err error) {
+	if err != nil {
+		d.Warnings = append(d.Warnings, fmt.Sprintf("%s: %v", text, err))
+	}
+}
+
+func (s *Server) getRationales(ctx context.Context, request *http.Request) (any, error) {
+	decision, err := s.fetchDecision(ctx, request.PathValue("selector"))
+	if err != nil {
+		return nil, err
+	}
+	return audit.FetchRationales(ctx, s.cluster, decision)
 }
 
 func (s *Server) fetchDecision(ctx context.Context, selector string) (*verify.Decision, error) {
@@ -91,7 +107,7 @@ func (s *Server) fetchDecision(ctx context.Context, selector string) (*verify.De
 	}
 	index, err := strconv.ParseUint(selector, 10, 64)
 	if err != nil {
-		return nil, fmt.Errorf("%w, not %.80q", errInvalidSelector, selector)
+		return nil, fmt.Errorf("%w: expected an entry index or a proposal ID of 64 hexadecimal digits, not %.80q", errInvalidRequest, selector)
 	}
 	return s.cluster.GetByIndex(ctx, index)
 }

@@ -3,34 +3,36 @@ package ui
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/pilgrim-cloud/declog/client"
-	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-const (
-	maxRecentEntries = 100
-	maxEscalations   = 2000
-)
+// rowsPerPage bounds each list.
+const rowsPerPage = 100
 
-// follower reads the log without gaps, so no validator can hide an escalation from it. Its memory is bounded.
+// follower keeps the latest page of the log.
 type follower struct {
 	mutex sync.Mutex
-	// The collector has every escalation from firstIndex to before endIndex.
-	firstIndex, endIndex uint64
-	collector            audit.EscalationCollector
-	recent               []*verify.Decision
+	// endIndex is the next entry to read.
+	endIndex uint64
+	recent   []*verify.Decision
 }
 
-func newFollower(firstIndex uint64) *follower {
-	return &follower{firstIndex: firstIndex, endIndex: firstIndex, collector: audit.EscalationCollector{Filter: audit.EscalationFilter{State: audit.StateAll}}}
-}
-
-func (f *follower) followLog(ctx context.Context, cluster *client.Client) error {
-	for decision, err := range cluster.FollowLog(ctx, f.endIndex) {
+// followLog starts at firstIndex or, if that is nil, one page before the end of the log.
+func (f *follower) followLog(ctx context.Context, cluster *client.Client, firstIndex *uint64, getFirstRetainedIndex func() uint64) error {
+	if firstIndex == nil {
+		logSize, err := cluster.GetLogSize(ctx)
+		if err != nil {
+			return fmt.Errorf("read the size of the log: %w", err)
+		}
+		firstIndex = new(min(max(getPageStart(logSize), getFirstRetainedIndex()), logSize))
+	}
+	f.mutex.Lock()
+	f.endIndex = *firstIndex
+	f.mutex.Unlock()
+	for decision, err := range cluster.FollowLog(ctx, *firstIndex) {
 		if err != nil {
 			return fmt.Errorf("read the log from index %d: %w", f.endIndex, err)
 		}
@@ -39,46 +41,17 @@ func (f *follower) followLog(ctx context.Context, cluster *client.Client) error 
 	return ctx.Err()
 }
 
+func getPageStart(endIndex uint64) uint64 { return endIndex - min(endIndex, rowsPerPage) }
+
 func (f *follower) addEntry(decision *verify.Decision) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.endIndex = decision.Index + 1
-	f.recent = append(f.recent[max(len(f.recent)+1-maxRecentEntries, 0):], decision)
-	f.collector.AddEntry(decision)
-	if firstIndex, hasDropped := f.collector.DropOldest(maxEscalations); hasDropped {
-		f.firstIndex = firstIndex
-	}
+	f.recent = append(f.recent[max(len(f.recent)+1-rowsPerPage, 0):], decision)
 }
 
-// page holds rows, newest first, of the entries from FirstIndex to before EndIndex.
-type page[T any] struct {
-	FirstIndex uint64 `json:"first_index"`
-	EndIndex   uint64 `json:"end_index"`
-	Rows       []T    `json:"rows"`
-	// Gap tells why the log may have entries from EndIndex on.
-	Gap string `json:"gap,omitempty"`
-	// HarmfulIndexes lists the recent entries that operators have labelled harmful.
-	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
-}
-
-func (f *follower) listRecent() page[audit.Summary] {
+func (f *follower) listRecent() page {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	rows := []audit.Summary{}
-	var harmfulIndexes []uint64
-	for _, decision := range slices.Backward(f.recent) {
-		rows = append(rows, audit.SummarizeDecision(decision))
-		if label := decision.GetAction().GetLabel(); label.GetHarmful() {
-			harmfulIndexes = append(harmfulIndexes, label.GetEntryIndex())
-		}
-	}
-	return page[audit.Summary]{FirstIndex: f.endIndex - uint64(len(rows)), EndIndex: f.endIndex, Rows: rows, HarmfulIndexes: harmfulIndexes}
-}
-
-func (f *follower) listEscalations() page[audit.Escalation] {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	rows := append([]audit.Escalation{}, f.collector.ListEscalations()...)
-	slices.Reverse(rows)
-	return page[audit.Escalation]{FirstIndex: f.firstIndex, EndIndex: f.endIndex, Rows: rows}
+	return newPage(f.endIndex-uint64(len(f.recent)), f.endIndex, f.recent)
 }

@@ -12,11 +12,6 @@ import (
 
 const healthInterval, healthTimeout = 2 * time.Second, 3 * time.Second
 
-type healthPage struct {
-	Problems []string `json:"problems"`
-	Warnings []string `json:"warnings"`
-}
-
 // followHealth is needed because the client retries without limit, so a stopped cluster looks like a quiet one.
 func (s *Server) followHealth(ctx context.Context) error {
 	for clock.Sleep(ctx, healthInterval) {
@@ -26,17 +21,29 @@ func (s *Server) followHealth(ctx context.Context) error {
 }
 
 func (s *Server) getHealth(context.Context, *http.Request) (any, error) {
-	cluster := s.health.Load()
-	return healthPage{cluster.ListProblems(), cluster.ListWarnings()}, nil
+	return health.Summarize(s.health.Load()), nil
+}
+
+func (s *Server) getFirstRetainedIndex() uint64 {
+	return s.health.Load().Reference.GetArchive().GetFirstRetainedIndex()
+}
+
+// describeUnavailability returns "" if a validator is ready.
+func describeUnavailability(cluster *health.Cluster) string {
+	switch {
+	case cluster.Reference == nil:
+		return "Unreachable: no validator answers, so entries may be missing."
+	case cluster.ReadyCount == 0:
+		return "No validator is ready, so entries may be missing."
+	}
+	return ""
 }
 
 // describeGap returns "" only if a page with the given range reaches the end of the log.
 func describeGap(cluster *health.Cluster, firstIndex, endIndex uint64) string {
 	switch logSize := cluster.Reference.GetLogSize(); {
-	case cluster.Reference == nil:
-		return "Unreachable: no validator answers, so entries may be missing."
 	case cluster.ReadyCount == 0:
-		return "No validator is ready, so entries may be missing."
+		return describeUnavailability(cluster)
 	case endIndex < logSize:
 		return fmt.Sprintf("Incomplete: the entries from %d to %d have yet to be read.", endIndex, logSize-1)
 	case firstIndex == endIndex && firstIndex > logSize:

@@ -36,8 +36,10 @@ var embedded embed.FS
 type Options struct {
 	// Port is on 127.0.0.1. 0 selects a free one.
 	Port uint16
-	// FirstIndex is where the live log and the escalation queue begin.
-	FirstIndex uint64
+	// FirstIndex is where the live log begins, or nil for its latest page.
+	FirstIndex *uint64
+	// ConfigPath is the client configuration that the page's commands name.
+	ConfigPath string
 	// Timeout bounds the calls to the cluster for one request.
 	Timeout time.Duration
 }
@@ -47,8 +49,8 @@ type Server struct {
 	cluster  *client.Client
 	listener net.Listener
 	token    string
-	timeout  time.Duration
-	follower *follower
+	options  Options
+	follower follower
 	health   atomic.Pointer[health.Cluster]
 }
 
@@ -58,7 +60,7 @@ func Listen(cluster *client.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{cluster: cluster, listener: listener, token: rand.Text(), timeout: options.Timeout, follower: newFollower(options.FirstIndex)}, nil
+	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options}, nil
 }
 
 // GetURL returns the page's address. It contains the token.
@@ -78,13 +80,17 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.Handle("GET /api/log", s.newAPIHandler(s.getLog))
 	mux.Handle("GET /api/escalations", s.newAPIHandler(s.getEscalations))
 	mux.Handle("GET /api/entries/{selector}", s.newAPIHandler(s.getEntry))
+	mux.Handle("GET /api/entries/{selector}/rationales", s.newAPIHandler(s.getRationales))
+	mux.Handle("GET /api/search", s.newAPIHandler(s.searchLog))
 	mux.Handle("GET /api/calibration", s.newAPIHandler(s.getCalibration))
 	server := &http.Server{Handler: s.restrictOrigin(mux), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	context.AfterFunc(groupCtx, func() { _ = server.Close() }) // Its error is that of closing the listener.
-	group.Go(func() error { return s.follower.followLog(groupCtx, s.cluster) })
 	s.health.Store(health.CollectCluster(groupCtx, s.cluster, healthTimeout))
+	group.Go(func() error {
+		return s.follower.followLog(groupCtx, s.cluster, s.options.FirstIndex, s.getFirstRetainedIndex)
+	})
 	group.Go(func() error { return s.followHealth(groupCtx) })
 	group.Go(func() error { return server.Serve(s.listener) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -118,7 +124,7 @@ func (s *Server) newAPIHandler(get func(context.Context, *http.Request) (any, er
 			http.Error(response, "The token is missing or outdated. Open the whole address that declog ui printed.", http.StatusUnauthorized)
 			return
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), s.timeout)
+		ctx, cancel := context.WithTimeout(request.Context(), s.options.Timeout)
 		defer cancel()
 		value, err := get(ctx, request)
 		var encoded []byte
@@ -126,7 +132,7 @@ func (s *Server) newAPIHandler(get func(context.Context, *http.Request) (any, er
 			encoded, err = json.Marshal(value)
 		}
 		switch {
-		case errors.Is(err, errInvalidSelector):
+		case errors.Is(err, errInvalidRequest):
 			http.Error(response, err.Error(), http.StatusBadRequest)
 		case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPending):
 			http.Error(response, err.Error(), http.StatusNotFound)

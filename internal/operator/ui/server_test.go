@@ -47,6 +47,8 @@ type fixture struct {
 	ctx        context.Context
 	deployment *devnet.Deployment
 	server     *Server
+	// stopValidators has one element per running validator.
+	stopValidators []context.CancelFunc
 }
 
 func startServer(t *testing.T, runningCount int) *fixture {
@@ -63,7 +65,10 @@ func startServer(t *testing.T, runningCount int) *fixture {
 	}
 	deployment, err := devnet.Create(ctx, devnet.Options{Directory: t.TempDir(), ValidatorCount: 4})
 	requireNoError(t, err)
+	var stopValidators []context.CancelFunc
 	for index := range runningCount {
+		ctx, stop := context.WithCancel(ctx)
+		stopValidators = append(stopValidators, stop)
 		config, err := node.ReadConfig(deployment.GetNodeConfigPath(index))
 		requireNoError(t, err)
 		start(func() error { return simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)) })
@@ -73,11 +78,11 @@ func startServer(t *testing.T, runningCount int) *fixture {
 	cluster, err := client.Open(config)
 	requireNoError(t, err)
 	t.Cleanup(cluster.Close)
-	server, err := Listen(cluster, Options{Timeout: time.Minute})
+	server, err := Listen(cluster, Options{Timeout: time.Minute, ConfigPath: "/etc/declog/operator's client.toml"})
 	requireNoError(t, err)
 	start(func() error { return server.Serve(ctx) })
 
-	return &fixture{ctx: ctx, deployment: deployment, server: server}
+	return &fixture{ctx: ctx, deployment: deployment, server: server, stopValidators: stopValidators}
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -134,7 +139,7 @@ func TestServer(t *testing.T) {
 			"null origin":  {func(r *http.Request) { r.Header.Set("Origin", "null") }, http.StatusForbidden},
 			"other method": {func(r *http.Request) { r.Method = http.MethodPost }, http.StatusMethodNotAllowed},
 		} {
-			for _, path := range []string{"/api/health", "/api/log", "/api/escalations", "/api/entries/0", "/api/calibration"} {
+			for _, path := range []string{"/api/health", "/api/log", "/api/escalations", "/api/entries/0", "/api/entries/0/rationales", "/api/search", "/api/calibration"} {
 				code, header, body := f.sendRequest(t, path, test.edit)
 				if code != test.expected || header.Get("Content-Security-Policy") != contentSecurityPolicy {
 					t.Errorf("%s: %s returns %d with header %v, expected %d: %.200s", name, path, code, header, test.expected, body)
@@ -144,7 +149,8 @@ func TestServer(t *testing.T) {
 	})
 
 	t.Run("errors are plain text", func(t *testing.T) {
-		for path, expected := range map[string]int{"/api/entries/99": http.StatusNotFound, "/api/entries/%3Cb%3E": http.StatusBadRequest} {
+		for path, expected := range map[string]int{"/api/entries/99": http.StatusNotFound, "/api/entries/%3Cb%3E": http.StatusBadRequest,
+			"/api/log?before=-1": http.StatusBadRequest, "/api/escalations?group=x": http.StatusBadRequest, "/api/search?since=%3Cb%3E": http.StatusBadRequest} {
 			if code, header, body := f.sendRequest(t, path, keepRequest); code != expected || !strings.HasPrefix(header.Get("Content-Type"), "text/plain") {
 				t.Errorf("%s returns %d with header %v, expected %d: %s", path, code, header, expected, body)
 			}
@@ -197,16 +203,19 @@ func TestFailedJudgesAreAProblem(t *testing.T) {
 	f.waitForResponse(t, "/api/calibration", `"state":"blocked"`)
 }
 
+func (f *fixture) submitAction(t *testing.T, signed *pb.SignedAction) {
+	for _, path := range require.Value(filepath.Glob(filepath.Join(f.deployment.Directory, "operators", "*.key"))) {
+		requireNoError(t, governance.Sign(f.deployment.Log, signed, require.Value(signing.ReadKeyFile(path))))
+	}
+	require.Value(f.server.cluster.SubmitAction(f.ctx, signed))
+}
+
 func TestHarmfulLabelIsShown(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	cluster := f.server.cluster
 	state := require.Value(cluster.GetGovernance(f.ctx))
-	label := require.Value(state.DraftLabel("audit", require.Value(cluster.GetByIndex(f.ctx, 0)), true))
-	for _, path := range require.Value(filepath.Glob(filepath.Join(f.deployment.Directory, "operators", "*.key"))) {
-		requireNoError(t, governance.Sign(state.Log, label, require.Value(signing.ReadKeyFile(path))))
-	}
-	require.Value(cluster.SubmitAction(f.ctx, label))
+	f.submitAction(t, require.Value(state.DraftLabel("audit", require.Value(cluster.GetByIndex(f.ctx, 0)), true)))
 	f.waitForResponse(t, "/api/entries/0", `"harmful":true`)
 	f.waitForResponse(t, "/api/entries/1", `"harmful":false`)
 	f.waitForResponse(t, "/api/log", `"harmful_indexes":[0]`)
@@ -225,15 +234,12 @@ func TestFollowerBoundsItsMemoryAndReportsItsRange(t *testing.T) {
 	const firstIndex, excessCount = 7, 5
 	log := genesistest.New(4, signing.Ed25519Verifier{}).Log
 	entry := &pb.Entry{Decision: &pb.Decision{EscalationReason: pb.EscalationReason_ESCALATION_REASON_SUSPENDED}}
-	f := newFollower(firstIndex)
-	for offset := range uint64(maxEscalations + excessCount) {
+	var f follower
+	for offset := range uint64(rowsPerPage + excessCount) {
 		f.addEntry(&verify.Decision{Index: firstIndex + offset, Outcome: pb.Outcome_OUTCOME_ESCALATED, Configuration: log, Entry: entry})
 	}
-	escalations, recent := f.listEscalations(), f.listRecent()
-	if len(escalations.Rows) != maxEscalations || escalations.FirstIndex != firstIndex+excessCount || escalations.Rows[maxEscalations-1].Index != escalations.FirstIndex {
-		t.Errorf("%d escalations from index %d, expected %d from %d", len(escalations.Rows), escalations.FirstIndex, maxEscalations, firstIndex+excessCount)
-	}
-	if len(recent.Rows) != maxRecentEntries || recent.Rows[0].Index != recent.EndIndex-1 || recent.Rows[maxRecentEntries-1].Index != recent.FirstIndex {
+	recent := f.listRecent()
+	if len(recent.Rows) != rowsPerPage || recent.FirstIndex != firstIndex+excessCount || recent.Rows[0].Index != recent.FirstIndex || recent.Rows[rowsPerPage-1].Index != recent.EndIndex-1 {
 		t.Errorf("%d recent entries from index %d to %d", len(recent.Rows), recent.FirstIndex, recent.EndIndex)
 	}
 }

@@ -1,22 +1,40 @@
-// The responses of api.go.
+// The responses of api.go, lists.go and health.go.
 
-interface Page<Row> {
+interface Page {
   first_index: number;
   end_index: number;
-  rows: Row[];
+  rows: Summary[];
   gap?: string;
   harmful_indexes?: number[];
+}
+
+interface LogPage extends Page {
+  log_name: string;
+  log_id: string;
+  simulation: boolean;
+}
+
+interface EscalationsPage {
+  groups: { group: number; escalation_reason: string; lineages?: string[]; domain: string; client: string; plan: string; oldest_time: string; indexes: number[] }[] | null;
+  gap?: string;
+  rows: Summary[];
+  older_count: number;
+  commands?: string[];
 }
 
 interface HealthPage {
   problems: string[];
   warnings: string[];
-}
-
-interface LogPage extends Page<Summary> {
-  log_name: string;
-  log_id: string;
-  simulation: boolean;
+  epoch: number;
+  term: number;
+  leader?: string;
+  validator_count: number;
+  quorum_size: number;
+  ready_count: number;
+  open_escalations: number;
+  domains?: { name: string; state: string; threshold: number; total_weight: number; margin: number; profile_expires_at_ms?: number }[];
+  lineages?: { name: string; state: string; validator_count: number; responsive_count: number; usable_count: number; quarantined_count: number }[];
+  validators: { name: string; endpoint: string; state: string; version: string; error?: string; log_size: number; lag_blocks: number; pending_proposals: number }[];
 }
 
 interface Summary {
@@ -35,11 +53,17 @@ interface Summary {
   threshold: number;
   total_weight: number;
   panel_size?: number;
+  waived_lineage?: string;
+  claim?: { claim_id: string; entry_indexes: number[] | null; note?: string };
   governance?: { operators: string[] | null; effects: string[] | null; escalation_index?: number };
 }
 
-interface Escalation extends Summary {
-  state: "open" | "approved" | "denied";
+interface Rationale {
+  validator: string;
+  lineage: string;
+  verdict: string;
+  text?: string;
+  error?: string;
 }
 
 interface EntryDetail extends Summary {
@@ -51,6 +75,8 @@ interface EntryDetail extends Summary {
   objections: { validator_count: number; cause: string; rationale?: string }[];
   resolution?: Summary;
   label?: Summary;
+  execution?: Summary[];
+  commands?: string[];
   harmful: boolean;
   warnings?: string[];
 }
@@ -69,6 +95,7 @@ interface LineageVotes {
   endorsing: number;
   rejecting: number;
   rejection_budget: number;
+  minimum: number;
 }
 
 interface Citation {
@@ -109,6 +136,7 @@ interface Profile {
 interface LineageCalibration {
   lineage: string;
   weight: number;
+  minimum: number;
   wrong_endorsements: Distribution;
   wrong_rejections: Distribution;
   abstentions: Distribution;

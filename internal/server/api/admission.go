@@ -29,6 +29,7 @@ var allowedRoles = map[string][]pb.Role{
 	declogv1connect.DecisionServiceGetDecisionProcedure:      {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceReadLogProcedure:          {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceSearchProcedure:           {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER},
+	declogv1connect.DecisionServiceListEscalationsProcedure:  {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetEvidenceProcedure:      {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetRationaleProcedure:     {pb.Role_ROLE_READER},
 	declogv1connect.DecisionServiceGetStatusProcedure:        {pb.Role_ROLE_PROPOSER, pb.Role_ROLE_READER, pb.Role_ROLE_OPERATOR},

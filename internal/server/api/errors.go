@@ -72,7 +72,8 @@ func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
 		switch procedure {
-		case declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceGetDecisionProcedure, declogv1connect.DecisionServiceSearchProcedure:
+		case declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceGetDecisionProcedure, declogv1connect.DecisionServiceSearchProcedure,
+			declogv1connect.DecisionServiceListEscalationsProcedure:
 			if err := getCaller(ctx).checkAccess(ctx); err != nil {
 				return nil, convertError(err)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -105,7 +106,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 }
 
 func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	status := &pb.GetStatusResponse{Validator: s.config.Name, Epoch: s.config.Log.GetEpoch()}
+	status := &pb.GetStatusResponse{Validator: s.config.Name, Version: version.Get(), Epoch: s.config.Log.GetEpoch()}
 	if backend := s.config.GetBackend(); backend != nil {
 		replicaStatus, err := callOnLoop(ctx, backend, func(done func(*pb.GetStatusResponse, error)) {
 			done(backend.Replica.GetStatus(), nil)
@@ -119,6 +120,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		status.UnreadyCause = err.Error()
 	}
 	proto.Merge(status, &pb.GetStatusResponse{Usage: s.config.GetUsage()})
+	if bounds, err := getLogBounds(s.config); err == nil {
+		status.Escalations = s.config.Escalations.GetStatus(bounds)
+	}
 	if s.config.ListFailingDomains != nil {
 		status.FailingDomains = s.config.ListFailingDomains(time.Now())
 	}

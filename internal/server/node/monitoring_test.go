@@ -76,6 +76,7 @@ func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics strin
 		requests = append(requests, request)
 	}
 	return requests, waitForResponse(t, url+"/metrics", http.StatusOK,
+		"declog_escalations_open 1\n", "declog_escalations_index_complete 1\n", `declog_build_info{version="`,
 		"declog_ready 1\n", "declog_log_entries 3\n", "declog_quorum_margin_validators 1\n", "declog_least_redundancy_shards",
 		`,outcome="committed",reason=""} 1`, `,outcome="refused",reason=""} 1`,
 		`declog_decisions_total{domain="",outcome="escalated",reason="uncalibrated"} 1`,

@@ -8,7 +8,7 @@ import { createBadge, createCard, createElement, createNote, createNotice, creat
 function renderProfile(calibration, profile) {
   const { threshold, total_weight: total, byzantine_weight: byzantine } = calibration;
   const lineageRows = calibration.lineages.map((lineage) => [
-    lineage.lineage, formatNumber(lineage.weight),
+    lineage.lineage, formatNumber(lineage.weight), lineage.minimum > 0 ? formatNumber(lineage.minimum) : "0: no guaranteed veto",
     ...[lineage.wrong_endorsements, lineage.wrong_rejections, lineage.abstentions].map((distribution) => drawSmallHistogram(distribution, lineage.weight)),
   ]);
   const { state, cause } = calibration.health;
@@ -26,7 +26,7 @@ function renderProfile(calibration, profile) {
         drawHistogram(calibration.unusable_votes, total, "weight that did not endorse", { weight: total - threshold - byzantine + 1, label: "misses the threshold if F lie" }, "u"),
         createNote(`A valid proposal drawn like these exceeds u with a probability below ${profile.epsilon}, at 95% confidence.`))),
     createCard("Cases by erring weight in each lineage",
-      createTable("lineages", ["Lineage", "Weight", "Wrong endorsements", "Wrong rejections", "Abstentions"], lineageRows)),
+      createTable("lineages", ["Lineage", "Weight", "Minimum", "Wrong endorsements", "Wrong rejections", "Abstentions"], lineageRows)),
   ];
 }
 

@@ -88,6 +88,29 @@ export function createEntryLink(index) {
   return createElement("a", { href: `#/entries/${index}` }, `#${index}`);
 }
 
+/**
+ * Returns a link to a section with one of its parameters replaced, or removed if index is undefined.
+ * @param {string} text
+ * @param {string} section
+ * @param {URLSearchParams} parameters
+ * @param {string} name
+ * @param {number | undefined} index
+ */
+export function createPageLink(text, section, parameters, name, index) {
+  const changed = new URLSearchParams(parameters);
+  changed.delete(name);
+  if (index !== undefined) {
+    changed.set(name, String(index));
+  }
+  return createElement("a", { href: `#/${section}?${changed}` }, text);
+}
+
+/** @param {string[]} commands */
+export function createCommandsCard(commands) {
+  return createCard("Resolve", ...commands.map((command) => createElement("pre", { class: "command" }, command)),
+    createNote("Either command writes a draft. Each operator then runs declog governance sign on it, and one runs declog governance submit."));
+}
+
 /** @param {string} name */
 export function formatEnum(name) {
   return name.replaceAll("_", " ");

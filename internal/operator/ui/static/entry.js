@@ -1,5 +1,5 @@
 import { drawTally } from "./charts.js";
-import { createBadge, createCard, createElement, createEntryLink, createNote, createNotice, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+import { createBadge, createCard, createCommandsCard, createElement, createEntryLink, createNote, createNotice, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
 
 /** @type {Record<ValidatorVote["state"], { symbol: string, label: string }>} */
 const VOTE_STATES = {
@@ -25,11 +25,13 @@ function renderGrid(entry) {
   const lineages = [...new Set(entry.validators.map((vote) => vote.lineage))].sort();
   const rows = lineages.map((name) => {
     const weights = entry.votes.find((votes) => votes.lineage === name);
+    const isWaived = entry.waived_lineage === name;
     const isOverBudget = entry.escalation_reason !== undefined && weights !== undefined && weights.rejecting > weights.rejection_budget;
     return [
       createElement("span", { class: entry.lineages?.includes(name) ? "concerned" : "" }, name),
       createElement("div", { class: "votes" }, ...entry.validators.filter((vote) => vote.lineage === name).map(renderVote)),
-      weights && `${formatNumber(weights.endorsing)} of ${formatNumber(weights.weight)}`,
+      weights && createElement("span", { class: entry.outcome === "escalated" && !isWaived && weights.endorsing < weights.minimum ? "concerned" : "" },
+        `${formatNumber(weights.endorsing)} / ${isWaived ? "waived" : formatNumber(weights.minimum)}`),
       weights && createElement("span", { class: isOverBudget ? "concerned" : "" }, `${formatNumber(weights.rejecting)} / ${formatNumber(weights.rejection_budget)}`),
     ];
   });
@@ -41,7 +43,7 @@ function renderGrid(entry) {
       ...[["endorse", entry.endorsing_weight], ["threshold", entry.threshold], ["reject", entry.rejecting_weight], ["total weight", entry.total_weight]]
         .map(([label, weight]) => createElement("span", {}, createElement("b", {}, formatNumber(Number(weight))), label))),
     drawTally(entry),
-    createTable("grid", ["Lineage", "Validators", "Endorse", "Reject / budget"], rows),
+    createTable("grid", ["Lineage", "Validators", "Endorse / minimum", "Reject / budget"], rows),
     createElement("div", { class: "legend" }, ...legend));
 }
 
@@ -74,12 +76,34 @@ function renderCitations(citations) {
   return createCard("Cited evidence", ...elements);
 }
 
-/** @param {EntryDetail} entry */
-function renderResolution({ outcome, index, resolution }) {
-  if (resolution) {
-    return createElement("p", { class: "resolution" }, createBadge(resolution.outcome), " in ", createEntryLink(resolution.index), `: ${resolution.reason}`);
-  }
-  return outcome === "escalated" && createNote("Operators decide it with ", createElement("code", {}, `declog escalations resolve ${index}`));
+/** @param {Summary} summary A later entry that concerns the one shown. */
+function renderReference(summary) {
+  return createElement("p", { class: "reference" }, createBadge(summary.outcome), " in ", createEntryLink(summary.index), `: ${summary.reason}`);
+}
+
+/** @param {NonNullable<Summary["claim"]>} claim */
+function renderClaim({ claim_id: claimId, entry_indexes: entryIndexes, note }) {
+  return createCard("Claim",
+    entryIndexes && createElement("p", { class: "claim" }, "Concerns ", ...entryIndexes.flatMap((index) => [createEntryLink(index), " "])),
+    note && createElement("pre", {}, note), createNote("Claim ID ", createElement("code", {}, claimId)));
+}
+
+/**
+ * Fetches the rationales on request, because that needs the signed ballots and one call to each voter.
+ * @param {() => Promise<Rationale[]>} fetchRationales
+ */
+function renderRationales(fetchRationales) {
+  const button = createElement("button", { id: "rationales" }, "Show the judges' rationales");
+  const content = createElement("div", {}, button);
+  /** @param {Rationale} rationale */
+  const renderRationale = ({ verdict, validator, lineage, text, error }) => createElement("div", { class: `citation rationale ${verdict}` },
+    createBadge(verdict), ` ${validator} (${lineage})`, error ? createNote(`Unavailable: ${error}`) : createElement("pre", {}, text));
+  button.addEventListener("click", async () => {
+    content.replaceChildren(createNote("Fetching and verifying…"));
+    content.replaceChildren(...await fetchRationales().then(
+      (rationales) => rationales.length > 0 ? rationales.map(renderRationale) : [createNote("No vote has a rationale.")], (error) => [createNotice(error.message), button]));
+  });
+  return createCard("Rationales", content);
 }
 
 /** @param {NonNullable<Summary["governance"]>} action */
@@ -90,24 +114,33 @@ function renderAction({ effects, operators, escalation_index: escalationIndex })
     operators !== null && createNote(`Signed by ${operators.join(", ")}`));
 }
 
-/** @param {EntryDetail} entry */
-export function renderEntry(entry) {
-  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `proposed by ${entry.client}`, `${formatTime(entry.time)} UTC`,
+/**
+ * @param {EntryDetail} entry
+ * @param {() => Promise<Rationale[]>} fetchRationales
+ */
+export function renderEntry(entry, fetchRationales) {
+  const facts = [entry.domain && `domain ${entry.domain}`, entry.client && `${entry.claim ? "signed" : "proposed"} by ${entry.client}`, `${formatTime(entry.time)} UTC`,
     `verified against a checkpoint of ${formatNumber(entry.log_size)} entries`];
   return [
     createElement("h1", {}, createBadge(entry.outcome), entry.harmful && createBadge("labelled_harmful"), createElement("span", { class: "muted" }, `#${entry.index}`),
       createElement("span", {}, entry.change && `${entry.change.action} ${entry.change.resource}`)),
     createElement("p", { class: "reason" }, entry.reason),
     createNote(facts.filter(Boolean).join(" · ")),
-    renderResolution(entry),
+    entry.resolution && renderReference(entry.resolution),
+    ...(entry.execution ?? []).map(renderReference),
+    entry.execution?.length === 0 && createNote("Nobody has claimed this authorization."),
+    entry.waived_lineage && createNotice(`Decided without the veto of ${entry.waived_lineage}, which was waived.`),
     entry.label && createNotice(`Operators labelled this ${entry.harmful ? "harmful" : "valid"} in `, createEntryLink(entry.label.index), `: ${entry.label.reason}`),
     ...(entry.warnings ?? []).map((warning) => createNotice(warning)),
     createElement("div", { class: "columns" },
-      entry.validators.length > 0 && renderGrid(entry),
+      (entry.validators.length > 0 || entry.commands !== undefined) &&
+        createElement("div", {}, entry.validators.length > 0 && renderGrid(entry), entry.commands && createCommandsCard(entry.commands)),
       createElement("div", {},
         entry.governance && renderAction(entry.governance),
+        entry.claim && renderClaim(entry.claim),
         entry.objections.length > 0 && createCard("Objections", ...entry.objections.map(renderObjection)),
         entry.citations.length > 0 && renderCitations(entry.citations),
+        entry.validators.length > 0 && renderRationales(fetchRationales),
         entry.change && createCard("Change", createElement("pre", {}, entry.content), createNote("ID ", createElement("code", {}, entry.proposal_id))))),
   ];
 }

@@ -1,56 +1,83 @@
 import { drawTally } from "./charts.js";
-import { createBadge, createElement, createEntryLink, createNote, createTable, formatEnum, formatNumber, formatTime } from "./dom.js";
+import {
+  createBadge, createCard, createCommandsCard, createElement, createEntryLink, createNote, createNotice, createPageLink, createTable, formatEnum, formatNumber, formatTime,
+} from "./dom.js";
 
 /** @param {Summary} summary */
 function renderSubject(summary) {
-  if (summary.governance || !summary.change) {
-    return summary.reason;
+  if (!summary.change) {
+    return createElement("span", { title: summary.reason }, summary.reason);
   }
-  return createElement("span", {}, createElement("span", { class: "muted" }, summary.change.action), " ", summary.change.resource);
+  return createElement("span", { title: summary.reason }, createElement("span", { class: "muted" }, summary.change.action), " ", summary.change.resource);
+}
+
+/** @param {{ escalation_reason?: string, lineages?: string[] }} escalation */
+function formatCause({ escalation_reason: reason = "", lineages }) {
+  return formatEnum(reason) + (lineages ? `: ${lineages.join(", ")}` : "");
 }
 
 /**
- * @param {Summary} summary
- * @param {string} state
- */
-function listCells(summary, state) {
-  return [
-    createEntryLink(summary.index), formatTime(summary.time), createBadge(state), renderSubject(summary),
-    summary.domain, summary.client, summary.total_weight > 0 && drawTally(summary),
-  ];
-}
-
-/**
- * @param {string} stateHeading
- * @param {string[]} extraHeadings
- * @param {import("./dom.js").Child[][]} rows
+ * @param {Summary[]} summaries
  * @param {string} emptyText
+ * @param {number[]} harmfulIndexes
  */
-function renderEntries(stateHeading, extraHeadings, rows, emptyText) {
-  const headings = ["Entry", "Time (UTC)", stateHeading, "Change", "Domain", "Client", "Votes", ...extraHeadings];
+export function renderEntries(summaries, emptyText, harmfulIndexes = []) {
+  const rows = summaries.map((summary) => [
+    createEntryLink(summary.index), formatTime(summary.time),
+    createElement("span", { class: "badges", title: formatCause(summary) }, createBadge(summary.outcome),
+      harmfulIndexes.includes(summary.index) && createBadge("labelled_harmful"), summary.waived_lineage && createBadge("waived")),
+    renderSubject(summary), summary.domain, summary.client, summary.total_weight > 0 && drawTally(summary),
+  ]);
+  const headings = ["Entry", "Time (UTC)", "Outcome", "Change", "Domain", "Client", "Votes"];
   return createElement("section", { class: "card" }, rows.length > 0 ? createTable("entries", headings, rows) : createNote(emptyText));
 }
 
-/** @param {LogPage} page */
-export function renderLog(page) {
-  const rows = page.rows.map((summary) => listCells(summary, page.harmful_indexes?.includes(summary.index) ? `${summary.outcome} labelled_harmful` : summary.outcome));
+/**
+ * Returns the links to the latest page and to the next older one.
+ * @param {string} section
+ * @param {URLSearchParams} parameters
+ * @param {number} olderEndIndex 0 if there is no older page.
+ */
+function renderPager(section, parameters, olderEndIndex) {
+  return createElement("p", { class: "pager" },
+    parameters.has("before") && createPageLink("← Latest", section, parameters, "before", undefined),
+    olderEndIndex > 0 && createPageLink("Older →", section, parameters, "before", olderEndIndex));
+}
+
+/**
+ * @param {LogPage} page
+ * @param {URLSearchParams} parameters
+ */
+export function renderLog(page, parameters) {
+  if (page.gap && page.rows.length === 0) {
+    return [createNotice(page.gap)];
+  }
   return [
-    createNote(`The latest ${rows.length} of ${formatNumber(page.end_index)} entries, verified against quorum-signed checkpoints and the commit rule.`),
-    renderEntries("Outcome", [], rows, "No entries yet."),
+    page.gap && createNotice(page.gap),
+    page.rows.length > 0 && createNote(`Entries ${formatNumber(page.first_index)} to ${formatNumber(page.end_index - 1)}, verified against quorum-signed checkpoints and the commit rule.`),
+    renderEntries([...page.rows].reverse(), "No entries yet.", page.harmful_indexes),
+    renderPager("log", parameters, page.first_index),
   ];
 }
 
-/** @param {Page<Escalation>} page */
-export function renderEscalations(page) {
-  const open = page.rows.filter((escalation) => escalation.state === "open");
-  const resolved = page.rows.filter((escalation) => escalation.state !== "open");
-  const rows = [...open, ...resolved].map((escalation) => [
-    ...listCells(escalation, escalation.state),
-    formatEnum(escalation.escalation_reason ?? "") + (escalation.lineages ? `: ${escalation.lineages.join(", ")}` : ""),
+/**
+ * @param {EscalationsPage} page
+ * @param {URLSearchParams} parameters
+ */
+export function renderEscalations({ groups, gap, rows, older_count: olderCount, commands }, parameters) {
+  if (groups === null) {
+    return [createNotice(gap), createNote("The list needs a quorum. Search for the outcome escalated instead.")];
+  }
+  const groupRows = groups.map((group) => [
+    createElement("a", { href: `#/escalations?group=${group.group}` }, `${formatNumber(group.indexes.length)} open`),
+    formatCause(group), group.domain, group.client, group.plan, formatTime(group.oldest_time),
   ]);
-  const range = page.first_index > 0 ? `from entry ${page.first_index} on. Earlier ones are not shown; list them with declog escalations list` : "in the log";
   return [
-    createNote(`${formatNumber(open.length)} open and ${formatNumber(resolved.length)} resolved ${range}.`),
-    renderEntries("State", ["Reason"], rows, "No escalations."),
+    gap && createNotice(gap),
+    createNote(`${formatNumber(groups.flatMap((group) => group.indexes).length)} open${parameters.has("group") ? " in this group" : ""}, as more validators than may lie confirm.`),
+    groups.length > 0 && createCard("Groups", createTable("groups", ["Group", "Cause", "Domain", "Client", "Plan", "Oldest (UTC)"], groupRows)),
+    commands && createCommandsCard(commands),
+    renderEntries([...rows].reverse(), "No open escalations."),
+    renderPager("escalations", parameters, olderCount > 0 ? rows[0].index : 0),
   ];
 }

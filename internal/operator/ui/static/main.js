@@ -2,9 +2,13 @@
 import { renderCalibration } from "./calibration.js";
 import { createBadge, createElement, createNote, createNotice } from "./dom.js";
 import { renderEntry } from "./entry.js";
+import { renderHealth } from "./health.js";
 import { renderEscalations, renderLog } from "./lists.js";
+import { renderSearchForm, renderSearchResults } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** Each list of escalations makes several validators order a ballot. */
+const ESCALATIONS_POLL_INTERVAL_MS = 5000;
 
 const [view, errorNotice, identity, healthBanner] = ["view", "error", "identity", "health"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
 const searchInput = /** @type {HTMLInputElement} */ (document.getElementById("search"));
@@ -16,7 +20,7 @@ let navigation = new AbortController();
  * @param {AbortSignal} signal
  */
 async function fetchJSON(path, signal) {
-  const response = await fetch(`api/${path}`, { headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` }, signal });
+  const response = await fetch(`api/${path}`, { headers: { Authorization: `Bearer ${localStorage.getItem("token")}` }, signal });
   if (!response.ok) {
     throw new Error(await response.text());
   }
@@ -35,26 +39,30 @@ function showView(...children) {
 }
 
 /**
- * Shows a list and renders it again whenever the log grows, until signal aborts.
- * @template {Page<unknown>} T
+ * Shows a view and updates it until signal aborts. An update waits while the pointer, the focus or a selection is in the view.
  * @param {string} title
  * @param {string} path
- * @param {(page: T) => Node[]} render
+ * @param {(response: any) => import("./dom.js").Child[]} render
  * @param {AbortSignal} signal
  */
-async function followList(title, path, render, signal) {
+async function followView(title, path, render, signal, intervalMs = POLL_INTERVAL_MS) {
   const pauseInput = createElement("input", { type: "checkbox" });
-  const list = createElement("div");
-  showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), createElement("label", {}, pauseInput, "Pause")), list);
-  for (let shownState = ""; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
+  const updateButton = createElement("button", { id: "update", disabled: "" }, "Show updates");
+  const content = createElement("div");
+  showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause")), content);
+  let [shownText, latestText] = ["", ""];
+  const showLatest = () => {
+    [shownText, updateButton.disabled] = [latestText, true];
+    content.replaceChildren(createElement("div", {}, ...render(JSON.parse(latestText))));
+  };
+  updateButton.addEventListener("click", showLatest);
+  for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, intervalMs))) {
     try {
-      /** @type {T} */
-      const page = await fetchJSON(path, signal);
-      const state = `${page.end_index} ${page.gap}`;
-      if (state !== shownState && !pauseInput.checked) {
-        shownState = state;
-        const isUnknown = page.gap && page.rows.length === 0;
-        list.replaceChildren(createElement("div", {}, page.gap && createNotice(page.gap), ...(isUnknown ? [] : render(page))));
+      latestText = JSON.stringify(await fetchJSON(path, signal));
+      const isInUse = pauseInput.checked || content.matches(":hover, :focus-within") || getSelection()?.isCollapsed === false;
+      updateButton.disabled = latestText === shownText;
+      if (shownText === "" || latestText !== shownText && !isInUse) {
+        showLatest();
       }
       showError(undefined);
     } catch (error) {
@@ -65,6 +73,20 @@ async function followList(title, path, render, signal) {
   }
 }
 
+/**
+ * Keeps the form if the search fails, so that the user can correct it.
+ * @param {URLSearchParams} parameters
+ * @param {AbortSignal} signal
+ */
+async function showSearch(parameters, signal) {
+  const results = createElement("div", { id: "results" }, parameters.size > 0 && createNote("Searching and verifying…"));
+  showView(createElement("h1", {}, "Search"), renderSearchForm(parameters), results);
+  if (parameters.size > 0) {
+    const children = await fetchJSON(`search?${parameters}`, signal).then((page) => renderSearchResults(page, parameters), (error) => [createNotice(error.message)]);
+    results.replaceChildren(createElement("div", {}, ...children));
+  }
+}
+
 /** @param {AbortSignal} signal */
 async function showIdentity(signal) {
   /** @type {LogPage} */
@@ -72,7 +94,7 @@ async function showIdentity(signal) {
   identity.replaceChildren(createElement("span", { title: `Log ID ${log.log_id}` }, `${log.log_name} · ${log.log_id.slice(0, 8)}`, log.simulation && createBadge("simulation")));
 }
 
-/** Shows above every view why a domain cannot commit. */
+/** Shows above every view why a domain cannot commit, in one line, so that the view never moves. */
 async function followHealth() {
   for (let shownText = ""; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))) {
     /** @type {HealthPage} */
@@ -81,7 +103,9 @@ async function followHealth() {
     const text = JSON.stringify([problems, warnings]);
     if (text !== shownText) {
       shownText = text;
-      healthBanner.replaceChildren(...problems.map((problem) => createNotice(problem)), ...warnings.map((warning) => createNote(`Warning: ${warning}`)));
+      const messages = [...problems, ...warnings.map((warning) => `Warning: ${warning}`)];
+      healthBanner.replaceChildren(createElement("a", { href: "#/health", title: messages.join("\n") },
+        createBadge(problems.length > 0 ? "failing" : warnings.length > 0 ? "degraded" : "healthy"), " ", messages.join(" · ") || "Every domain can commit."));
     }
   }
 }
@@ -89,13 +113,14 @@ async function followHealth() {
 async function navigate() {
   const token = /^#token=(\w+)$/.exec(location.hash)?.[1];
   if (token) {
-    sessionStorage.setItem("token", token);
+    localStorage.setItem("token", token); // All tabs of this origin, which includes the port, share it.
     history.replaceState(null, "", "#/log");
   }
   navigation.abort();
   navigation = new AbortController();
   const { signal } = navigation;
-  const [, section = "log", argument = "0"] = location.hash.split("/");
+  const { pathname, search, searchParams } = new URL(location.hash.slice(1) || "/log", location.origin);
+  const [, section, argument = "0"] = pathname.split("/");
   for (const link of document.querySelectorAll("header nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${section}`));
   }
@@ -104,13 +129,18 @@ async function navigate() {
   try {
     await showIdentity(signal);
     if (section === "entries") {
-      showView(...renderEntry(await fetchJSON(`entries/${encodeURIComponent(argument)}`, signal)));
+      const path = `entries/${encodeURIComponent(argument)}`;
+      showView(...renderEntry(await fetchJSON(path, signal), () => fetchJSON(`${path}/rationales`, signal)));
+    } else if (section === "search") {
+      await showSearch(searchParams, signal);
+    } else if (section === "health") {
+      await followView("Health", "health", renderHealth, signal);
     } else if (section === "calibration") {
       showView(...renderCalibration(await fetchJSON("calibration", signal), Number(argument)));
     } else if (section === "escalations") {
-      await followList("Escalations", "escalations", renderEscalations, signal);
+      await followView("Escalations", `escalations${search}`, (page) => renderEscalations(page, searchParams), signal, ESCALATIONS_POLL_INTERVAL_MS);
     } else {
-      await followList("Log", "log", renderLog, signal);
+      await followView("Log", `log${search}`, (page) => renderLog(page, searchParams), signal);
     }
   } catch (error) {
     if (!signal.aborted) {
@@ -123,7 +153,8 @@ async function navigate() {
 searchInput.addEventListener("keydown", (event) => {
   const selector = searchInput.value.trim().replace(/^#/, "");
   if (event.key === "Enter" && selector) {
-    location.hash = `#/entries/${selector}`;
+    const isEntry = /^(\d+|(sha256:)?[\da-f]{64})$/i.test(selector);
+    location.hash = isEntry ? `#/entries/${selector}` : `#/search?${new URLSearchParams({ resource: selector.replace(/\*?$/, "*") })}`;
   }
 });
 addEventListener("hashchange", navigate);

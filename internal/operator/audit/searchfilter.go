@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// SearchFilter holds the filters of a search as a user typed them. An empty one selects all entries.
+type SearchFilter struct {
+	Resource, Client, Domain, Action  string
+	ProposalID, Outcome, Since, Until string
+	IsWaived                          bool
+}
+
+// BuildQuery returns the validated query. Its errors name the flags of declog search.
+func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
+	query = &pb.SearchQuery{Resource: f.Resource, Client: f.Client, Domain: f.Domain, Action: f.Action, Waived: f.IsWaived}
+	if f.ProposalID != "" {
+		id, err := signing.ParseDigest(f.ProposalID)
+		if err != nil {
+			return nil, fmt.Errorf("--proposal is %q, expected 64 hexadecimal digits", f.ProposalID)
+		}
+		query.ProposalId = id[:]
+	}
+	if f.Outcome != "" {
+		if query.Outcome = pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(f.Outcome, "-", "_"))]); query.Outcome == 0 {
+			return nil, fmt.Errorf("--outcome is %q, expected committed, refused, escalated or the outcome of a governance entry", f.Outcome)
+		}
+	}
+	if query.FirstTimeMs, err = parseTime("since", f.Since); err != nil {
+		return nil, err
+	}
+	if query.EndTimeMs, err = parseTime("until", f.Until); err != nil {
+		return nil, err
+	}
+	if err := search.ValidateQuery(query); err != nil {
+		return nil, fmt.Errorf("no entry can match: %w", err)
+	}
+	return query, nil
+}
+
+// parseTime returns 0 for an empty value, and otherwise at least 1.
+func parseTime(name, value string) (timeMs int64, err error) {
+	if value == "" {
+		return 0, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if parsed, err := time.Parse(layout, value); err == nil {
+			return max(parsed.UnixMilli(), 1), nil
+		}
+	}
+	return 0, fmt.Errorf("--%s is %q, expected a time such as 2027-01-31 or 2027-01-31T12:00:00Z", name, value)
+}

@@ -1,0 +1,165 @@
+package ui
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// searchPageTimeout ends a search page early, so that a rare match is shown before the whole log is searched.
+const searchPageTimeout = 5 * time.Second
+
+// page holds rows, in log order, of the entries from FirstIndex to before EndIndex.
+type page struct {
+	FirstIndex uint64          `json:"first_index"`
+	EndIndex   uint64          `json:"end_index"`
+	Rows       []audit.Summary `json:"rows"`
+	// Gap tells why entries may be missing.
+	Gap string `json:"gap,omitempty"`
+	// HarmfulIndexes lists the entries that one of the rows labels harmful.
+	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
+}
+
+func newPage(firstIndex, endIndex uint64, decisions []*verify.Decision) page {
+	created := page{FirstIndex: firstIndex, EndIndex: endIndex, Rows: []audit.Summary{}}
+	for _, decision := range decisions {
+		created.Rows = append(created.Rows, audit.SummarizeDecision(decision))
+		if label := decision.GetAction().GetLabel(); label.GetHarmful() {
+			created.HarmfulIndexes = append(created.HarmfulIndexes, label.GetEntryIndex())
+		}
+	}
+	return created
+}
+
+// parseIndexParameter returns nil if the request lacks the query parameter.
+func parseIndexParameter(request *http.Request, name string) (*uint64, error) {
+	if !request.URL.Query().Has(name) {
+		return nil, nil
+	}
+	index, err := strconv.ParseUint(request.FormValue(name), 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s is %.80q, expected an entry index", errInvalidRequest, name, request.FormValue(name))
+	}
+	return &index, nil
+}
+
+type logPage struct {
+	page
+	LogName    string `json:"log_name"`
+	LogID      string `json:"log_id"`
+	Simulation bool   `json:"simulation"`
+}
+
+// getLog returns the latest page, or the one that ends before the index in the parameter "before".
+func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error) {
+	log, selected := s.cluster.GetLog(), s.follower.listRecent()
+	selected.Gap = describeGap(s.health.Load(), selected.FirstIndex, selected.EndIndex)
+	endIndex, err := parseIndexParameter(request, "before")
+	if endIndex != nil && *endIndex > 0 {
+		var decisions []*verify.Decision
+		firstIndex := min(max(getPageStart(*endIndex), s.getFirstRetainedIndex()), *endIndex-1)
+		err = audit.LogRange{FirstIndex: firstIndex, Count: *endIndex - firstIndex, Timeout: s.options.Timeout}.ReadEntries(ctx, s.cluster, func(decision *verify.Decision) error {
+			decisions = append(decisions, decision)
+			return nil
+		})
+		selected = newPage(firstIndex, firstIndex+uint64(len(decisions)), decisions)
+	}
+	return logPage{selected, log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, err
+}
+
+type escalationsPage struct {
+	*audit.Queue
+	// Rows holds one page of the members of the groups, in log order.
+	Rows       []audit.Summary `json:"rows"`
+	OlderCount int             `json:"older_count"`
+	// Commands resolve the selected group.
+	Commands []string `json:"commands,omitempty"`
+}
+
+// getEscalations takes the parameters "group" and "before".
+func (s *Server) getEscalations(ctx context.Context, request *http.Request) (any, error) {
+	groupIndex, groupErr := parseIndexParameter(request, "group")
+	endIndex, err := parseIndexParameter(request, "before")
+	if err = cmp.Or(groupErr, err); err != nil {
+		return nil, err
+	}
+	if gap := describeUnavailability(s.health.Load()); gap != "" {
+		return escalationsPage{Queue: &audit.Queue{Gap: gap}, Rows: []audit.Summary{}}, nil
+	}
+	queue, err := audit.FetchQueue(ctx, s.cluster, audit.EscalationFilter{GroupIndex: groupIndex})
+	if err != nil {
+		return nil, err
+	}
+	isLater := func(index uint64) bool { return endIndex != nil && index >= *endIndex }
+	indexes, olderCount := audit.KeepLatest(slices.DeleteFunc(queue.ListIndexes(), isLater), rowsPerPage)
+	decisions, err := s.cluster.WaitByIndexes(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	result := escalationsPage{Queue: queue, Rows: newPage(0, 0, decisions).Rows, OlderCount: olderCount}
+	if groupIndex != nil && len(queue.Groups) > 0 {
+		result.Commands = s.listResolveCommands(fmt.Sprint("--group ", *groupIndex))
+	}
+	return result, nil
+}
+
+// listResolveCommands returns the shell commands that draft an approval and a denial.
+func (s *Server) listResolveCommands(selection string) (commands []string) {
+	quotedPath := "'" + strings.ReplaceAll(s.options.ConfigPath, "'", `'\''`) + "'"
+	for _, answer := range []string{"approve", "deny"} {
+		commands = append(commands, fmt.Sprintf("declog escalations resolve %s --%s --config %s --output %[2]s.json", selection, answer, quotedPath))
+	}
+	return commands
+}
+
+// searchLog takes the flags of declog search as parameters. EndIndex is the next value of "from", or 0 after the last page.
+func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, error) {
+	get := request.FormValue
+	query, err := audit.SearchFilter{
+		Resource: get("resource"), Client: get("client"), Domain: get("domain"), Action: get("action"),
+		Outcome: get("outcome"), Since: get("since"), Until: get("until"), IsWaived: get("waived") != "",
+	}.BuildQuery()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
+	}
+	firstIndex, err := parseIndexParameter(request, "from")
+	if err != nil {
+		return nil, err
+	}
+	firstIndex = cmp.Or(firstIndex, new(uint64))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var matches []*verify.Decision
+	var gap string
+	for match, err := range s.cluster.Search(ctx, query, *firstIndex) {
+		switch {
+		case errors.Is(err, client.ErrIncompleteSearch):
+			gap = err.Error()
+		case len(matches) == rowsPerPage, err != nil && ctx.Err() != nil && len(matches) > 0:
+			return newPage(*firstIndex, matches[len(matches)-1].Index+1, matches), nil
+		case err != nil:
+			return nil, fmt.Errorf("search failed; on a long log, set since and until: %w", err)
+		default:
+			if matches = append(matches, match); len(matches) == 1 {
+				time.AfterFunc(searchPageTimeout, cancel)
+			}
+		}
+	}
+	if err := search.CheckWildcards(query); err != nil && len(matches) == 0 {
+		return nil, fmt.Errorf("%w: no entry matches, and %w", errInvalidRequest, err)
+	}
+	result := newPage(*firstIndex, 0, matches)
+	result.Gap = gap
+	return result, nil
+}

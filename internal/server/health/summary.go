@@ -1,0 +1,170 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Summary is the output of 'declog status --json', and the page's health view.
+type Summary struct {
+	Epoch          uint64 `json:"epoch"`
+	LogID          string `json:"log_id"`
+	Simulation     bool   `json:"simulation"`
+	ValidatorCount int    `json:"validator_count"`
+	QuorumSize     int    `json:"quorum_size"`
+	ReadyCount     int    `json:"ready_count"`
+	// Problems is empty only if every domain can commit.
+	Problems []string `json:"problems"`
+	Warnings []string `json:"warnings"`
+	// Validators is in the order of the configuration's endpoints.
+	Validators []ValidatorStatus `json:"validators"`
+	// The fields below are the account of the reference validator of health.Cluster.
+	Leader string `json:"leader,omitempty"`
+	Term   uint64 `json:"term"`
+	*Report
+	// HealthError tells why Report is nil.
+	HealthError     string        `json:"health_error,omitempty"`
+	LeastRedundancy *int32        `json:"least_redundancy,omitempty"`
+	Drift           []DriftStatus `json:"drift"`
+	OpenEscalations uint64        `json:"open_escalations"`
+}
+
+// ValidatorStatus is the account of one endpoint.
+type ValidatorStatus struct {
+	// State summarizes the other fields.
+	State                  string        `json:"state"`
+	Version                string        `json:"version"`
+	Epoch                  uint64        `json:"epoch"`
+	EpochEnding            bool          `json:"epoch_ending"`
+	MissingShards          uint64        `json:"missing_shards"`
+	Endpoint               string        `json:"endpoint"`
+	Error                  string        `json:"error,omitempty"`
+	Name                   string        `json:"name"`
+	Ready                  bool          `json:"ready"`
+	UnreadyCause           string        `json:"unready_cause,omitempty"`
+	LagBlocks              uint64        `json:"lag_blocks"`
+	HistoryComplete        bool          `json:"history_complete"`
+	Term                   uint64        `json:"term"`
+	Leader                 string        `json:"leader"`
+	Height                 uint64        `json:"height"`
+	LogSize                uint64        `json:"log_size"`
+	LedgerTimeMs           int64         `json:"ledger_time_ms"`
+	PendingProposals       uint64        `json:"pending_proposals"`
+	UnresponsiveValidators []string      `json:"unresponsive_validators,omitempty"`
+	StoredBytes            uint64        `json:"stored_bytes"`
+	MaxRSSBytes            uint64        `json:"max_rss_bytes"`
+	Archive                ArchiveStatus `json:"archive"`
+	// Unusable means that a quorum reports the validator as unreachable, or its judge as failed.
+	Unusable bool `json:"unusable"`
+}
+
+// ArchiveStatus is a validator's account of its history.
+type ArchiveStatus struct {
+	SealedLogSize      uint64 `json:"sealed_log_size"`
+	FirstRetainedIndex uint64 `json:"first_retained_index"`
+	FirstHotIndex      uint64 `json:"first_hot_index"`
+	MissingSegments    uint64 `json:"missing_segments"`
+	HotBytes           uint64 `json:"hot_bytes"`
+	HotWindowBytes     uint64 `json:"hot_window_bytes"`
+	HotWindowFull      bool   `json:"hot_window_full"`
+	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
+	ObjectStoreError   string `json:"object_store_error,omitempty"`
+}
+
+func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
+	if status == nil {
+		return ArchiveStatus{}
+	}
+	return ArchiveStatus{
+		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
+		MissingSegments: status.MissingSegments,
+		HotBytes:        status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
+		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
+	}
+}
+
+// Summarize returns the health of the cluster in the form for output.
+func Summarize(cluster *Cluster) Summary {
+	log, reference := cluster.Log, cluster.Reference
+	report := Summary{
+		LogID: log.ID.String(), Simulation: log.Genesis.GetSimulation(), Epoch: log.GetEpoch(),
+		ValidatorCount: log.Committee.GetSize(), QuorumSize: log.Committee.GetQuorumSize(), ReadyCount: cluster.ReadyCount,
+		Problems: cluster.ListProblems(), Warnings: cluster.ListWarnings(),
+		Leader: reference.GetLeader(), Term: reference.GetTerm(), Report: cluster.Report, OpenEscalations: reference.GetEscalations().GetOpenCount(),
+		LeastRedundancy: convertArchiveStatus(reference.GetArchive()).LeastRedundancy, Drift: listDriftStatuses(reference),
+	}
+	if cluster.Err != nil {
+		report.HealthError = cluster.Err.Error()
+	}
+	for _, endpoint := range cluster.Endpoints {
+		status := endpoint.Status
+		validator := ValidatorStatus{
+			Endpoint: endpoint.Address, Version: status.GetVersion(), Name: status.GetValidator(), Ready: status.GetReady(), HistoryComplete: status.GetHistoryComplete(),
+			Term: status.GetTerm(), Leader: status.GetLeader(), Height: status.GetHeight(), LogSize: status.GetLogSize(),
+			LedgerTimeMs: status.GetLedgerTimeMs(), PendingProposals: status.GetPendingProposals(),
+			UnresponsiveValidators: status.GetUnresponsiveValidators(),
+			Epoch:                  status.GetEpoch(), EpochEnding: status.GetEpochEnding(), MissingShards: status.GetMissingShards(),
+			StoredBytes: status.GetUsage().GetStoredBytes(), MaxRSSBytes: status.GetUsage().GetMaxRssBytes(),
+			Archive: convertArchiveStatus(status.GetArchive()), UnreadyCause: status.GetUnreadyCause(),
+			Unusable: slices.Contains(reference.GetOutage().GetUnusableValidators(), status.GetValidator()),
+		}
+		if endpoint.Err != nil {
+			validator.Error = endpoint.Err.Error()
+		} else {
+			validator.LagBlocks = reference.GetHeight() - min(validator.Height, reference.GetHeight())
+		}
+		validator.State = describeValidator(validator)
+		report.Validators = append(report.Validators, validator)
+	}
+	return report
+}
+
+// DriftStatus is the state of one domain's drift test.
+type DriftStatus struct {
+	Domain    string `json:"domain"`
+	Suspended bool   `json:"suspended"`
+	CaseCount uint64 `json:"case_count"`
+	LevelBits uint32 `json:"level_bits"`
+	LimitBits uint32 `json:"limit_bits"`
+	Lineage   string `json:"lineage,omitempty"`
+}
+
+func listDriftStatuses(response *pb.GetStatusResponse) []DriftStatus {
+	statuses := []DriftStatus{}
+	for _, status := range response.GetDrift() {
+		evidence := status.GetEvidence()
+		statuses = append(statuses, DriftStatus{
+			Domain: status.GetDomain(), Suspended: status.GetSuspended(), CaseCount: evidence.GetCaseCount(),
+			LevelBits: evidence.GetLevelBits(), LimitBits: evidence.GetLimitBits(), Lineage: evidence.GetLineage(),
+		})
+	}
+	return statuses
+}
+
+func describeValidator(validator ValidatorStatus) string {
+	state := "ready"
+	switch {
+	case validator.Error != "":
+		return "unreachable: " + validator.Error
+	case validator.EpochEnding:
+		state = "changing membership"
+	case !validator.Ready:
+		state = "not ready: " + validator.UnreadyCause
+	case validator.Unusable:
+		state = "ready, but its judge has failed or its peers cannot reach it"
+	case validator.Archive.ObjectStoreError != "":
+		state = "ready, object store failed: " + validator.Archive.ObjectStoreError
+	case validator.Archive.MissingSegments > 1: // The latest one is often still on its way.
+		state = fmt.Sprintf("ready, restoring history: %d segments left", validator.Archive.MissingSegments)
+	case validator.MissingShards > 0:
+		state = fmt.Sprintf("ready, restoring history: %d shards left", validator.MissingShards)
+	case !validator.HistoryComplete:
+		state = "ready, restoring history"
+	}
+	if validator.Archive.HotWindowFull {
+		state = "hot window full, admits nothing; " + state
+	}
+	return state
+}
