@@ -12,6 +12,23 @@ import {encodeMessage} from './protobuf.js';
 const hashConfiguration = (headerDigest, operators) => hashParts('configuration', headerDigest, encodeMessage('OperatorSet', operators));
 
 /**
+ * @param {string} subject what was signed, for errors
+ * @param {Message} operators
+ * @param {Buffer} message
+ * @param {Message[]} signatures
+ */
+export function verifyOperatorSignatures(subject, operators, message, signatures) {
+  requireCondition(operators?.threshold === BigInt(signatures.length), `${subject} has the wrong number of signatures`);
+  let previousName = Buffer.alloc(0);
+  for (const {operator, signature} of signatures) {
+    const member = operators.members.find((/** @type {Message} */ candidate) => candidate.name === operator);
+    requireCondition(member && previousName.compare(Buffer.from(operator)) < 0, `${subject} has an unknown, repeated or unsorted signer`);
+    verifySignature(member, message, signature);
+    previousName = Buffer.from(operator);
+  }
+}
+
+/**
  * Returns the operators after the last approval.
  * @param {Buffer} logId
  * @param {Message} genesisOperators
@@ -22,15 +39,8 @@ function followApprovals(logId, genesisOperators, approvals) {
     const next = approval.operators ?? operators;
     const isRotation = !encodeMessage('OperatorSet', next).equals(encodeMessage('OperatorSet', operators));
     requireCondition(isRotation || approval.operators === null && index === approvals.length - 1, `approval ${index} does not change the operators`);
-    requireCondition(operators?.threshold === BigInt(approval.signatures.length), `approval ${index} has the wrong number of signatures`);
     const message = buildSignedMessage(logId, 'action', 0n, approval.action_id, hashConfiguration(approval.header_digest, next));
-    let previousName = Buffer.alloc(0);
-    for (const {operator, signature} of approval.signatures) {
-      const member = operators.members.find((/** @type {Message} */ candidate) => candidate.name === operator);
-      requireCondition(member && previousName.compare(Buffer.from(operator)) < 0, `approval ${index} has an unknown, repeated or unsorted signer`);
-      verifySignature(member, message, signature);
-      previousName = Buffer.from(operator);
-    }
+    verifyOperatorSignatures(`approval ${index}`, operators, message, approval.signatures);
     return next;
   }, genesisOperators);
 }
@@ -74,21 +84,28 @@ export function openConfiguration(logId, initial, membership, certificate) {
   const reference = certificate.entry.configuration;
   const excerpt = certificate.configuration;
   if (!reference && !excerpt && membership.epoch === 1n) return initial;
-  requireCondition(reference && excerpt?.header && excerpt.client && excerpt.client_proof, 'configuration reference or excerpt is incomplete');
+  requireCondition(reference && excerpt?.header, 'configuration reference or excerpt is incomplete');
   requireCondition(excerpt.attestors.length === 0, 'a receipt must not list attestors');
   const {header, approvals, client, client_proof: proof} = excerpt;
   requireCondition(identifyMembership(membership).equals(header.membership_digest), 'configuration is of another epoch');
   const headerDigest = hashMessage('configuration-header', 'ConfigurationHeader', header);
   requireCondition(approvals.at(-1)?.header_digest.equals(headerDigest), 'the last approval is not for the header');
-  const digest = hashConfiguration(headerDigest, followApprovals(logId, initial.operators, approvals));
+  const operators = followApprovals(logId, initial.operators, approvals);
+  const digest = hashConfiguration(headerDigest, operators);
   requireCondition(digest.equals(reference.digest) && header.sequence === reference.sequence, 'entry names another configuration');
-  verifyInclusion('Client', client, {index: proof.index, size: header.client_count, path: proof.hashes, root: header.client_root});
+  if (certificate.entry.decision) {
+    requireCondition(client && proof, 'the excerpt lacks the client');
+    verifyInclusion('Client', client, {index: proof.index, size: header.client_count, path: proof.hashes, root: header.client_root});
+  } else {
+    requireCondition(!client && !proof && !excerpt.route && !excerpt.route_proof, 'the excerpt of a resolution has a client or a route');
+  }
 
   const quarantined = decodeBitmap(header.quarantined, membership.validators.length);
   /** @type {Map<string, string>} */
   const judgeVersions = new Map(header.judge_versions.map((/** @type {Message} */ {lineage, version}) => [lineage, version]));
   return {
     ...initial,
+    operators,
     parameters: membership.parameters ?? initial.parameters,
     byzantine_count: membership.byzantine_count,
     validators: membership.validators.map((/** @type {Message} */ validator, /** @type {number} */ index) => (

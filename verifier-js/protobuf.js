@@ -1,5 +1,5 @@
 // Reads protobuf JSON and produces the canonical encoding, from the schemas in proto/declog/v1.
-import {readFileSync} from 'node:fs';
+import {readdirSync, readFileSync} from 'node:fs';
 
 /**
  * A decoded message has every field of its schema: integers are bigint, bytes are Buffer, an enum is its name,
@@ -13,8 +13,9 @@ const messages = new Map();
 /** @type {Map<string, Map<string, bigint>>} */
 const enums = new Map();
 
-for (const file of ['exemption', 'genesis', 'governance', 'log', 'proposal']) {
-  const schema = readFileSync(new URL(`../proto/declog/v1/${file}.proto`, import.meta.url), 'utf8').replace(/\/\/.*/g, '');
+const schemaDirectory = new URL('../proto/declog/v1/', import.meta.url);
+for (const file of readdirSync(schemaDirectory).filter((name) => name.endsWith('.proto'))) {
+  const schema = readFileSync(new URL(file, schemaDirectory), 'utf8').replace(/\/\/.*/g, '');
   for (const [, kind, name, body] of schema.matchAll(/^(message|enum) (\w+) \{(\}|[^]*?^\})/gm)) {
     if (kind === 'enum') {
       enums.set(name, new Map([...body.matchAll(/(\w+) = (\d+);/g)].map(([, label, number]) => [label, BigInt(number)])));
@@ -53,7 +54,7 @@ export function decodeMessage(type, json) {
   const message = {};
   for (const field of getFields(type)) {
     const key = unread.has(field.name) ? field.name : field.name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-    const value = unread.delete(key) ? json[key] : null;
+    const value = unread.delete(key) ? json[key] ?? null : null;
     const path = `${type}.${field.name}`;
     if (!field.isRepeated) {
       message[field.name] = value === null ? getDefaultValue(field.type) : decodeValue(field.type, value, path);

@@ -3,8 +3,10 @@ import {isDeepStrictEqual} from 'node:util';
 import {openConfiguration} from './configuration.js';
 import {matchPolicy} from './domain.js';
 import {followEpochs, getOrderingQuorum, isCommitteeRetired, verifyCheckpoint} from './epochs.js';
-import {buildSignedMessage, decodeBitmap, encodeUint64, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
+import {decodeBitmap, hashMessage, hashParts, requireCondition, verifyInclusion, verifySignature} from './primitives.js';
+import {buildProposalMessage} from './proposal.js';
 import {decodeMessage, encodeMessage} from './protobuf.js';
+import {verifyResolution} from './resolution.js';
 import {applyCommitRule, findValidVoters} from './rule.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -16,7 +18,6 @@ const administrativeReasons = ['ATTEMPT_LIMIT', 'SUSPENDED', 'REVOKED', 'EPOCH_E
 export const getLogId = (genesisJSON) => hashMessage('genesis', 'Genesis', decodeMessage('Genesis', genesisJSON)).toString('hex');
 
 /**
- * Returns the proposal ID.
  * @param {Buffer} logId
  * @param {Message[]} clients
  * @param {Message} signedProposal
@@ -28,9 +29,7 @@ function verifyProposal(logId, clients, {proposal, expires_at_ms: expiresAtMs, s
   const {resource} = proposal.change;
   requireCondition(client.resources.length === 0 || client.resources.some((/** @type {string} */ pattern) =>
     pattern.endsWith('*') ? resource.startsWith(pattern.slice(0, -1)) : resource === pattern), 'the resource is outside the scope of the client');
-  const proposalId = hashMessage('proposal', 'Proposal', proposal);
-  verifySignature(client, buildSignedMessage(logId, 'proposal', 0n, proposalId, encodeUint64(expiresAtMs)), signature);
-  return proposalId;
+  verifySignature(client, buildProposalMessage(logId, proposal, expiresAtMs), signature);
 }
 
 /**
@@ -80,7 +79,7 @@ function verifyOutcome(configuration, certificate) {
 }
 
 /**
- * Verifies the receipt of a decision, and throws if it is invalid. A refusal has a valid receipt too, and so has
+ * Verifies the receipt of a decision or a resolution, and throws if it is invalid. A refusal has a valid receipt too, and so has
  * another change: the caller must check outcome, change, simulation and executeByMs.
  * @param {unknown} genesisJSON the parsed genesis file, which is trusted
  * @param {unknown} receiptJSON
@@ -93,8 +92,9 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   requireCondition(logId.equals(certificate.log_id), 'receipt is for another log');
   const {entry, checkpoint} = certificate;
   requireCondition(!certificate.evidence && certificate.ballots.length + certificate.attempts.length === 0, 'full certificates are not supported');
-  requireCondition(!entry?.governance, 'governance entries are not supported');
-  const [header, proposal] = [checkpoint?.header, entry?.decision?.signed_proposal?.proposal];
+  const resolution = entry?.governance?.action?.resolution;
+  requireCondition(!entry?.claim && (resolution || !entry?.governance), 'only decisions and resolutions are supported');
+  const [header, proposal] = [checkpoint?.header, (resolution ?? entry?.decision?.signed_proposal)?.proposal];
   requireCondition(header?.checkpoint && proposal?.change, 'receipt lacks a checkpoint or a change');
   requireCondition([genesis, certificate, proposal].every(({version}) => version === 1n), 'a version is not 1');
   requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
@@ -109,12 +109,17 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   const isRetired = isCommitteeRetired(knownProofs, certificate, memberships[memberships.length - 1]);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});
   const configuration = openConfiguration(logId, genesis.configuration, membership, certificate);
-  const proposalId = verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
-  verifyOutcome(configuration, certificate);
+  if (resolution) {
+    verifyResolution(logId, configuration.operators, certificate);
+  } else {
+    verifyProposal(logId, configuration.clients, entry.decision.signed_proposal);
+    verifyOutcome(configuration, certificate);
+  }
   return {
     index: Number(entry.index),
-    outcome: String(entry.decision.outcome).replace('OUTCOME_', '').toLowerCase(),
-    proposalId: proposalId.toString('hex'),
+    outcome: resolution ? `resolved_${resolution.approved ? 'approved' : 'denied'}` : String(entry.decision.outcome).replace('OUTCOME_', '').toLowerCase(),
+    ...(resolution ? {escalationIndex: Number(resolution.escalation_index)} : {}),
+    proposalId: hashMessage('proposal', 'Proposal', proposal).toString('hex'),
     /** @type {{action: string, resource: string, content: string}} */
     change: proposal.change,
     simulation: Boolean(genesis.simulation),

@@ -68,11 +68,15 @@ func (s *vectorSet) addVector(name string, receipt *pb.Certificate) {
 		vector["error"] = err.Error()
 	} else {
 		change, outcome := decision.GetProposal().GetChange(), strings.ToLower(strings.TrimPrefix(decision.Outcome.String(), "OUTCOME_"))
-		vector["expected"] = map[string]any{
-			"index": decision.Index, "outcome": outcome, "proposalId": decision.ProposalID.String(),
+		expected := map[string]any{
+			"index": decision.Index, "outcome": outcome, "proposalId": signing.HashProposal(decision.GetProposal()).String(),
 			"change":     map[string]string{"action": change.GetAction(), "resource": change.GetResource(), "content": change.GetContent()},
 			"simulation": decision.IsSimulation, "executeByMs": decision.GetExecuteBy().UnixMilli(),
 		}
+		if resolution := decision.GetAction().GetResolution(); resolution != nil {
+			expected["escalationIndex"] = resolution.GetEscalationIndex()
+		}
+		vector["expected"] = expected
 		if class = outcome; decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
 			class = strings.TrimPrefix(decision.Entry.GetDecision().GetEscalationReason().String(), "ESCALATION_REASON_")
 		}
@@ -155,6 +159,22 @@ func TestJavaScriptAgreesAfterConfigurationChanges(t *testing.T) {
 		s.addVector("statement of a quarantined validator", certifyInConfiguration(b, log, buildEntry(statement)))
 	}
 	s.addMutations(b, log, buildEntry(ballot.Statement{Stored: true, Checked: true}))
+}
+
+func TestJavaScriptAgreesOnResolutions(t *testing.T) {
+	governed, _ := newGovernedFixture(t, 13, 1)
+	for groupSize, fixture := range map[int]*genesistest.Fixture{1: governed, 3: genesistest.New(4, signing.Ed25519Verifier{})} {
+		t.Run(fmt.Sprint("group of ", groupSize), func(t *testing.T) {
+			s, b := newVectorSet(t, fixture), newBuilder(t, fixture, workload.Valid)
+			actions := []*pb.Action{b.newResolution(), b.newResolution(), b.newResolution()}
+			actions[1].GetResolution().Approved = false
+			signing.LinkGroup(actions[:groupSize])
+			s.addVector("denial", b.certifyGovernance(b.signGovernance(actions[1], "operator-1", "operator-2")))
+			s.addVector("operator of genesis", b.certifyGovernance(b.signGovernance(actions[0], "operator-0", "operator-1")))
+			s.addMutations(b, fixture.Log, proto.CloneOf(b.certifyGovernance(b.signGovernance(actions[0], "operator-1", "operator-2")).GetEntry()))
+			s.requireClasses("invalid", "resolved_approved", "resolved_denied")
+		})
+	}
 }
 
 func TestJavaScriptAgreesAfterMembershipChanges(t *testing.T) {

@@ -1,0 +1,52 @@
+// Usage: check-client.js CLUSTER_DIRECTORY. Submits the examples of `declog dev` with the JavaScript client, and compares it with declog on PATH.
+import assert from 'node:assert/strict';
+import {spawnSync} from 'node:child_process';
+import {generateKeyPairSync} from 'node:crypto';
+import {once} from 'node:events';
+import {existsSync, readFileSync} from 'node:fs';
+import {createServer} from 'node:https';
+import {Client} from './client.js';
+import {createCredentials} from './connection.js';
+
+process.chdir(process.argv[2]);
+/** @param {string} path */
+const readJSON = (path) => existsSync(path) ? JSON.parse(readFileSync(path, 'utf8')) : undefined;
+/** @param {string} command */
+const runDeclog = (command) => JSON.parse(spawnSync('declog', [...command.split(' '), '--json', '--config=client.toml'], {encoding: 'utf8'}).stdout);
+const config = readFileSync('client.toml', 'utf8');
+const options = {
+  genesis: readJSON('genesis.json'), client: 'admin', key: readFileSync(/key_file = .(.*)./.exec(config)?.[1] ?? ''), endpoints: config.match(/127\.0\.0\.1:\d+/g) ?? [],
+};
+
+/** @param {string} example */
+function readRequest(example) {
+  const {change, evidence, idempotency_key: idempotencyKey} = readJSON(`examples/${example}.json`);
+  return {change, idempotencyKey, createdAtMs: Date.now(), evidence: evidence.map((/** @type {Record<string, string>} */ {file, kind, name}) => (
+    {name: name ?? file.split('/').at(-1), kind, content: readFileSync(`examples/${file}`), attestation: readJSON(`examples/${file}.attestation.json`)}))};
+}
+
+const client = new Client(options);
+for (const example of ['commit', 'refuse', 'escalate']) {
+  const [actual, expected] = [await client.submit(readRequest(example)), runDeclog(`submit examples/${example}.json`)];
+  assert.deepEqual([actual.index, actual.outcome, actual.proposalId], [expected.index, expected.outcome, expected.proposal_id]);
+}
+
+const request = {change: {action: 'dns.update', resource: 'zöne', content: {b: [1.5, null], 10: '\u2028"', 9: true}}, evidence: [], createdAtMs: Date.now()};
+const escalation = await client.submit(request);
+assert.equal(await client.getResolution(escalation), null);
+spawnSync('declog', 'escalations resolve 2 3 --approve --key operators/operator-0.key --key operators/operator-1.key --config client.toml'.split(' '));
+assert.equal((await client.getResolution(escalation))?.outcome, 'resolved_approved');
+
+await assert.rejects(client.submit({...request, change: {...request.change, action: ''}}), {code: 'invalid_argument'});
+await assert.rejects(client.submit({...request, change: {...request.change, content: {port: NaN}}}), /no exact JSON form/);
+await assert.rejects(client.submit({...request, createdAtMs: 1}), /idempotency window/);
+
+// A server without a validator's key receives no proposal.
+/** @type {Set<string | undefined>} */
+const paths = new Set();
+const server = createServer(createCredentials(generateKeyPairSync('ed25519').privateKey), ({url}, response) => paths.add(url) && response.end('{}')).listen(0, '127.0.0.1');
+await once(server, 'listening');
+const {port} = /** @type {import('node:net').AddressInfo} */ (server.address());
+await assert.rejects(new Client({...options, endpoints: [`127.0.0.1:${port}`]}).submit(request, 3000), {code: 'deadline_exceeded'});
+assert.deepEqual([...paths], ['/declog.v1.DecisionService/GetEpochs']);
+server.close();

@@ -1,0 +1,146 @@
+// Submits proposals and verifies their decisions. It trusts only genesis, and turns to the next validator when one fails or lies.
+import {createPrivateKey, randomInt} from 'node:crypto';
+import {setTimeout as sleep} from 'node:timers/promises';
+import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
+import {followEpochs} from './epochs.js';
+import {hashMessage, requireCondition} from './primitives.js';
+import {buildProposal, signProposal} from './proposal.js';
+import {decodeMessage} from './protobuf.js';
+import {verifyReceipt} from './receipt.js';
+
+/** @import {Message} from './protobuf.js' */
+/** @import {Request} from './proposal.js' */
+/** @typedef {ReturnType<typeof verifyReceipt> & {receipt: unknown}} Decision */
+
+export {APIError};
+
+/** These end a call once more validators than may lie have returned the same one. */
+const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found'];
+const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
+const defaultIdempotencyWindowMs = 3_600_000;
+
+export class Client {
+  #options;
+  #genesis;
+  #logId;
+  #key;
+  #credentials;
+  #endpointIndex;
+  /** @type {Message} That of the latest known epoch. */
+  #membership = {};
+  /** @type {unknown[]} The proofs of the membership changes so far. Pass them to the next Client. */
+  knownEpochs = [];
+
+  /**
+   * @param {object} options
+   * @param {unknown} options.genesis the parsed genesis file
+   * @param {string} options.client the registered name
+   * @param {string | Buffer} options.key the content of the key file
+   * @param {string[]} options.endpoints host:port of the validators' APIs
+   * @param {unknown[]} [options.knownEpochs]
+   */
+  constructor(options) {
+    requireCondition(options.endpoints.length > 0, 'endpoints is empty');
+    this.#options = {...options, endpoints: [...new Set(options.endpoints)]};
+    this.#genesis = decodeMessage('Genesis', options.genesis);
+    this.#logId = hashMessage('genesis', 'Genesis', this.#genesis);
+    this.#key = createPrivateKey(options.key);
+    this.#credentials = createCredentials(this.#key);
+    this.#endpointIndex = randomInt(this.#options.endpoints.length);
+    this.#adoptEpochs(options.knownEpochs ?? []);
+  }
+
+  /**
+   * Returns the verified decision. A refusal or an escalation is a decision, not an error. After a timeout, the proposal
+   * may still be decided: submit the same request again.
+   * @param {Request} request
+   * @returns {Promise<Decision>}
+   */
+  async submit(request, timeoutMs = defaultTimeoutMs) {
+    const {proposal, evidence} = buildProposal(this.#options.client, request);
+    const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
+    const parameters = this.#membership.parameters ?? this.#genesis.configuration.parameters;
+    // After that time, validators may have forgotten a decision, and a lying ingress could obtain a second one.
+    const lastSubmissionAtMs = request.createdAtMs + Number(parameters.archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
+    requireCondition(Date.now() < lastSubmissionAtMs,
+      `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
+    const buildMessage = () => ({
+      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + parameters.max_proposal_lifetime_ms / 2n),
+      evidence, undecided_at_ms: request.createdAtMs,
+    });
+    return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
+  }
+
+  /**
+   * Returns the verified resolution of an escalation, or null while it is open.
+   * @param {{index: number, proposalId: string}} escalation
+   * @returns {Promise<Decision | null>}
+   */
+  async getResolution({index, proposalId}, timeoutMs = defaultTimeoutMs) {
+    try {
+      return await this.#requestDecision('GetDecision', () => ({resolution_of: index, known_log_size: index + 1}), proposalId, Date.now() + timeoutMs, index);
+    } catch (error) {
+      if (error instanceof APIError && error.code === 'not_found') return null;
+      throw error;
+    }
+  }
+
+  /**
+   * @param {string} method
+   * @param {() => object} buildMessage
+   * @param {string} proposalId
+   * @param {number} deadlineMs
+   * @param {number} [escalationIndex] set if the answer must be the resolution of that entry
+   */
+  async #requestDecision(method, buildMessage, proposalId, deadlineMs, escalationIndex) {
+    const {endpoints, genesis} = this.#options;
+    /** @type {Map<string, string>} */
+    const codesByEndpoint = new Map();
+    let lastFailure = 'none';
+    for (let backoffMs = minBackoffMs, remainingMs; (remainingMs = deadlineMs - Date.now()) > 0; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
+      const endpoint = endpoints[this.#endpointIndex];
+      try {
+        const {certificate: receipt} = await this.#callValidator(endpoint, method, buildMessage(), Math.min(requestTimeoutMs, remainingMs));
+        const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
+        requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
+        this.#adoptEpochs(receipt.epochs ?? []);
+        return {...decision, receipt};
+      } catch (error) {
+        if (error instanceof APIError && finalCodes.includes(error.code)) {
+          const agreementCount = [...codesByEndpoint.set(endpoint, error.code).values()].filter((code) => code === error.code).length;
+          if (agreementCount >= Math.min(Math.max(Number(this.#membership.byzantine_count), 1) + 1, endpoints.length)) throw error;
+        }
+        lastFailure = `${endpoint}: ${error}`;
+        this.#endpointIndex = (endpoints.indexOf(endpoint) + 1) % endpoints.length;
+        await sleep(Math.max(Math.min(backoffMs * (1 + Math.random()) / 2, deadlineMs - Date.now()), 0));
+      }
+    }
+    throw new APIError({code: 'deadline_exceeded', message: `no verified answer in time; last failure: ${lastFailure}`});
+  }
+
+  /**
+   * Sends the message only to a validator of the latest epoch. Any other server may prove that there is a later one.
+   * @param {string} endpoint
+   * @param {string} method
+   * @param {object} message
+   * @param {number} timeoutMs
+   */
+  async #callValidator(endpoint, method, message, timeoutMs) {
+    const signal = AbortSignal.timeout(timeoutMs);
+    const {socket, serverKey} = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, timeoutMs)));
+    if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
+      return callMethod(socket, method, message, signal);
+    }
+    const {knownEpochs} = this;
+    const {proofs = []} = await callMethod(socket, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => ({}));
+    this.#adoptEpochs([...knownEpochs, ...proofs]);
+    throw new Error(`key ${serverKey.toString('base64')} is not that of a validator of epoch ${knownEpochs.length + 1}`);
+  }
+
+  /** @param {unknown[]} proofs from epoch 2 on */
+  #adoptEpochs(proofs) {
+    if (proofs.length < this.knownEpochs.length) return;
+    this.#membership = followEpochs(this.#logId, this.#genesis.configuration, proofs.map((proof) => decodeMessage('EpochProof', proof)))[proofs.length];
+    this.knownEpochs = proofs;
+  }
+}

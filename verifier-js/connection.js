@@ -1,0 +1,87 @@
+// One call of the client API as JSON over mutual TLS, in which each side is identified by its Ed25519 key.
+import {createPublicKey, sign, X509Certificate} from 'node:crypto';
+import {once} from 'node:events';
+import {request} from 'node:https';
+import {connect} from 'node:tls';
+import {requireCondition} from './primitives.js';
+
+/** @import {KeyObject} from 'node:crypto' */
+/** @import {TLSSocket} from 'node:tls' */
+
+/** Exceeds any receipt and any response of GetEpochs. */
+const maxResponseBytes = 64 << 20;
+
+/** An error of the API. `code` is the name of a gRPC code, such as "invalid_argument". */
+export class APIError extends Error {
+  /** @param {{code?: unknown, message?: unknown}} body */
+  constructor({code, message}) {
+    super(String(message));
+    this.code = String(code);
+  }
+}
+
+/**
+ * Returns the TLS credentials of a key. A certificate is only a container for the key, so all its other fields are constant.
+ * @param {KeyObject} key
+ */
+export function createCredentials(key) {
+  /** @type {(tag: number, ...parts: Buffer[]) => Buffer} DER, for fewer than 256 bytes. */
+  const encodeValue = (tag, ...parts) => {
+    const body = Buffer.concat(parts);
+    return Buffer.concat([Buffer.from(body.length < 128 ? [tag, body.length] : [tag, 0x81, body.length]), body]);
+  };
+  const [integer, bitString, objectId, utcTime, sequence] = [0x02, 0x03, 0x06, 0x17, 0x30];
+  const ed25519 = encodeValue(sequence, encodeValue(objectId, Buffer.of(43, 101, 112)));
+  const [emptyName, time] = [encodeValue(sequence), encodeValue(utcTime, Buffer.from('700101000000Z'))];
+  const body = encodeValue(sequence, encodeValue(integer, Buffer.of(1)), ed25519, emptyName, encodeValue(sequence, time, time), emptyName,
+    createPublicKey(key).export({type: 'spki', format: 'der'}));
+  const certificate = encodeValue(sequence, body, ed25519, encodeValue(bitString, Buffer.of(0), sign(null, body, key)));
+  return {key: key.export({type: 'pkcs8', format: 'pem'}), cert: new X509Certificate(certificate).toString()};
+}
+
+/**
+ * Returns a connection with the server's public key, which the caller must check in place of a certificate chain.
+ * @param {string} endpoint host:port
+ * @param {ReturnType<typeof createCredentials>} credentials
+ * @param {AbortSignal} signal
+ */
+export async function openConnection(endpoint, credentials, signal) {
+  const {hostname, port} = new URL(`tls://${endpoint}`);
+  const socket = connect({host: hostname.replace(/^\[|\]$/g, ''), port: Number(port), ...credentials, minVersion: 'TLSv1.3', rejectUnauthorized: false});
+  try {
+    await once(socket, 'secureConnect', {signal});
+    return {socket, serverKey: Buffer.from(socket.getPeerX509Certificate()?.publicKey.export({format: 'jwk'}).x ?? '', 'base64url')};
+  } catch (error) {
+    socket.destroy();
+    throw error;
+  }
+}
+
+/**
+ * Returns the parsed response, and closes the connection.
+ * @param {TLSSocket} socket
+ * @param {string} method
+ * @param {object} message Its bytes are Buffers.
+ * @param {AbortSignal} signal
+ * @returns {Promise<any>}
+ */
+export async function callMethod(socket, method, message, signal) {
+  try {
+    const body = JSON.stringify(message, function (name, value) {
+      return Buffer.isBuffer(this[name]) ? this[name].toString('base64') : typeof value === 'bigint' ? String(value) : value;
+    });
+    const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers: {'Content-Type': 'application/json'}, createConnection: () => socket, signal};
+    /** @type {import('node:http').IncomingMessage} */
+    const response = await new Promise((resolve, reject) => request(options, resolve).on('error', reject).end(body));
+    const chunks = [];
+    for await (const chunk of response) {
+      requireCondition(socket.bytesRead <= maxResponseBytes, `response exceeds ${maxResponseBytes} bytes`);
+      chunks.push(chunk);
+    }
+    const parsed = JSON.parse(Buffer.concat(chunks).toString());
+    if (response.statusCode !== 200) throw new APIError(parsed);
+    return parsed;
+  } finally {
+    socket.destroy();
+  }
+}
