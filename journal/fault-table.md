@@ -31,6 +31,7 @@ Only the chosen options were built.
 f8f4870, with this load and these injected faults, ran on 64 VMs of 4 cores, with four generator VMs of 8 cores and 2,000 proposals per second.
 The network is a software tunnel that uses the VMs' cores, with a round trip of 3 ms. Speeds differ by up to a factor of 2 between VMs.
 Each figure is from one run. Rows lasted 25 s unless stated, so a fault's p99 covers the 17 to 20 s until the end. Callers waited for at most 60 s.
+No run committed a harmful proposal or failed a verification. `uneven-agents` was not run.
 
 | Row | Result | Target | Judge calls | Leader changes | Collector |
 |---|---|---|---|---|---|
@@ -47,6 +48,13 @@ Each figure is from one run. Rows lasted 25 s unless stated, so a fault's p99 co
 | `leader-paused` | 905 ms | 500 ms | 56.8 | 1 | 3% |
 | `leader-delays` | 2.0 s | 1 s | 28.8 | 1 | 2% |
 | `leader-censors` | 3.3 s | 1 s | 29.4 | 1 | 2% |
+| `leader-equivocates` | 6.7 s | 1 s | 55.8 | 1 | 3% |
+| `lineage-killed` | 3.0 s | 1.2 s | 40.9 | 0 | 3% |
+| `models-down` | 260 ms; the release has no lineage minimums to waive | 1.2 s | 41.4 | 0 | 2% |
+| `faulty-leaders` | 7.5 s | 3 s | 34.4 | 5 | 6% |
+| `slow-evidence` | 17.6 s; goodput 100% including the recovery | 2 s | 29.5 | 0 | 7% |
+| `total-power-loss`, `--capacity 5000` | First commit 5.1 s after the restart | 3 s | 31.5 | 2 | 13% |
+| `overload`, `--capacity 5000` | Goodput 84%; quiet clients 28 times slower. The generators lagged by 10.7 s and skipped 57% of the flood | 90%; 2 times | 28.6 | 1 | 10% |
 | `one-way-partition` | Gap 647 ms, but p99 11.1 s | Gap 0.7 s | 54.7 | 1 | 5% |
 | `long-partition`, 80 s, healed late | First commit 12.8 s after the scheduled heal; never normal; 64% committed | 1 s; 15 s | 55.1 | 7 | 35% |
 | `long-partition`†, 80 s | First commit after 1.9 s, and almost none in the last 45 s; 12% committed | 1 s; 15 s | | | |
@@ -74,7 +82,7 @@ The highest rate with a p99 below 1 s was 5,000. The lag shows that four generat
 
 ## Causes of the collapse with uneven judges
 
-A validator's live heap was 460 MB, above which the release's memory limit leaves a tenth for garbage. In profiles of four validators, the collector took 52% of the CPU time:
+A validator's live heap was 460 MB. At that size, the release's memory limit leaves a tenth for garbage. In profiles of four validators, the collector took 52% of the CPU time:
 28% in its workers, and 24% in assists, which delay the allocating goroutine. The runtime's own estimate was 60%.
 Only 56% of the commits then came from a panel, so judge calls rose from 29 to 49 per decision, traffic to 1.2 MB, and CPU time from 39 to 136 ms.
 
