@@ -61,6 +61,7 @@ func (m *loadMonitor) recordStorage(delay time.Duration) {
 }
 
 func (m *loadMonitor) handleFinalized(result *ledger.Result) {
+	m.sample.ClusterOrderedCount += len(result.Admitted)
 	m.sample.ClusterStoredCount += len(result.Available)
 	for _, entry := range result.Entries {
 		m.sample.ClusterPackedBytes += entry.Entry.GetDecision().GetEncoding().GetPackedSize()

@@ -28,8 +28,8 @@ type Sample struct {
 	TotalDelay  time.Duration
 	// WaitingTime is the age of its oldest unstored submissions, outliers aside.
 	WaitingTime time.Duration
-	// ClusterStoredCount counts the submissions of all ingresses.
-	ClusterStoredCount int
+	// These count the submissions of all ingresses.
+	ClusterOrderedCount, ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.
 	ClusterPackedBytes uint64
 	// LacksFallbackBudget means that this validator's late proposals wait for its budget of widened panels.
@@ -49,8 +49,9 @@ func (s Sample) updateAverage(average *float64, value float64, timeConstant time
 // Normally the window holds a burst plus the recent rate at the current delay, so a longer delay alone refuses nothing.
 // A refusal means that the queue has grown beyond that. The window then holds what the cluster stores within a target delay.
 type StorageWindow struct {
-	// Rates are per second, and delays in seconds. normalRate and normalDelay are frozen during an overload.
+	// Rates are per second, and delays in seconds. The normal ones are frozen during an overload.
 	rate, normalRate, clusterRate, peakClusterRate float64
+	orderedRate, normalOrderedRate                 float64
 	delay, normalDelay, targetDelay                float64
 	// overloadTime is what remains of overloadTimeout, and idleTime the time since the last submission.
 	overloadTime, idleTime time.Duration
@@ -82,7 +83,11 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 	if w.overloadTime <= 0 {
 		w.targetDelay = minTargetDelay
 		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
-		return burstSize + int(1.5*w.normalRate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
+		rate := 1.5 * w.normalRate
+		if w.orderedRate < 1.5*w.normalOrderedRate+maxBurstSize { // The cluster's load has not grown, so clients may shift it here.
+			rate += w.normalOrderedRate / minPreferredCount
+		}
+		return burstSize + int(rate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
 	}
 	// If a smaller window lowers the throughput, the delay does not come from a queue.
 	if w.clusterRate < minUtilization*w.peakClusterRate && 2*w.delay > w.targetDelay {
@@ -98,6 +103,10 @@ func (w *StorageWindow) updateAverages(sample Sample) {
 	sample.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
 	sample.updateAverage(&w.peakClusterRate, w.clusterRate, 5*time.Second)
 	w.peakClusterRate = max(w.peakClusterRate, w.clusterRate)
+	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 500*time.Millisecond)
+	if w.overloadTime <= 0 {
+		sample.updateAverage(&w.normalOrderedRate, w.orderedRate, 4*time.Second)
+	}
 	if sample.StoredCount == 0 && sample.WaitingTime > 0 {
 		return // A stall says nothing about the capacity.
 	}
