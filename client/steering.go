@@ -22,9 +22,7 @@ const (
 	// above baseStorageDelay: a cluster that is short of CPU time gains more from larger batches than their delay costs.
 	batchSize        = 16
 	baseStorageDelay = 100 * time.Millisecond
-	// hedgeFactor times the mean storage delay is about its 99th percentile.
-	hedgeFactor   = 2
-	minHedgeDelay = 60 * time.Millisecond
+	minHedgeDelay    = 60 * time.Millisecond
 )
 
 // ingressHint is a pb.IngressHint with the endpoints of this client.
@@ -207,8 +205,8 @@ func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
 	selected.startTrial(now, current.rotation)
 	selected.unstoredCount++
 	p.unstoredCount++
-	// The client's own burst delays each of its submissions.
-	delay := max(hedgeFactor*cmp.Or(hint.storageDelay, baseHedgeDelay), minHedgeDelay) + time.Duration(p.unstoredCount)*time.Millisecond
+	// Nearly all submissions are ordered by this time, unless the client's own burst delays them.
+	delay := max(cmp.Or(hint.storageDelay, baseHedgeDelay)*3/2, minHedgeDelay) + time.Duration(p.unstoredCount)*time.Millisecond
 	return selected, min(delay, baseHedgeDelay) + getTransferTime(bundleBytes)
 }
 

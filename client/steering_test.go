@@ -100,7 +100,7 @@ func TestIngressCannotAttractAllLoad(t *testing.T) {
 func TestHedgeFollowsTheStorageDelay(t *testing.T) {
 	t.Parallel()
 	c, _ := startSteeredCluster(t, answerHonestly, answerHonestly, answerHonestly)
-	for delayMs, expectedMs := range map[uint32]int64{0: 1000, 1: 61, 50: 101, 1 << 31: 1000} {
+	for delayMs, expectedMs := range map[uint32]int64{0: 1000, 1: 61, 50: 76, 1 << 31: 1000} {
 		c.pool.recordHint(&pb.IngressHint{Epoch: 1, StorageDelayMs: delayMs}, true)
 		ingress, delay := c.pool.acquireIngress(0)
 		if c.pool.releaseIngress(ingress); delay.Milliseconds() != expectedMs {

@@ -254,9 +254,9 @@ func (s *submission) pollDecision(ctx context.Context, target *endpoint) (*verif
 // approveHedge reports whether to upload again. It does not if the validator that gave lookup is about as slow as
 // the silent ones, so a slow cluster gets no additional load.
 func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime time.Duration, silent []*endpoint) bool {
-	pool, minWaitingTime := s.client.pool, hedgeFactor*getStorageDelay(lookup.GetIngressHint())
+	pool, minWaitingTime := s.client.pool, getStorageDelay(lookup.GetIngressHint())*5/4
 	if lookup.GetState() == pb.ProposalState_PROPOSAL_STATE_ORDERED {
-		minWaitingTime *= 2
+		minWaitingTime *= 3
 	}
 	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime {
 		return false
