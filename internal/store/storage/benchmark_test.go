@@ -148,7 +148,8 @@ func BenchmarkFullIndex(b *testing.B) {
 	}
 	pairs := make([]indexPair, decisionsPerSnapshot*keysPerDecision)
 	for partitionNumber := range uint32(admissionThreshold) {
-		var writeTime, lookupTime time.Duration
+		var writeTime, lookupTime, hitTime time.Duration
+		var samples []indexKey
 		for range snapshotsPerPartition {
 			for i := range pairs {
 				pairs[i].key = drawKey(partitionNumber)
@@ -165,9 +166,17 @@ func BenchmarkFullIndex(b *testing.B) {
 					require.NoError(b, err)
 				}
 			})
+			samples = append(samples, pairs[0].key)
+			hitTime += measureCPU(func() {
+				for _, key := range samples {
+					if _, isFound, err := index.findValue(key); !isFound {
+						b.Fatalf("key %x is not found, error %v", key, err)
+					}
+				}
+			}) / time.Duration(len(samples))
 		}
-		fmt.Printf("%d partitions: writing a decision's keys %v, lookup of an absent key %v\n", partitionNumber+1,
-			writeTime/(snapshotsPerPartition*decisionsPerSnapshot), lookupTime/(snapshotsPerPartition*lookupsPerSnapshot))
+		fmt.Printf("%d partitions: writing a decision's keys %v, lookup of an absent key %v, of a present key %v\n", partitionNumber+1,
+			writeTime/(snapshotsPerPartition*decisionsPerSnapshot), lookupTime/(snapshotsPerPartition*lookupsPerSnapshot), hitTime/snapshotsPerPartition)
 	}
 	require.NoError(b, index.close())
 	fmt.Printf("opening %v, loading the filters in the background %v\n", measureCPU(openIndex), measureCPU(func() { index.filterLoader.Wait() }))
