@@ -131,3 +131,9 @@ biases this method: a validator that lags skips work. Neither was kept.
 - Omitting cached items from second-stage pulls. About 1% of the proposals are widened, so those bytes are under 1% of the traffic.
 - Keeping the rate under slow evidence. The ingress throttles on its storage delay, and cannot tell a constant delay from a queue. Raising the limit would
   lengthen the queue under real overload by as much.
+
+## One parser for canonical content
+
+The recognizer of plain canonical content was a second JSON parser whose result decides admission, so it was removed. With the library alone, `BenchmarkParseChange`
+took 6.9 us and 20 allocations on a loaded machine. Skipping the pass over numbers unless the text has 16 consecutive digits or an exponent brought that to 3.7 us and 3.
+The recognizer had saved 2.4 us per call, or about 0.25 CPU-ms per decision (computed).
