@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -124,25 +124,17 @@ func BenchmarkReceive(b *testing.B) {
 	})
 }
 
-// BenchmarkReceiveFloor only decompresses and hashes the items that a push contains, into a reused buffer.
+// BenchmarkReceiveFloor only decompresses and hashes the joined items of a push, in a reused buffer.
 func BenchmarkReceiveFloor(b *testing.B) {
 	runWorkloads(b, func(b *testing.B, setup *benchmarkSetup) {
-		var pushes []packedBundle
-		for _, s := range setup.submissions {
-			pushes = append(pushes, mustCreate(parsePacked(s.encoded.pushed)))
-		}
 		buffer := make([]byte, setup.codec.maxBundleBytes)
 		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
-			for itemIndex, item := range setup.submissions[index].bundle.Manifest.GetItems() {
-				content := pushes[index].items[itemIndex]
-				if len(content) == 0 {
-					continue
-				}
-				if size := int(item.GetSize()); len(content) < size {
-					content = mustCreate(decompressItem(content, buffer, size))
-				}
-				require.NoError(b, bundle.VerifyContent(item, content))
+			verified := setup.submissions[index].encoded.verified
+			size, remaining := verified.packed.contentSize, buffer
+			for _, itemIndex := range verified.packed.separateIndexes {
+				size -= verified.manifest.GetItems()[itemIndex].GetSize()
 			}
+			sha256.Sum256(mustCreate(unpackContent(verified.packed.joined, int(size), &remaining)))
 		}
 	})
 }

@@ -47,29 +47,31 @@ func (v *verifiedBundle) getPackedBytes() []byte {
 
 // packBundle returns b in packed form, and the bytes to push, which omit the items that peers should have cached.
 func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed []byte) {
-	packed := packedBundle{contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest), items: make([][]byte, len(b.Contents))}
-	sparse := packed
-	sparse.items = make([][]byte, len(b.Contents))
+	packed := packedBundle{version: packedVersion, contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest)}
+	joinedBuffer, frameBuffer := acquireBuffer(int(packed.contentSize)), acquireBuffer(int(packed.contentSize))
+	defer recycleBuffer(joinedBuffer)
+	defer recycleBuffer(frameBuffer)
+	joined := (*joinedBuffer)[:0]
 	for index, item := range b.Manifest.GetItems() {
 		digest := signing.Digest(item.GetDigest())
 		cached, isCached := c.cache.findItem(digest, item.GetSize())
-		if isCached {
-			packed.items[index] = cached.packed
-		} else {
-			packed.items[index] = packItem(b.Contents[index])
+		if cached.hitCount > omissionHitCount {
+			packed.separateIndexes, packed.items = append(packed.separateIndexes, byte(index)), append(packed.items, cached.getPacked())
+			continue
+		}
+		if joined = append(joined, b.Contents[index]...); !isCached {
 			c.cache.observeItem(digest, b.Contents[index])
 		}
-		if cached.hitCount <= omissionHitCount {
-			sparse.items[index] = packed.items[index]
-		}
 	}
+	packed.joined = packContent(joined, (*frameBuffer)[:0])
 	verified = &verifiedBundle{manifest: b.Manifest, complete: packed.marshal()}
 	verified.packed, verified.heldBytes = mustCreate(parsePacked(verified.complete)), uint64(len(verified.complete))
+	clear(packed.items)
 	// A small saving is not worth a second copy at each checker and the risk of a cache miss.
-	if savedSize := len(verified.complete) - sparse.getSize(); savedSize < len(verified.complete)/16 {
+	if savedSize := len(verified.complete) - packed.getSize(); savedSize < len(verified.complete)/16 {
 		return verified, verified.complete
 	}
-	return verified, sparse.marshal()
+	return verified, packed.marshal()
 }
 
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,
@@ -126,32 +128,37 @@ func (c *codec) verifyManifest(packed packedBundle, manifestDigest []byte) (*pb.
 	for _, item := range manifest.GetItems() {
 		contentSize += item.GetSize()
 	}
-	if len(packed.items) != len(manifest.GetItems()) || packed.contentSize != contentSize {
-		return nil, fmt.Errorf("packed bundle declares %d items and %d bytes, but its manifest lists %d and %d",
-			len(packed.items), packed.contentSize, len(manifest.GetItems()), contentSize)
+	if packed.contentSize != contentSize {
+		return nil, fmt.Errorf("packed bundle declares %d bytes, but its manifest lists %d", packed.contentSize, contentSize)
+	}
+	for position, index := range packed.separateIndexes {
+		if int(index) >= len(manifest.GetItems()) || position > 0 && index <= packed.separateIndexes[position-1] {
+			return nil, fmt.Errorf("separate items have the indexes %v, expected ascending ones below %d", packed.separateIndexes[:position+1], len(manifest.GetItems()))
+		}
+	}
+	if len(packed.items) != len(packed.separateIndexes) {
+		return nil, fmt.Errorf("packed bundle has %d separate items, expected %d", len(packed.items), len(packed.separateIndexes))
 	}
 	return manifest, nil
 }
 
-// resolveCachedItems fills in the cached items.
+// resolveCachedItems fills in the separate items that are cached.
 func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents) error {
-	for index, item := range verified.manifest.GetItems() {
-		section := verified.packed.items[index]
+	for position, index := range verified.packed.separateIndexes {
+		item, section := verified.manifest.GetItems()[index], verified.packed.items[position]
 		isOmitted := len(section) == 0 && item.GetSize() > 0
 		cached, isCached := c.cache.findItem(signing.Digest(item.GetDigest()), item.GetSize())
 		switch {
 		case isCached && isOmitted:
-			verified.packed.items[index], verified.complete = cached.packed, nil
-			verified.heldBytes += uint64(len(cached.packed))
+			verified.packed.items[position], verified.complete = cached.getPacked(), nil
+			verified.heldBytes += uint64(len(cached.getPacked()))
 			fallthrough
 		// Other bytes than the cached ones must be decoded, because a check vouches that the shards restore the item.
-		case isCached && bytes.Equal(section, cached.packed):
+		case isCached && bytes.Equal(section, cached.getPacked()):
 			unpacked.bundle.Contents[index] = cached.content
 			unpacked.heldBytes += item.GetSize()
 		case isOmitted:
 			return fmt.Errorf("%w: %q is not cached", errItemOmitted, item.GetName())
-		case uint64(len(section)) > item.GetSize():
-			return fmt.Errorf("item %q of %d bytes is packed into %d", item.GetName(), item.GetSize(), len(section))
 		}
 	}
 	return nil
@@ -159,16 +166,21 @@ func (c *codec) resolveCachedItems(verified *verifiedBundle, unpacked *contents)
 
 // newContents returns contents that lack all items.
 func (v *verifiedBundle) newContents() contents {
-	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, len(v.packed.items))}}
+	return contents{bundle: &bundle.Bundle{Manifest: v.manifest, Contents: make([][]byte, len(v.manifest.GetItems()))}}
 }
 
-// decodeRemainingItems fills in the items that unpacked lacks. It passes each to verify while it is in the processor's cache.
+// decodeRemainingItems fills in the items that unpacked lacks, and passes each to verify.
 func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, verify func(*pb.Item, []byte) error) error {
-	items, bufferSize := v.manifest.GetItems(), 0
-	for index, item := range items {
-		if size := int(item.GetSize()); unpacked.bundle.Contents[index] == nil && len(v.packed.items[index]) < size {
+	items, itemContents := v.manifest.GetItems(), unpacked.bundle.Contents
+	joinedSize, bufferSize := int(v.packed.contentSize), 0
+	for position, index := range v.packed.separateIndexes {
+		size := int(items[index].GetSize())
+		if joinedSize -= size; itemContents[index] == nil && len(v.packed.items[position]) < size {
 			bufferSize += size
 		}
+	}
+	if len(v.packed.joined) < joinedSize {
+		bufferSize += joinedSize
 	}
 	var buffer []byte
 	if bufferSize > 0 {
@@ -176,22 +188,22 @@ func (v *verifiedBundle) decodeRemainingItems(unpacked *contents, verify func(*p
 		buffer = *unpacked.buffer
 		unpacked.heldBytes += uint64(len(buffer))
 	}
+	joined, err := unpackContent(v.packed.joined, joinedSize, &buffer)
+	if err != nil {
+		return fmt.Errorf("joined items: %w", err)
+	}
 	for index, item := range items {
-		if unpacked.bundle.Contents[index] != nil {
+		size := int(item.GetSize())
+		if position := bytes.IndexByte(v.packed.separateIndexes, byte(index)); position < 0 {
+			itemContents[index], joined = joined[:size:size], joined[size:]
+		} else if itemContents[index] != nil {
 			continue
+		} else if itemContents[index], err = unpackContent(v.packed.items[position], size, &buffer); err != nil {
+			return fmt.Errorf("item %q: %w", item.GetName(), err)
 		}
-		content := v.packed.items[index]
-		if size := int(item.GetSize()); len(content) < size {
-			var err error
-			if content, err = decompressItem(content, buffer, size); err != nil {
-				return fmt.Errorf("item %q: %w", item.GetName(), err)
-			}
-			buffer = buffer[size:]
-		}
-		if err := verify(item, content); err != nil {
+		if err := verify(item, itemContents[index]); err != nil {
 			return err
 		}
-		unpacked.bundle.Contents[index] = content
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -17,43 +18,76 @@ import (
 
 func newTestCodec() *codec { return &codec{maxBundleBytes: 1 << 20, cache: newItemCache(1 << 20)} }
 
+// packSeparately returns b as version 1 packs it.
+func packSeparately(b *bundle.Bundle) packedBundle {
+	packed := packedBundle{version: 1, contentSize: b.GetSize(), manifest: signing.Marshal(b.Manifest)}
+	for _, content := range b.Contents {
+		packed.items = append(packed.items, packContent(content, nil))
+	}
+	return packed
+}
+
 func TestPackedFormatIsPinned(t *testing.T) {
-	packed := packedBundle{contentSize: 258, manifest: []byte("m"), items: [][]byte{[]byte("ab"), nil}}
-	const expected = "\x01\x00\x00\x00\x00\x00\x00\x01\x02" + "\x00\x00\x00\x01m" + "\x00\x00\x00\x02ab" + "\x00\x00\x00\x00"
-	if actual := packed.marshal(); string(actual) != expected || packed.getSize() != len(expected) {
-		t.Fatalf("packed bundle is %q, expected %q", actual, expected)
+	for version, expected := range map[byte]string{
+		1: "\x01\x00\x00\x00\x00\x00\x00\x01\x02" + "\x00\x00\x00\x01m" + "\x00\x00\x00\x02ab" + "\x00\x00\x00\x00",
+		2: "\x02\x00\x00\x00\x00\x00\x00\x01\x02" + "\x00\x00\x00\x01m" + "\x00\x00\x00\x02\x00\x03" + "\x00\x00\x00\x01j" + "\x00\x00\x00\x02ab" + "\x00\x00\x00\x00",
+	} {
+		packed := packedBundle{version: version, contentSize: 258, manifest: []byte("m"), separateIndexes: []byte{0, 3}, joined: []byte("j"), items: [][]byte{[]byte("ab"), nil}}
+		if actual := packed.marshal(); string(actual) != expected || packed.getSize() != len(expected) {
+			t.Errorf("packed bundle is %q, expected %q", actual, expected)
+		}
 	}
 }
 
-func TestOnlyCompressibleItemsAreCompressed(t *testing.T) {
-	b := newCluster(t, 4).newBundle()
-	verified, _ := newTestCodec().packBundle(b)
-	if items := verified.packed.items; len(items[0]) > len(b.Contents[0])/2 || !bytes.Equal(items[1], b.Contents[1]) {
-		t.Fatalf("items of %d and %d bytes are packed into %d and %d", len(b.Contents[0]), len(b.Contents[1]), len(items[0]), len(items[1]))
+func TestBundleOfVersion1IsReadable(t *testing.T) {
+	b := newCluster(t, 4).newBundle(sharedItem)
+	digest := b.GetDigest()
+	_, unpacked, err := newTestCodec().unpackStoredBundle(packSeparately(b).marshal(), digest[:])
+	if err != nil || !proto.Equal(unpacked.bundle.GetEvidence(), b.GetEvidence()) {
+		t.Fatalf("unpacking gives another bundle, or the error %v", err)
+	}
+}
+
+func TestOnlyCompressibleBundlesAreCompressed(t *testing.T) {
+	for name, generate := range map[string]func(seed, size int) []byte{"text": generateText, "random": generateRandomBytes} {
+		var items []bundle.Item
+		for index := range bundle.MaxItems {
+			items = append(items, bundle.Item{Name: strconv.Itoa(index), Kind: name, Content: generate(index, 200)})
+		}
+		b := mustCreate(bundle.New(items))
+		verified, _ := newTestCodec().packBundle(b)
+		if joined := verified.packed.joined; name == "text" && uint64(len(joined)) > b.GetSize()/2 || name == "random" && !bytes.Equal(joined, slices.Concat(b.Contents...)) {
+			t.Errorf("%d bytes of %s are packed into %d", b.GetSize(), name, len(joined))
+		}
 	}
 }
 
 func TestUnpackRefusesMalformedBundles(t *testing.T) {
 	b := newCluster(t, 4).newBundle(sharedItem)
+	joined := slices.Concat(b.Contents[:3]...)
 	for expectedText, alter := range map[string]func(*packedBundle){
-		"declares 3 items":      func(p *packedBundle) { p.items = p.items[:3] },
-		"and 1 bytes":           func(p *packedBundle) { p.contentSize = 1 },
-		"more than 256 items":   func(p *packedBundle) { p.items = make([][]byte, 257) },
-		"decode manifest":       func(p *packedBundle) { p.manifest = []byte{0xff} },
-		`"audit" is not cached`: func(p *packedBundle) { p.items[0] = nil },
-		"is packed into 1":      func(p *packedBundle) { p.items[2] = []byte{0} },
-		`"random" has digest`:   func(p *packedBundle) { p.items[1] = make([]byte, 1500) },
-		"has 3999 bytes":        func(p *packedBundle) { p.items[0] = packItem(b.Contents[0][1:]) },
-		"has 4001 bytes":        func(p *packedBundle) { p.items[0] = packItem(generateText(0, 4001)) },
-		"size exceeds":          func(p *packedBundle) { p.items[0] = packItem(make([]byte, 8<<20)) },
+		"version 1 to 2":                 func(p *packedBundle) { p.version = 3 },
+		"0 separate items, expected 1":   func(p *packedBundle) { p.items = nil },
+		"indexes [4]":                    func(p *packedBundle) { p.separateIndexes = []byte{4} },
+		"indexes [3 3]":                  func(p *packedBundle) { p.separateIndexes = []byte{3, 3} },
+		"declares 1 bytes":               func(p *packedBundle) { p.contentSize = 1 },
+		"more than 256 items":            func(p *packedBundle) { p.items = make([][]byte, 257) },
+		"decode manifest":                func(p *packedBundle) { p.manifest = []byte{0xff} },
+		`"audit" is not cached`:          func(p *packedBundle) { p.separateIndexes, p.items = []byte{0}, [][]byte{nil} },
+		"1 bytes of content, expected 0": func(p *packedBundle) { p.separateIndexes, p.items = []byte{2, 3}, [][]byte{{0}, p.items[0]} },
+		`"random" has digest`:            func(p *packedBundle) { p.joined = slices.Concat(b.Contents[0], make([]byte, 1500)) },
+		"has 0 bytes":                    func(p *packedBundle) { p.joined = nil },
+		"has 5499 bytes":                 func(p *packedBundle) { p.joined = packContent(joined[1:], nil) },
+		"has 5501 bytes":                 func(p *packedBundle) { p.joined = packContent(generateText(0, 5501), nil) },
+		"size exceeds":                   func(p *packedBundle) { p.joined = packContent(make([]byte, 8<<20), nil) },
 		// The cached content must not stand in for bytes that do not decode to it.
-		`"policy": decompress`: func(p *packedBundle) { p.items[3] = []byte("not a zstd frame") },
+		`"policy": decompress`: func(p *packedBundle) { p.items[0] = []byte("not a zstd frame") },
 	} {
 		codec := newTestCodec()
-		for range 2 {
+		for range 2 + omissionHitCount {
 			codec.cache.observeItem(sha256.Sum256(sharedItem.Content), sharedItem.Content)
 		}
-		verified, _ := newTestCodec().packBundle(b)
+		verified, _ := codec.packBundle(b)
 		alter(&verified.packed)
 		digest := signing.Hash("manifest", verified.packed.manifest)
 		if _, _, err := codec.unpackBundle(verified.packed.marshal(), digest[:]); err == nil || !strings.Contains(err.Error(), expectedText) {
@@ -116,6 +150,7 @@ func TestOnlyValidSignaturesAreCached(t *testing.T) {
 func FuzzUnpackBundle(f *testing.F) {
 	verified, _ := newTestCodec().packBundle(newCluster(f, 4).newBundle())
 	f.Add(verified.complete)
+	f.Add(packSeparately(newCluster(f, 4).newBundle()).marshal())
 	f.Add(verified.complete[:len(verified.complete)-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		packed, err := parsePacked(data)

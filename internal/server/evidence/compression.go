@@ -35,27 +35,35 @@ func mustCreate[T any](value T, err error) T {
 	return value
 }
 
-// packItem returns a zstd frame of content if that saves at least an eighth, and otherwise content itself.
-func packItem(content []byte) []byte {
+// packContent returns a zstd frame of content, appended to buffer, if that saves at least an eighth, and otherwise content itself.
+func packContent(content, buffer []byte) []byte {
 	if len(content) < minCompressedSize {
 		return content
 	}
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
-	frame := compressor.EncodeAll(content, make([]byte, 0, len(content)/3))
+	frame := compressor.EncodeAll(content, buffer)
 	if len(frame) > len(content)-len(content)/8 {
 		return content
 	}
 	return frame
 }
 
-// decompressItem decodes frame into the first size bytes of buffer, and may overwrite decompressionSlack more.
-func decompressItem(frame, buffer []byte, size int) ([]byte, error) {
-	decompressor := decompressors.Get().(*zstd.Decoder)
-	defer decompressors.Put(decompressor)
-	content, err := decompressor.DecodeAll(frame, buffer[:0:size+decompressionSlack])
-	if err != nil {
-		return nil, fmt.Errorf("decompress %d bytes to %d: %w", len(frame), size, err)
+// unpackContent returns the size bytes that section holds. If they are compressed, it takes them from the start of *buffer,
+// and may overwrite decompressionSlack more.
+func unpackContent(section []byte, size int, buffer *[]byte) ([]byte, error) {
+	content := section
+	if len(section) < size {
+		decompressor := decompressors.Get().(*zstd.Decoder)
+		defer decompressors.Put(decompressor)
+		var err error
+		if content, err = decompressor.DecodeAll(section, (*buffer)[:0:size+decompressionSlack]); err != nil {
+			return nil, fmt.Errorf("decompress %d bytes to %d: %w", len(section), size, err)
+		}
+		*buffer = (*buffer)[size:]
 	}
-	return content[:len(content):len(content)], nil
+	if len(content) != size {
+		return nil, fmt.Errorf("section has %d bytes of content, expected %d", len(content), size)
+	}
+	return content[:size:size], nil
 }

@@ -183,8 +183,7 @@ func TestCheckerRecoversFromAnotherPacking(t *testing.T) {
 	c := newCluster(t, 7)
 	s := c.nodes[0].prepareSubmission(c.newBundle())
 	n := c.findNode(s, true)
-	repacked := mustCreate(parsePacked(s.encoded.pushed))
-	repacked.items[0] = s.bundle.Contents[0]
+	repacked := packSeparately(s.bundle)
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
 		if push := getFirstPush(message); push != nil && to == n.index {
 			push.Packed = repacked.marshal()

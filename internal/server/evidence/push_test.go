@@ -105,7 +105,7 @@ func TestSharedItemIsOmittedAndPulledByARestartedValidator(t *testing.T) {
 		c.nodes[(index+1)%7].expectComplete(s)
 		pushSizes = append(pushSizes, len(s.encoded.pushed))
 	}
-	if pushSizes[7] > pushSizes[0]-len(packItem(sharedItem.Content))+100 || c.requestCount != 0 {
+	if pushSizes[7] > pushSizes[0]-len(packContent(sharedItem.Content, nil))*9/10 || c.requestCount != 0 {
 		t.Fatalf("pushes have sizes %v and caused %d requests, expected an omission and no request", pushSizes, c.requestCount)
 	}
 	c.restartNode(3)
@@ -124,10 +124,10 @@ func TestOtherCompressionOfASharedItemDoesNotEnterTheCache(t *testing.T) {
 	c := newCluster(t, 4)
 	for range 6 {
 		b := c.newBundle(sharedItem)
-		verified, _ := (&codec{cache: newItemCache(0)}).packBundle(b)
-		verified.packed.items[3] = sharedItem.Content
-		s := c.nodes[3].forgeSubmission(b, verified.packed.marshal())
-		s.encoded.pushed = verified.packed.marshal()
+		packed := packSeparately(b)
+		packed.items[3] = sharedItem.Content
+		s := c.nodes[3].forgeSubmission(b, packed.marshal())
+		s.encoded.pushed = packed.marshal()
 		c.nodes[3].pushSubmission(s)
 		c.nodes[1].expectComplete(s)
 	}
