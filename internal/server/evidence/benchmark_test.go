@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -137,4 +138,40 @@ func BenchmarkReceiveFloor(b *testing.B) {
 			sha256.Sum256(mustCreate(unpackContent(verified.packed.joined, int(size), &remaining)))
 		}
 	})
+}
+
+// BenchmarkCodingUnit measures the whole cluster's work on shards if one coding, attempt and acknowledgement cover several
+// bundles: the ingress codes, eight checkers code again, and 63 validators decode a message and verify their shard.
+func BenchmarkCodingUnit(b *testing.B) {
+	setup := newBenchmarkSetup(b, workload.Typical, itemCacheCapacity)
+	for _, bundleCount := range []int{1, 4, 20} {
+		b.Run(fmt.Sprint("bundles=", bundleCount), func(b *testing.B) {
+			var shardBytes int
+			for index := 0; b.Loop(); index = (index + bundleCount) % benchmarkBundleCount {
+				var packed []byte
+				for _, s := range setup.submissions[index : index+bundleCount] {
+					packed = append(packed, s.encoded.verified.complete...)
+				}
+				encoding, shards := setup.coder.Encode(packed)
+				for checker := range 8 {
+					mustCreate(setup.coder.DeriveShard(encoding, packed, checker))
+				}
+				s := submission{encoded: &Encoded{Encoding: encoding, shards: shards}}.withProposal(setup.submissions[index].attempt.GetSignedProposal())
+				frame := signing.Marshal(wrapPushes(s.buildSharedPush(1)))
+				for range 63 {
+					message := &pb.EvidenceMessage{}
+					require.NoError(b, signing.Unmarshal(frame, message))
+					setup.HandleMessage(0, message)
+					setup.host.work()
+					setup.host.done()
+					setup.Retain(s.id)
+					setup.Release(s.id)
+					clear(setup.tombstones.current)
+				}
+				shardBytes += len(shards[1].GetData()) + len(shards[1].GetProof())
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*bundleCount), "us/bundle")
+			b.ReportMetric(float64(shardBytes)/float64(b.N*bundleCount), "shard-bytes/bundle")
+		})
+	}
 }

@@ -21,6 +21,7 @@ var probeRecord = []byte("probe")
 type proberHost interface {
 	// hasQuorumContact reports whether the replica follows the blocks of an ordering quorum.
 	hasQuorumContact() bool
+	IsParticipating() bool
 	getOrderedSequence(validator int) uint64
 	getJudgeVersion() string
 	// syncProbeWrite writes a record, and runs done once that is durable.
@@ -102,7 +103,8 @@ func (p *prober) stateJudgeHealth() {
 }
 
 func (p *prober) buildAnswer() *pb.PeerMessage {
-	return &pb.PeerMessage{Body: &pb.PeerMessage_ProbeAnswer{ProbeAnswer: &pb.ProbeAnswer{JudgeFailed: p.judge.HasFailed()}}}
+	answer := &pb.ProbeAnswer{JudgeFailed: p.judge.HasFailed(), CatchingUp: !p.host.IsParticipating()}
+	return &pb.PeerMessage{Body: &pb.PeerMessage_ProbeAnswer{ProbeAnswer: answer}}
 }
 
 // handleProbe answers whether or not the replica receives blocks, because a leader can withhold those.
@@ -124,8 +126,11 @@ func (p *prober) handleProbe(peer int) {
 	}
 }
 
+// handleAnswer keeps reporting a peer until it can vote again. Being behind never starts a report, because load can cause that.
 func (p *prober) handleAnswer(peer int, answer *pb.ProbeAnswer) {
-	p.peers.HandleAnswer(peer, answer.GetJudgeFailed())
+	if !answer.GetCatchingUp() || !p.report.Contains(peer) {
+		p.peers.HandleAnswer(peer, answer.GetJudgeFailed())
+	}
 }
 
 func (p *prober) handleDisconnect(peer int) { p.peers.HandleDisconnect(peer) }

@@ -537,7 +537,9 @@ func (*Probe) Descriptor() ([]byte, []int) {
 type ProbeAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's judge fails on the sender's own probe case.
-	JudgeFailed   bool `protobuf:"varint,1,opt,name=judge_failed,json=judgeFailed,proto3" json:"judge_failed,omitempty"`
+	JudgeFailed bool `protobuf:"varint,1,opt,name=judge_failed,json=judgeFailed,proto3" json:"judge_failed,omitempty"`
+	// The sender cannot vote until it has recovered and executed the blocks that it knows of.
+	CatchingUp    bool `protobuf:"varint,2,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (*ProbeAnswer) Descriptor() ([]byte, []int) {
 func (x *ProbeAnswer) GetJudgeFailed() bool {
 	if x != nil {
 		return x.JudgeFailed
+	}
+	return false
+}
+
+func (x *ProbeAnswer) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
 	}
 	return false
 }
@@ -617,9 +626,11 @@ const file_declog_v1_outage_proto_rawDesc = "" +
 	"\fLineageScore\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\rR\x05score\"\a\n" +
-	"\x05Probe\"0\n" +
+	"\x05Probe\"Q\n" +
 	"\vProbeAnswer\x12!\n" +
-	"\fjudge_failed\x18\x01 \x01(\bR\vjudgeFailedB\x9b\x01\n" +
+	"\fjudge_failed\x18\x01 \x01(\bR\vjudgeFailed\x12\x1f\n" +
+	"\vcatching_up\x18\x02 \x01(\bR\n" +
+	"catchingUpB\x9b\x01\n" +
 	"\rcom.declog.v1B\vOutageProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

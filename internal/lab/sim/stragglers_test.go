@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// stragglerCase is a fault that begins during a steady load of valid proposals, whose judges have the default error rates.
+type stragglerCase struct {
+	name string
+	// liarCount validators reject everything from the start, and apply is called on faultyCount others at the onset.
+	liarCount, faultyCount int
+	apply                  func(*node)
+	hasUnevenJudges        bool
+	limits                 stragglerResult
+}
+
+// stragglerResult describes the proposals from the onset on. The counts are per proposal.
+type stragglerResult struct {
+	p99                       time.Duration
+	judgeCallCount, pullCount float64
+}
+
+func delayNode(n *node) { n.diskLatency, n.evidenceDelay = 50*time.Millisecond, 50*time.Millisecond }
+
+var stragglerCases = []stragglerCase{
+	{name: "healthy", limits: stragglerResult{150 * time.Millisecond, 33, 0.5}},
+	{name: "five liars", liarCount: 5, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
+	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
+	{name: "eight down", faultyCount: 8, apply: (*node).cutPower, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
+	{name: "eight delayed", faultyCount: 8, apply: delayNode, limits: stragglerResult{150 * time.Millisecond, 42, 1}},
+	{name: "eight down and four liars", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: stragglerResult{250 * time.Millisecond, 46, 2}},
+	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: stragglerResult{2 * time.Second, 42, 200}},
+	{name: "uneven judges", hasUnevenJudges: true, limits: stragglerResult{12 * time.Second, 33, 1}},
+}
+
+// measureStragglers submits to five working validators in turn.
+func (s *simulation) measureStragglers(members committee, c stragglerCase, interval, duration time.Duration) stragglerResult {
+	const ingressCount, warmUpDuration = 5, time.Second
+	judges := simulated.NewDefaultConfig()
+	if c.hasUnevenJudges {
+		judges.MinMedianLatencyMs, judges.MaxMedianLatencyMs, judges.LatencySigma = 600, 5000, 0.5
+	}
+	s.createCluster(members)
+	for _, n := range s.nodes {
+		n.editConfig = func(p *process, config *replica.Config) {
+			model := simulated.New(judges, p.epoch.Validators, p.self)
+			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
+				judgment, latency := model.Decide(judged)
+				p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judgment.Vote.GetVerdict())
+				p.RunAfter(latency, func() { done(judgment, nil) })
+			}
+		}
+	}
+	s.startNodes()
+	s.runFor(time.Second)
+	followers := s.listOthers([]*node{s.getLeader(s.getTerm())})
+	s.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
+	runLoad := func(duration time.Duration) (submittedAt []time.Duration) {
+		for number := range int(duration / interval) {
+			s.submit(requestOptions{isBorderline: true, ingress: followers[number%ingressCount], hedgeDelay: time.Minute})
+			submittedAt = append(submittedAt, s.now)
+			s.runFor(interval)
+		}
+		return submittedAt
+	}
+	for _, n := range followers[ingressCount:][:c.liarCount] {
+		n.setBehaviors(adversary.RejectAll)
+	}
+	runLoad(warmUpDuration)
+	for _, n := range followers[ingressCount+c.liarCount:][:c.faultyCount] {
+		c.apply(n)
+	}
+	firstIndex, earlierCallCount, pullCount := len(s.requests), countJudgeCalls(s.nodes), 0
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+		if message.GetEvidence().GetPullRequest() != nil {
+			pullCount++
+		}
+		return false
+	}
+	latencies := runLoad(duration)
+	s.runUntilAnswered()
+	for index, r := range s.requests[firstIndex:] {
+		latencies[index] = r.decidedAt - latencies[index]
+	}
+	slices.Sort(latencies)
+	count := float64(len(latencies))
+	return stragglerResult{latencies[len(latencies)*99/100], float64(countJudgeCalls(s.nodes)-earlierCallCount) / count, float64(pullCount) / count}
+}
+
+func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
+	for _, c := range stragglerCases[4:] {
+		t.Run(c.name, func(t *testing.T) {
+			runWithoutHeal(t, func(s *simulation) {
+				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 10*time.Millisecond, 3*time.Second)
+				if t.Logf("%+v", result); result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
+					s.failf("result is %+v, expected at most %+v", result, c.limits)
+				}
+			})
+		})
+	}
+}
+
+// BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 20 s from each fault's onset.
+func BenchmarkPanelSizes(b *testing.B) {
+	for _, sizes := range []string{"28", "32", "40", "32,64"} {
+		path := filepath.Join(b.TempDir(), "scenario.toml")
+		require.NoError(b, os.WriteFile(path, fmt.Appendf(nil, "[cluster.panel_options]\nsizes = [%s]\n", sizes), 0o600))
+		for _, c := range stragglerCases {
+			b.Run(sizes+"/"+c.name, func(b *testing.B) {
+				s := newSimulation(*firstSeed)
+				s.durabilityCheckRate = 0
+				result := s.measureStragglers(loadShippedCommittee(path), c, 10*time.Millisecond, 20*time.Second)
+				b.ReportMetric(float64(result.p99.Milliseconds()), "p99-ms")
+				b.ReportMetric(result.judgeCallCount, "judge-calls")
+				b.ReportMetric(result.pullCount, "pulls")
+			})
+		}
+	}
+}
+
+func TestRestartedLineageStaysWaivedUntilItHasCaughtUp(t *testing.T) {
+	runLineageScenario(t, func(s *lineageScenario) {
+		restart := applyFault(s.lineage, (*node).kill, (*node).start)
+		for range 5 {
+			s.checkCommit(s.submitTo(domains.Firewall), time.Second, s.name)
+		}
+		endDelay := applyFault(s.lineage, func(n *node) { n.blockDelay = 3 * time.Second }, func(n *node) { n.blockDelay = 0 })
+		restart()
+		s.runFor(1500 * time.Millisecond)
+		s.checkCommit(s.submitTo(domains.Firewall), 500*time.Millisecond, s.name)
+		endDelay()
+		s.runFor(4 * time.Second)
+		s.checkCommit(s.submitTo(domains.Deletion), time.Second, "")
+	})
+}
