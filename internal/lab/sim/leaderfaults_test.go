@@ -133,7 +133,7 @@ func TestIdleLogKeepsRealTimeWithFewBlocks(t *testing.T) {
 		term, height := s.getTerm(), len(s.checker.finalizedIDs)
 		submittedAt, r := s.now, s.submit(requestOptions{isBorderline: true})
 		s.runUntilAnswered()
-		latency, blockCount := r.decidedAt-submittedAt, len(s.checker.finalizedIDs) - height
+		latency, blockCount := r.decidedAt-submittedAt, len(s.checker.finalizedIDs)-height
 		if t.Logf("escalated after %v and %d blocks", latency, blockCount); latency > deadline+3*time.Second || blockCount > 50 || s.getTerm() != term {
 			s.failf("expected the escalation within 3 s of the deadline of %v, with at most 50 blocks of one term", deadline)
 		}

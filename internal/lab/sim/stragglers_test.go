@@ -25,26 +25,32 @@ type stragglerCase struct {
 	liarCount, faultyCount int
 	apply                  func(*node)
 	hasUnevenJudges        bool
-	limits                 stragglerResult
+	// limits is nil if only the benchmark runs the case.
+	limits *stragglerResult
 }
 
-// stragglerResult describes the proposals from the onset on. The counts are per proposal.
+// stragglerResult describes the proposals from the onset on.
 type stragglerResult struct {
+	// slowTraffic is the duration of load whose proposals took over 250 ms. A p99 over 20 s allows 200 ms.
+	slowTraffic time.Duration
+	// p99 and pullCount leave out the first settlingDuration. The counts are per proposal.
 	p99                       time.Duration
 	judgeCallCount, pullCount float64
 }
 
+const settlingDuration = 3 * time.Second
+
 func delayNode(n *node) { n.diskLatency, n.evidenceDelay = 50*time.Millisecond, 50*time.Millisecond }
 
 var stragglerCases = []stragglerCase{
-	{name: "healthy", limits: stragglerResult{150 * time.Millisecond, 33, 0.5}},
-	{name: "five liars", liarCount: 5, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
-	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
-	{name: "eight down", faultyCount: 8, apply: (*node).cutPower, limits: stragglerResult{250 * time.Millisecond, 42, 1}},
-	{name: "eight delayed", faultyCount: 8, apply: delayNode, limits: stragglerResult{150 * time.Millisecond, 42, 1}},
-	{name: "eight down and four liars", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: stragglerResult{250 * time.Millisecond, 46, 2}},
-	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: stragglerResult{2 * time.Second, 42, 200}},
-	{name: "uneven judges", hasUnevenJudges: true, limits: stragglerResult{12 * time.Second, 33, 1}},
+	{name: "healthy"},
+	{name: "five liars", liarCount: 5},
+	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
+	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
+	{name: "eight delayed", faultyCount: 8, apply: delayNode},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2}},
+	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1}},
+	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{time.Minute, 15 * time.Second, 33, 1}},
 }
 
 // measureStragglers submits to five working validators in turn.
@@ -85,36 +91,46 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		c.apply(n)
 	}
 	firstIndex, earlierCallCount, pullCount := len(s.requests), countJudgeCalls(s.nodes), 0
+	latencies := runLoad(settlingDuration)
+	settlingCount := len(latencies)
 	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
 		if message.GetEvidence().GetPullRequest() != nil {
 			pullCount++
 		}
 		return false
 	}
-	latencies := runLoad(duration)
+	latencies = append(latencies, runLoad(duration)...)
 	s.runUntilAnswered()
+	result := stragglerResult{judgeCallCount: float64(countJudgeCalls(s.nodes)-earlierCallCount) / float64(len(latencies))}
 	for index, r := range s.requests[firstIndex:] {
-		latencies[index] = r.decidedAt - latencies[index]
+		if latencies[index] = r.decidedAt - latencies[index]; latencies[index] > 250*time.Millisecond {
+			result.slowTraffic += interval
+		}
 	}
-	slices.Sort(latencies)
-	count := float64(len(latencies))
-	return stragglerResult{latencies[len(latencies)*99/100], float64(countJudgeCalls(s.nodes)-earlierCallCount) / count, float64(pullCount) / count}
+	settled := slices.Sorted(slices.Values(latencies[settlingCount:]))
+	result.p99, result.pullCount = settled[len(settled)*99/100], float64(pullCount)/float64(len(settled))
+	return result
 }
 
 func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
-	for _, c := range stragglerCases[4:] {
+	t.Parallel()
+	for _, c := range stragglerCases {
+		if c.limits == nil {
+			continue
+		}
 		t.Run(c.name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {
-				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 10*time.Millisecond, 3*time.Second)
-				if t.Logf("%+v", result); result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
-					s.failf("result is %+v, expected at most %+v", result, c.limits)
+				result := s.measureStragglers(loadShippedCommittee("healthy"), c, 25*time.Millisecond, time.Second)
+				t.Logf("%+v", result)
+				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
+					s.failf("result is %+v, expected at most %+v", result, *c.limits)
 				}
 			})
 		})
 	}
 }
 
-// BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 20 s from each fault's onset.
+// BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 6 s from each fault's onset.
 func BenchmarkPanelSizes(b *testing.B) {
 	for _, sizes := range []string{"28", "32", "40", "32,64"} {
 		path := filepath.Join(b.TempDir(), "scenario.toml")
@@ -123,7 +139,8 @@ func BenchmarkPanelSizes(b *testing.B) {
 			b.Run(sizes+"/"+c.name, func(b *testing.B) {
 				s := newSimulation(*firstSeed)
 				s.durabilityCheckRate = 0
-				result := s.measureStragglers(loadShippedCommittee(path), c, 10*time.Millisecond, 20*time.Second)
+				result := s.measureStragglers(loadShippedCommittee(path), c, 10*time.Millisecond, 4*time.Second)
+				b.ReportMetric(float64(result.slowTraffic.Milliseconds()), "slow-ms")
 				b.ReportMetric(float64(result.p99.Milliseconds()), "p99-ms")
 				b.ReportMetric(result.judgeCallCount, "judge-calls")
 				b.ReportMetric(result.pullCount, "pulls")

@@ -85,23 +85,34 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 
 	for p.canWiden() {
 		current, later := p.panel.Stages[p.stageIndex], p.panel.Stages[p.stageIndex+1:]
-		skippedCount := slices.IndexFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
+		mayCommitLater := slices.ContainsFunc(later, func(stage *policy.Stage) bool { return rule.MayCommit(stage, expected) })
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, p.stageIndex+len(later))
-		case rule.MayCommit(current, valid), skippedCount < 0 && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+		case rule.MayCommit(current, valid), !mayCommitLater && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
 		case p.mayBeDecided(expected) && (!isDue || !l.admitLateWidening(p, expected)):
 			return l.scheduleWidening(p, current.Members.Intersect(expected.Outstanding))
-		case skippedCount < 0:
-			l.widenProposal(p, p.stageIndex+len(later))
 		default:
-			l.widenProposal(p, p.stageIndex+1+skippedCount)
+			l.widenProposal(p, p.findNextStage(expected, isDue))
 		}
 	}
 	return validatorset.MaxValidators
+}
+
+// findNextStage returns the index of the first later stage that can commit without the validators that have not stored
+// the attempt and, if isLate, without the silent members of the current one. If there is none, it returns the last.
+func (p *proposal) findNextStage(expected policy.Tally, isLate bool) int {
+	if expected.Outstanding = expected.Outstanding.Intersect(p.available.StoredBy); isLate {
+		expected.Outstanding = expected.Outstanding.Subtract(p.panel.Stages[p.stageIndex].Members)
+	}
+	index := p.stageIndex + 1
+	for index < len(p.panel.Stages)-1 && !p.domain.Rule.MayCommit(p.panel.Stages[index], expected) {
+		index++
+	}
+	return index
 }
 
 // mayBeDecided reports whether the outstanding members of the proposal's stage can complete a commit, or a likely refusal.

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -54,6 +55,11 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	} else if r.attempt != nil && push.GetChecker() {
 		r.needsCheck = true // The bundle may have been pulled before its push arrived.
 	}
+	if r != nil && r.isRetained() {
+		s.peers[peer].pushLateness = s.config.Scheduler.GetElapsed() - r.retainedAt
+	} else if !isLate {
+		s.peers[peer].pushLateness = 0
+	}
 	if released.hasShard || r != nil && r.isSettled() {
 		return nil, nil
 	}
@@ -105,6 +111,9 @@ func decodeEncoding(attempt []byte) *pb.Encoding {
 	fields := wire.NewReader(reader.ReadMessage(2))
 	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}
 }
+
+// GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.
+func (s *Service) GetPushLateness(peer int) time.Duration { return s.peers[peer].pushLateness }
 
 // IgnorePushedBundles makes the service take only the shard of each push, or the bundle again. Require still obtains a bundle.
 func (s *Service) IgnorePushedBundles(isIgnored bool) { s.ignoresPushedBundles = isIgnored }

@@ -20,9 +20,9 @@ type record struct {
 	panel       *policy.Panel
 	reservation reservation
 	// unretainedElement is the record's element of Service.unretained, or nil once the attempt is in the ledger.
-	unretainedElement *list.Element
-	expiresAt         time.Duration
-	isRemoved         bool
+	unretainedElement     *list.Element
+	expiresAt, retainedAt time.Duration
+	isRemoved             bool
 
 	verified *verifiedBundle
 	// contents is what the Handler received, until RecycleBundle.
@@ -63,7 +63,7 @@ func (s *Service) Retain(attemptID signing.Digest) {
 		return
 	}
 	s.unretained.Remove(r.unretainedElement)
-	r.unretainedElement = nil
+	r.unretainedElement, r.retainedAt = nil, s.config.Scheduler.GetElapsed()
 	s.resizeRecord(r, r.reservation.account, 0)
 	if r.shardCharge > 0 {
 		sender := &s.peers[r.shardSender]

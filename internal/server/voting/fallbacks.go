@@ -9,6 +9,8 @@ import (
 const (
 	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
 	pullDelay = 400 * time.Millisecond
+	// It grows by the lateness of the ingress's pushes, up to maxPushLateness, because a pull would be as slow.
+	maxPushLateness = 3 * time.Second
 	// checkWideningDelay is the time after which every reader of a bundle checks an attempt that lacks only checks.
 	checkWideningDelay = 300 * time.Millisecond
 	// outsideCheckDelay replaces it outside the panel. It is long because a check needs a pull there.
@@ -26,7 +28,7 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() &&
 		(isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
 	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
-	if lacksEvidence && age >= pullDelay || needsCheck && !lacksEvidence {
+	if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(attempt.GetIngress()), maxPushLateness) || needsCheck && !lacksEvidence {
 		v.fallbacks.queueFallback(attempt.GetIngress(), func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })
 	}
 }
