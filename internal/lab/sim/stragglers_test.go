@@ -130,7 +130,7 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 	}
 }
 
-// BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 6 s from each fault's onset.
+// BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 7 s from each fault's onset.
 func BenchmarkPanelSizes(b *testing.B) {
 	for _, sizes := range []string{"28", "32", "40", "32,64"} {
 		path := filepath.Join(b.TempDir(), "scenario.toml")

@@ -13,7 +13,7 @@ import (
 // Lateness only decides when further validators are asked; see journal/stragglers.md.
 const (
 	// panelGraceMs is the least time that the second half of a stage gets to vote, or to have its votes confirmed.
-	panelGraceMs = 100
+	panelGraceMs = 50
 	// overdueFactor is the multiple of its lineage's vote latency after which a member is overdue.
 	overdueFactor = 4
 	// voteLatencyWindow is the reciprocal of a vote's weight in the moving average of its validator's latency.
@@ -130,8 +130,8 @@ func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelev
 	}
 	missingCount := silent.Intersect(added).Count() - max(added.Count()/2, l.log.ByzantineCount)
 	if p.widenAtMs == 0 && missingCount <= 0 {
-		// The second half gets 1.5 times as long as the proposal has taken, which adapts to hard cases and to queues.
-		l.setWideningTimer(p, l.steadyMs+panelGraceMs+(l.evidenceMs-p.available.admittedAtMs)*3/2)
+		// The second half gets 1.5 times as long as the first has taken, which adapts to hard cases and to queues.
+		l.setWideningTimer(p, l.steadyMs+panelGraceMs+l.getStageAgeMs(p)*3/2)
 	}
 	switch {
 	case p.votes.rejectedBy.Count() > p.votes.endorsedBy.Count():

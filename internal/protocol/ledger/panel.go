@@ -35,8 +35,8 @@ func newStage(panel *policy.Panel, attempt *pb.Attempt) stage {
 type PanelActivity struct {
 	// CommitCount counts the commits in domains with panels.
 	CommitCount int
-	// Endorsers validly endorsed at least one of them.
-	Endorsers validatorset.Set
+	// Endorsers validly endorsed at least one of them, and Dissenters gave another answer to one.
+	Endorsers, Dissenters validatorset.Set
 	// Missing has, for each that was widened, the members of its first stage that did not.
 	Missing []validatorset.Set
 
@@ -150,7 +150,7 @@ func (a *PanelActivity) recordCommit(p *proposal, validEndorsers validatorset.Se
 		return
 	}
 	a.CommitCount++
-	a.Endorsers = a.Endorsers.Union(validEndorsers)
+	a.Endorsers, a.Dissenters = a.Endorsers.Union(validEndorsers), a.Dissenters.Union(p.votes.getVoters().Subtract(validEndorsers))
 	if p.widenedAtMs != 0 {
 		first := newStage(p.panel, p.available.Header)
 		a.Missing = append(a.Missing, p.panel.Stages[first.stageIndex].Members.Subtract(validEndorsers))

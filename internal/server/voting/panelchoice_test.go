@@ -17,6 +17,7 @@ func TestPanelMonitor(t *testing.T) {
 		return ledger.PanelActivity{CommitCount: commitCount, Endorsers: validatorset.NewRange(64).Subtract(absent), Missing: slices.Repeat([]validatorset.Set{absent}, widenedCount)}
 	}
 	var monitor panelMonitor
+	dissent := ledger.PanelActivity{CommitCount: 1, Dissenters: validatorset.New(7)}
 	for _, step := range []struct {
 		name     string
 		activity ledger.PanelActivity
@@ -27,6 +28,9 @@ func TestPanelMonitor(t *testing.T) {
 		{"three misses", buildActivity(10, 1, 0, 1), validatorset.New(0, 1)},
 		{"one of the suspects endorses", buildActivity(suspicionCommitCount-1, 0, 0), validatorset.New(0)},
 		{"the suspicion expires", buildActivity(1, 0, 0), validatorset.New()},
+		{"one dissent", dissent, validatorset.New()},
+		{"two dissents", dissent, validatorset.New()},
+		{"three dissents", dissent, validatorset.New(7)},
 	} {
 		if monitor.observeActivity(step.activity); monitor.suspects != step.suspects {
 			t.Errorf("%s: suspects are %v, expected %v", step.name, monitor.suspects, step.suspects)

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// suspectMissCount is the number of widened commits in a row that a panel member misses before it is not counted on.
+	// suspectMissCount is the number of misses in a row after which a validator is not counted on.
+	// A miss is a widened commit without its endorsement, or a block with a commit from which it dissents.
 	suspectMissCount = 3
 	// suspicionCommitCount is the number of commits after which a suspect is tried again, since no chosen panel may contain it.
 	suspicionCommitCount = 1 << 14
@@ -31,7 +32,7 @@ type panelMonitor struct {
 // observeActivity clears a validator at its first valid endorsement.
 func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
 	m.commitCount += activity.CommitCount
-	for _, missing := range activity.Missing {
+	for _, missing := range append([]validatorset.Set{activity.Dissenters}, activity.Missing...) {
 		for validator := range missing.Subtract(m.suspects).All() {
 			if m.missCounts[validator]++; m.missCounts[validator] >= suspectMissCount {
 				m.suspects.Add(validator)
