@@ -44,16 +44,23 @@ func TestOnlyThePanelJudges(t *testing.T) {
 	})
 }
 
-func TestDissentInThePanelReachesAllValidators(t *testing.T) {
+func TestDissentInThePanelReachesTheWholeLineage(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 1, hasPanels: true})
-		r := s.submit(requestOptions{Options: workload.Options{Injection: &simulated.ErrorInjection{Lineages: []string{"lineage-3"}}}})
-		s.runFor(350 * time.Millisecond)
-		if judgeCount := r.endorsedBy.Union(r.rejectedBy).Count(); judgeCount != 16 {
-			s.failf("%d validators have judged, expected all 16 before a periodic pull could start", judgeCount)
+		maxJudgeCount := 0
+		for lineage := range 8 {
+			r := s.submit(requestOptions{Options: workload.Options{Injection: &simulated.ErrorInjection{Lineages: []string{fmt.Sprint("lineage-", lineage)}}}})
+			s.runFor(350 * time.Millisecond)
+			if r.rejectedBy.Count() != 2 {
+				s.failf("%d validators have rejected, expected both members of the lineage before a periodic pull could start", r.rejectedBy.Count())
+			}
+			maxJudgeCount = max(maxJudgeCount, r.endorsedBy.Union(r.rejectedBy).Count())
+			s.runUntilAnswered()
+			r.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
 		}
-		s.runUntilAnswered()
-		r.checkOutcome(pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+		if maxJudgeCount != 16 {
+			s.failf("at most %d validators judged a proposal, expected a widening to all 16", maxJudgeCount)
+		}
 	})
 }
 

@@ -95,7 +95,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		l.validators[validator].orderedAtMs, l.validators[validator].orderedAtSteadyMs = l.timeMs, l.steadyMs
 	}
 	for index := range l.validators {
-		l.validators[index].repayDebt(stepMs)
+		l.validators[index].subtractUsage(stepMs)
 	}
 	l.updateResponsive()
 	l.pruneKeys()

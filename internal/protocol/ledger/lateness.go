@@ -19,11 +19,11 @@ const (
 	// voteLatencyWindow is the reciprocal of a vote's weight in the moving average of its validator's latency.
 	voteLatencyWindow = 16
 
-	// Widening a late stage adds wideningCost to the debt of the proposal's ingress, up to maxWideningDebt.
-	// Each millisecond repays 1, and each of its proposals that becomes available repays availabilityCredit.
+	// Widening a late stage adds wideningCost to the usage of the proposal's ingress, up to maxWideningUsage.
+	// Each millisecond subtracts 1, and each of its proposals that becomes available subtracts availabilityCredit.
 	wideningCost       = 256
 	availabilityCredit = wideningCost / 8
-	maxWideningDebt    = 128 * wideningCost
+	maxWideningUsage   = 128 * wideningCost
 	// starvationDelayMs is the time for which even the slowest validator must be overdue before a deferred widening is reported.
 	starvationDelayMs = 2000
 )
@@ -32,10 +32,10 @@ const (
 type wideningState struct {
 	// voteLatencySumMs is voteLatencyWindow times the moving average of the time from an admission to the validator's vote.
 	voteLatencySumMs int64
-	wideningDebt     int64
+	wideningUsage    int64
 }
 
-func (s *wideningState) repayDebt(amount int64) { s.wideningDebt = max(s.wideningDebt-amount, 0) }
+func (s *wideningState) subtractUsage(amount int64) { s.wideningUsage = max(s.wideningUsage-amount, 0) }
 
 func (s *wideningState) getVoteTimeoutMs() int64 {
 	return overdueFactor * s.voteLatencySumMs / voteLatencyWindow
@@ -61,8 +61,11 @@ func (s *stage) measuresLatencyOf(validator int) bool {
 }
 
 func (l *Ledger) recordVoteLatency(vote timedVote) {
-	sumMs := &l.validators[vote.validator].voteLatencySumMs
-	*sumMs += l.evidenceMs - vote.admittedAtMs - *sumMs/voteLatencyWindow
+	sumMs, latencyMs := &l.validators[vote.validator].voteLatencySumMs, l.evidenceMs-vote.admittedAtMs
+	if *sumMs == 0 {
+		*sumMs = voteLatencyWindow * latencyMs
+	}
+	*sumMs += latencyMs - *sumMs/voteLatencyWindow
 }
 
 // getLineageTimeoutMs returns the vote timeout of the slowest working member but f, so that liars cannot raise it.
@@ -111,8 +114,8 @@ func (l *Ledger) admitLateWidening(p *proposal, expected policy.Tally) bool {
 		l.setWideningTimer(p, l.steadyMs+min(remainingMs, max(ageMs, panelGraceMs)))
 		return false
 	}
-	if debt := &l.validators[ingress].wideningDebt; *debt+wideningCost <= maxWideningDebt {
-		*debt += wideningCost
+	if usage := &l.validators[ingress].wideningUsage; *usage+wideningCost <= maxWideningUsage {
+		*usage += wideningCost
 		return true
 	}
 	if !slices.ContainsFunc(l.validators, func(v validatorClock) bool { return ageMs < v.getVoteTimeoutMs()+starvationDelayMs }) {

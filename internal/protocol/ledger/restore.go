@@ -129,7 +129,7 @@ func (l *Ledger) restoreClocks(state *pb.SnapshotState) error {
 			sequence: validator.GetSequence(), timestampMs: validator.GetTimestampMs(),
 			orderedAtMs: validator.GetOrderedAtLedgerTimeMs(), orderedAtSteadyMs: validator.GetOrderedAtSteadyClockMs(),
 			isBehind:      validator.GetClockBehind(),
-			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningDebt: validator.GetWideningDebt()},
+			wideningState: wideningState{voteLatencySumMs: validator.GetVoteLatencySumMs(), wideningUsage: validator.GetWideningUsage()},
 		}
 	}
 	l.updateResponsive()

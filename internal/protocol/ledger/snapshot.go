@@ -123,7 +123,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,
 			OrderedAtLedgerTimeMs: validator.orderedAtMs, OrderedAtSteadyClockMs: validator.orderedAtSteadyMs,
-			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningDebt: validator.wideningDebt,
+			ClockBehind: validator.isBehind, VoteLatencySumMs: validator.voteLatencySumMs, WideningUsage: validator.wideningUsage,
 		})
 	}
 	return state

@@ -220,7 +220,7 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 		return
 	}
 	p.available = attempt
-	l.validators[attempt.GetIngress()].repayDebt(availabilityCredit)
+	l.validators[attempt.GetIngress()].subtractUsage(availabilityCredit)
 	if p.needsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)

@@ -615,7 +615,7 @@ type SnapshotValidator struct {
 	// 16 times the moving average of the time from an admission to the validator's vote.
 	VoteLatencySumMs int64 `protobuf:"varint,7,opt,name=vote_latency_sum_ms,json=voteLatencySumMs,proto3" json:"vote_latency_sum_ms,omitempty"`
 	// The used part of the validator's budget, as an ingress, for widening late stages.
-	WideningDebt  int64 `protobuf:"varint,8,opt,name=widening_debt,json=wideningDebt,proto3" json:"widening_debt,omitempty"`
+	WideningUsage int64 `protobuf:"varint,8,opt,name=widening_usage,json=wideningUsage,proto3" json:"widening_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,9 +699,9 @@ func (x *SnapshotValidator) GetVoteLatencySumMs() int64 {
 	return 0
 }
 
-func (x *SnapshotValidator) GetWideningDebt() int64 {
+func (x *SnapshotValidator) GetWideningUsage() int64 {
 	if x != nil {
-		return x.WideningDebt
+		return x.WideningUsage
 	}
 	return 0
 }
@@ -1153,7 +1153,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x03 \x01(\x03R\x16orderedAtSteadyClockMs\"x\n" +
 	"\x15SnapshotConfiguration\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12$\n" +
-	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xfb\x02\n" +
+	"\x0evote_clocks_ms\x18\x02 \x03(\x03R\fvoteClocksMs\"\xfd\x02\n" +
 	"\x11SnapshotValidator\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x128\n" +
@@ -1161,8 +1161,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1aordered_at_steady_clock_ms\x18\x04 \x01(\x03R\x16orderedAtSteadyClockMs\x12:\n" +
 	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
 	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\x12-\n" +
-	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12#\n" +
-	"\rwidening_debt\x18\b \x01(\x03R\fwideningDebt\"\x86\x01\n" +
+	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12%\n" +
+	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\"\x86\x01\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
