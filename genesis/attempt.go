@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -12,20 +13,26 @@ import (
 // InspectAttempt checks that the attempt's proposal is well-formed, that its client may propose it, and that
 // policy_digest is that of the change's domain. The attempt is authentic only if the returned signature is valid too.
 func (l *Log) InspectAttempt(attempt *pb.Attempt) (signing.Claim, error) {
+	_, claim, err := l.ParseAttempt(attempt)
+	return claim, err
+}
+
+// ParseAttempt is InspectAttempt, and also returns the parsed change.
+func (l *Log) ParseAttempt(attempt *pb.Attempt) (*justification.Change, signing.Claim, error) {
 	signed := attempt.GetSignedProposal()
 	change, err := ValidateProposal(signed.GetProposal())
 	if err != nil {
-		return signing.Claim{}, err
+		return nil, signing.Claim{}, err
 	}
 	client, err := l.FindProposer(signed.GetProposal())
 	if err != nil {
-		return signing.Claim{}, err
+		return nil, signing.Claim{}, err
 	}
 	if expected := l.MatchDomain(change.WithProtocolVersion(l.GetProtocolVersion())).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
-		return signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
+		return nil, signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
 	}
 	message := signing.BuildProposalMessage(l.ID, signing.HashProposal(signed.GetProposal()), signed.GetExpiresAtMs())
-	return signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}, nil
+	return change, signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}, nil
 }
 
 // GetPolicyDigest returns nil for a nil Domain.

@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -25,15 +26,16 @@ type idleHost struct {
 	work, done func()
 }
 
-func (*idleHost) GetElapsed() time.Duration                                         { return 0 }
-func (*idleHost) GetWallClockMs() int64                                             { return 0 }
-func (*idleHost) RunAfter(time.Duration, func())                                    {}
-func (h *idleHost) RunJob(_ runloop.Pool, work, done func())                        { h.work, h.done = work, done }
-func (*idleHost) AppendShard(*pb.Shard)                                             {}
-func (*idleHost) HandleShard(signing.Digest)                                        {}
-func (*idleHost) HandleBundle(_, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle) {}
-func (*idleHost) HandleCheck(signing.Digest)                                        {}
-func (*idleHost) HandleExpiry(signing.Digest)                                       {}
+func (*idleHost) GetElapsed() time.Duration                  { return 0 }
+func (*idleHost) GetWallClockMs() int64                      { return 0 }
+func (*idleHost) RunAfter(time.Duration, func())             {}
+func (h *idleHost) RunJob(_ runloop.Pool, work, done func()) { h.work, h.done = work, done }
+func (*idleHost) AppendShard(*pb.Shard)                      {}
+func (*idleHost) HandleShard(signing.Digest)                 {}
+func (*idleHost) HandleBundle(_, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
+}
+func (*idleHost) HandleCheck(signing.Digest)  {}
+func (*idleHost) HandleExpiry(signing.Digest) {}
 
 // benchmarkSetup is one of 64 validators with real signatures, and a stream of bundles that it has seen once.
 type benchmarkSetup struct {

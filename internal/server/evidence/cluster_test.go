@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -362,7 +363,7 @@ func (n *node) HandleShard(id signing.Digest)  { n.addNotification(id, "shard") 
 func (n *node) HandleCheck(id signing.Digest)  { n.addNotification(id, "check") }
 func (n *node) HandleExpiry(id signing.Digest) { n.addNotification(id, "expiry") }
 
-func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle) {
+func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, _ *justification.Change) {
 	if expected := signing.HashProposal(attempt.GetSignedProposal().GetProposal()); proposalID != expected {
 		n.cluster.t.Fatalf("proposal ID is %s, expected %s", proposalID, expected)
 	}

@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -13,45 +14,48 @@ const cachedSignatureCount = 4096
 
 var errInvalidClientSignature = errors.New("proposal's signature does not verify under its client's key")
 
-// completeChecks inspects the attempts and bundles of the verifications that need a check and have confirmed
-// their shard root, with one batch of signatures. It runs outside the loop.
-func (s *Service) completeChecks(verifications []*verification) {
+// inspectAttempts authenticates the attempts whose bundle is new, and completes the checks of those that need one and
+// have confirmed their shard root, with one batch of signatures. It runs outside the loop.
+func (s *Service) inspectAttempts(verifications []*verification) {
 	type inspection struct {
 		outcome    *result
+		change     *justification.Change
+		isCheck    bool
 		firstClaim int
 	}
 	var inspections []inspection
 	var claims []signing.Claim
 	for _, v := range verifications {
-		outcome, firstClaim := &v.result, len(claims)
-		if !v.needsCheck || outcome.verified == nil || !outcome.isRootConfirmed {
+		outcome := &v.result
+		isCheck := v.needsCheck && outcome.isRootConfirmed
+		if v.log == nil || outcome.verified == nil || !isCheck && !v.needsBundle {
 			continue
 		}
-		claims, outcome.err = v.appendClaims(claims)
-		if outcome.isInvalid = outcome.err != nil; outcome.isInvalid {
-			claims = claims[:firstClaim]
-		} else {
-			inspections = append(inspections, inspection{outcome: outcome, firstClaim: firstClaim})
+		change, clientClaim, err := v.log.ParseAttempt(v.attempt)
+		extended := append(claims, clientClaim)
+		if err == nil && isCheck {
+			extended, err = bundle.AppendAttestationClaims(extended, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
+			err = errors.Join(err, v.log.CheckItemKinds(outcome.verified.manifest))
 		}
+		if err != nil {
+			outcome.err, outcome.isInvalid = err, true
+			continue
+		}
+		inspections, claims = append(inspections, inspection{outcome: outcome, change: change, isCheck: isCheck, firstClaim: len(claims)}), extended
 	}
 	results := s.verifier.Verify(claims...)
 	for _, inspected := range inspections {
+		var err error
 		outcome := inspected.outcome
-		if outcome.err = errInvalidClientSignature; results[inspected.firstClaim] {
-			outcome.err = bundle.CheckAttestationResults(outcome.verified.manifest, results[inspected.firstClaim+1:])
+		if !results[inspected.firstClaim] {
+			err = errInvalidClientSignature
+		} else if outcome.authenticChange = inspected.change; inspected.isCheck {
+			err = bundle.CheckAttestationResults(outcome.verified.manifest, results[inspected.firstClaim+1:])
 		}
-		outcome.isChecked, outcome.isInvalid = outcome.err == nil, outcome.err != nil
+		if outcome.isChecked = inspected.isCheck && err == nil; err != nil {
+			outcome.err, outcome.isInvalid = err, true
+		}
 	}
-}
-
-// appendClaims makes the checks that need no signature, and appends the client's signature and then the attestors'.
-func (v *verification) appendClaims(claims []signing.Claim) ([]signing.Claim, error) {
-	verified := v.result.verified
-	clientClaim, err := v.log.InspectAttempt(v.attempt)
-	if err := errors.Join(err, v.log.CheckItemKinds(verified.manifest)); err != nil {
-		return claims, err
-	}
-	return bundle.AppendAttestationClaims(append(claims, clientClaim), verified.manifest, v.log.ID, v.log.FindAttestorKey)
 }
 
 // cachingVerifier remembers valid signatures, because a shared item has the same attestation in many bundles.

@@ -32,7 +32,7 @@ type record struct {
 	isChecked  bool
 	// hasWrongPacking means that verified.packed does not encode to the shard root.
 	hasWrongPacking bool
-	// isInvalid means that the shard root provably commits to no admissible bundle, so no retry can succeed.
+	// isInvalid means that the attempt is forged or its shard root commits to no admissible bundle, so no retry can succeed.
 	isInvalid bool
 
 	// deferredShard is verified, but waits for Retain because its sender has used up its disk allowance.

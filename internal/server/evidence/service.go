@@ -22,6 +22,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -43,7 +44,8 @@ type Handler interface {
 	HandleShard(attemptID signing.Digest)
 	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
 	// The Handler should call RecycleBundle once it has read the bundle.
-	HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle)
+	// If authenticChange is nil, only HandleCheck can show that the attempt is authentic.
+	HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, authenticChange *justification.Change)
 	// HandleCheck reports that the shard root commits to the bundle, that Inspect and genesis.Log.InspectAttempt
 	// passed, and that the client's signature is valid.
 	HandleCheck(attemptID signing.Digest)

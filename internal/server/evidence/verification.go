@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -25,6 +26,8 @@ type result struct {
 	contents        contents
 	isRootConfirmed bool
 	isChecked       bool
+	// authenticChange is set if the attempt passed genesis.Log.InspectAttempt and has its client's signature.
+	authenticChange *justification.Change
 	// isShardStored means that shard was read from this validator's store.
 	isShardStored bool
 	// hasWrongPacking means that verified.packed does not encode to the shard root.
@@ -83,7 +86,7 @@ func (s *Service) submitVerifications(verifications ...*verification) {
 			for _, v := range verifications {
 				v.computeResult()
 			}
-			s.completeChecks(verifications)
+			s.inspectAttempts(verifications)
 		},
 		done: func() {
 			for _, v := range verifications {
@@ -105,13 +108,13 @@ func (v *verification) readNeeds() {
 	if r.isSettled() {
 		v.input.packed, v.input.held = nil, nil
 	}
-	if r.needsCheck && !r.isChecked {
-		v.log = v.service.config.FindConfiguration(r.attempt.GetConfigurationSequence())
-		v.needsCheck = v.log != nil
+	if v.attempt != nil {
+		v.log = v.service.config.FindConfiguration(v.attempt.GetConfigurationSequence())
+		v.needsCheck = v.log != nil && r.needsCheck && !r.isChecked
 	}
 }
 
-// computeResult runs outside the loop. It leaves the rest of the check to completeChecks.
+// computeResult runs outside the loop. It leaves the rest of the check to inspectAttempts.
 func (v *verification) computeResult() {
 	s, encoding, outcome := v.service, v.encoding, &v.result
 	outcome.isRootConfirmed = v.input.isRootConfirmed
@@ -200,7 +203,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 
 	// Each call may release the record.
 	if isNewBundle {
-		s.config.Handler.HandleBundle(r.id, r.proposalID, r.attempt, outcome.contents.bundle)
+		s.config.Handler.HandleBundle(r.id, r.proposalID, r.attempt, outcome.contents.bundle, outcome.authenticChange)
 	}
 	if isNewCheck && !r.isRemoved {
 		s.config.Handler.HandleCheck(r.id)

@@ -27,6 +27,8 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	isReader := t.signed != nil || v.isAsked(t)
 	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() &&
 		(isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
+	// A bundle that arrived before its configuration is authenticated by a check.
+	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
 	if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(attempt.GetIngress()), maxPushLateness) || needsCheck && !lacksEvidence {
 		v.fallbacks.queueFallback(attempt.GetIngress(), func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })

@@ -33,7 +33,6 @@ type Voter struct {
 	// participatedAt is the last time at which the replica was up to date.
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
-	unauthenticated    []unauthenticatedTask
 	draws              predictedDraws
 	delay              voteDelay
 	fallbacks          fallbackBudget
@@ -117,23 +116,27 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 }
 
 // HandleBundle implements evidence.Handler.
-func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle) {
+func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
 	t.signed, t.proposalID = attempt.GetSignedProposal(), proposalID
-	v.prepareCase(t, attempt, received)
+	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
+		v.markAuthentic(t)
+	}
 }
 
-// prepareCase builds the judge's case under the configuration that the attempt names.
-func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle) {
+// prepareCase builds the judge's case under the configuration that the attempt names. It parses the change if that is nil.
+func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundle, change *justification.Change) {
 	log := v.config.Finalized.FindConfiguration(attempt.GetConfigurationSequence())
 	if log == nil {
 		t.earlyBundle = received
 		return
 	}
 	t.earlyBundle = nil
-	proposal := attempt.GetSignedProposal().GetProposal()
 	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
-	change, err := justification.ParseChange(proposal.GetChange())
+	var err error
+	if change == nil {
+		change, err = justification.ParseChange(attempt.GetSignedProposal().GetProposal().GetChange())
+	}
 	if domain == nil || domain.Rule == nil || err != nil || log.Quarantined.Contains(v.config.Self) {
 		return // The ledger would ignore a vote.
 	}
@@ -141,7 +144,6 @@ func (v *Voter) prepareCase(t *task, attempt *pb.Attempt, received *bundle.Bundl
 		ProposalID: t.proposalID, Change: change, Bundle: received, Policy: domain.Policy,
 		ExpiresAtMs: attempt.GetSignedProposal().GetExpiresAtMs(), JudgeVersion: log.Validators[v.config.Self].GetJudgeVersion(),
 	}
-	v.queueAuthentication(unauthenticatedTask{task: t, attempt: attempt, log: log})
 }
 
 // HandleCheck implements evidence.Handler.
@@ -262,7 +264,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	}
 	t.admitted = attempt
 	if t.earlyBundle != nil {
-		v.prepareCase(t, attempt.Header, t.earlyBundle)
+		v.prepareCase(t, attempt.Header, t.earlyBundle, nil)
 	}
 	v.settleDraw(t)
 	v.startJudging(t)
