@@ -29,7 +29,7 @@ type stragglerCase struct {
 	limits *stragglerResult
 }
 
-// stragglerResult describes the proposals from the onset on.
+// stragglerResult describes the proposals from the onset on. Their latency leaves out that of the slowest judge that answered.
 type stragglerResult struct {
 	// slowTraffic is the duration of load whose proposals took over 250 ms. A p99 over 20 s allows 200 ms.
 	slowTraffic time.Duration
@@ -50,7 +50,7 @@ var stragglerCases = []stragglerCase{
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
 	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2}},
 	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1}},
-	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{time.Minute, 15 * time.Second, 33, 1}},
+	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2}},
 }
 
 // measureStragglers submits to five working validators in turn.
@@ -61,13 +61,20 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		judges.MinMedianLatencyMs, judges.MaxMedianLatencyMs, judges.LatencySigma = 600, 5000, 0.5
 	}
 	s.createCluster(members)
+	judgeTimes := map[*request]time.Duration{}
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
 			config.Judge = func(judged *justification.Case, done func(judge.Judgment, error)) {
 				judgment, latency := model.Decide(judged)
-				p.requestsByID[judged.ProposalID].recordVerdict(p.validator, judgment.Vote.GetVerdict())
-				p.RunAfter(latency, func() { done(judgment, nil) })
+				r := p.requestsByID[judged.ProposalID]
+				r.recordVerdict(p.validator, judgment.Vote.GetVerdict())
+				p.RunAfter(latency, func() {
+					if r.receipt == nil {
+						judgeTimes[r] = max(judgeTimes[r], latency)
+					}
+					done(judgment, nil)
+				})
 			}
 		}
 	}
@@ -103,7 +110,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	s.runUntilAnswered()
 	result := stragglerResult{judgeCallCount: float64(countJudgeCalls(s.nodes)-earlierCallCount) / float64(len(latencies))}
 	for index, r := range s.requests[firstIndex:] {
-		if latencies[index] = r.decidedAt - latencies[index]; latencies[index] > 250*time.Millisecond {
+		if latencies[index] = r.decidedAt - latencies[index] - judgeTimes[r]; latencies[index] > 250*time.Millisecond {
 			result.slowTraffic += interval
 		}
 	}

@@ -80,6 +80,9 @@ func TestPanelWidensOnceItCannotSucceed(t *testing.T) {
 
 func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h := newPanelHarness(t)
+	h.queueVote(everyone, h.id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(20), committed, 0) // The judges are usually fast.
+	h.id = h.startVoting("hard-key", "hard-network")
 	h.runFor(2_000)
 	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
 	h.executeBlock(0)
