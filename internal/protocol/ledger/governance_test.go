@@ -347,6 +347,7 @@ func (h *harness) requireConsistentGovernance(observed map[string]bool) {
 func TestQuarantineAppliesToThePreparedVotesOfItsBlock(t *testing.T) {
 	h := newHarness(t)
 	id := h.startVoting("pending", "a")
+	h.executeBlock(0) // At this height the harness prepares an orphan last.
 	h.queueVote(firstLineage, id, newEndorsement(""))
 	h.applyAction(h.draftCalibratedChange(newQuarantine("lineage-0")))
 	requireEqual(t, "verdict", h.requirePending(id).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
