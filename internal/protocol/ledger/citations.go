@@ -22,8 +22,6 @@ type citationTable struct {
 	citations []citationKey
 	supports  []policy.CitationSupport
 	locations []byte
-	// deferred holds the citations that the rows do not include yet; see deferredcitations.go.
-	deferred []byte
 	// memory backs the slices until they outgrow it.
 	memory *citationMemory
 }
@@ -45,7 +43,6 @@ type citationMemory struct {
 	citations [typicalCitationCount]citationKey
 	locations [typicalCitationCount * typicalLocationBytes]byte
 	supports  [typicalCitationCount]policy.CitationSupport
-	deferred  [maxDeferredBytes]byte
 }
 
 // citationMemories holds the memory of decided proposals, which is likelier to be in a CPU cache than a new allocation.
@@ -53,7 +50,7 @@ var citationMemories = sync.Pool{New: func() any { return new(citationMemory) }}
 
 func newCitationTable() citationTable {
 	m := citationMemories.Get().(*citationMemory)
-	return citationTable{tags: m.tags[:0], citations: m.citations[:0], supports: m.supports[:0], locations: m.locations[:0], deferred: m.deferred[:0], memory: m}
+	return citationTable{tags: m.tags[:0], citations: m.citations[:0], supports: m.supports[:0], locations: m.locations[:0], memory: m}
 }
 
 // releaseMemory empties the table.
@@ -85,14 +82,6 @@ func (t *citationTable) findCitation(citation *ballot.Citation, location []byte)
 			return index
 		}
 	}
-}
-
-func (t *citationTable) addSupporter(validator int, citation *ballot.Citation, location []byte) {
-	row := t.findCitation(citation, location)
-	if row < 0 {
-		row = t.addCitation(citation, location)
-	}
-	t.supports[row].CitedBy.Add(validator)
 }
 
 func (t *citationTable) addCitation(citation *ballot.Citation, location []byte) int {

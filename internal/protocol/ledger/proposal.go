@@ -49,7 +49,6 @@ func (a *Attempt) NeedsVoteOf(validator int) bool {
 func (a *Attempt) GetVerdict(validator int) pb.Verdict { return a.proposal.votes.getVerdict(validator) }
 
 // ListUnconfirmed returns the citations that are not yet valid and that the validator has neither cited nor confirmed.
-// Unless the ledger has requested confirmations, it may omit those of the latest endorsements.
 func (a *Attempt) ListUnconfirmed(validator int) []ballot.Confirmation {
 	return a.proposal.votes.listUnconfirmed(validator)
 }

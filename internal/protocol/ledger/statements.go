@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -39,19 +38,7 @@ type stagedVotes struct {
 	proposal *proposal
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
-	// table shares the proposal's slices, to which it only appends. Once ownsRows is set, it has its own copy of supports.
-	table    voteTable
-	ownsRows bool
-	// supportsBuffer is the memory of that copy.
-	supportsBuffer []policy.CitationSupport
-}
-
-// copyRows lets the table modify its rows. It defers nothing afterwards, because the proposal's table still needs the buffer's content.
-func (v *stagedVotes) copyRows() {
-	if !v.ownsRows {
-		v.ownsRows, v.table.supports = true, append(v.supportsBuffer[:0], v.table.supports...)
-		v.table.mergeDeferred()
-	}
+	table     voteTable
 }
 
 // stageStatements replaces l.staged with the effects of the batch's validly signed ballots.
@@ -60,11 +47,6 @@ func (l *Ledger) stageStatements(batch *Batch) {
 	for _, record := range batch.Ballots {
 		if record.IsValid {
 			l.stageBallot(record.Ballot)
-		}
-	}
-	for index := range l.staged.votes {
-		if staged := &l.staged.votes[index]; staged.isChanged || staged.proposal.confirmAtMs != 0 {
-			staged.copyRows()
 		}
 	}
 }
@@ -97,11 +79,17 @@ func (l *Ledger) stageBallot(source *pb.Ballot) {
 func (s *stagedStatements) preloadVotes(records []ballot.Record) {
 	var sum uint64
 	for index, attempt := range s.targets {
-		if attempt == nil || records[index].Verdict == pb.Verdict_VERDICT_UNSPECIFIED {
+		if attempt == nil || records[index].Verdict == pb.Verdict_VERDICT_UNSPECIFIED || attempt.proposal.stagedNumber != 0 {
 			continue
 		}
-		p := attempt.proposal
-		sum += p.votes.excluded[0] + p.votes.rejectedBy[0] + uint64(len(p.votes.supports)+len(p.votes.deferred)) + uint64(p.confirmAtMs+p.widenedAtMs)
+		t := &attempt.proposal.votes
+		sum += t.excluded[0] + t.endorsedBy[0]
+		for row := range min(len(t.tags), typicalCitationCount) {
+			sum += uint64(t.citations[row].item) + t.supports[row].CitedBy[0]
+		}
+		if last := len(t.locations) - 1; last >= 0 {
+			sum += uint64(t.locations[0]) + uint64(t.locations[last])
+		}
 	}
 	s.preloadedSum = sum
 }
@@ -150,11 +138,7 @@ func (l *Ledger) stageStatement(validator int, record *ballot.Record, attempt *A
 		}
 	}
 	if (record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || len(s.reader.GetConfirmations(record)) > 0) && attempt.proposal.needsVotes() {
-		staged := s.stageVotes(attempt.proposal)
-		if !staged.ownsRows && !staged.table.canDefer(&s.reader, record) {
-			staged.copyRows()
-		}
-		if staged.table.applyRecord(validator, &s.reader, record, !staged.ownsRows) {
+		if staged := s.stageVotes(attempt.proposal); staged.table.applyRecord(validator, &s.reader, record) {
 			staged.isChanged = true
 		}
 		if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && attempt.proposal.measuresLatencyOf(validator) {
@@ -178,9 +162,8 @@ func (s *stagedStatements) stageVotes(p *proposal) *stagedVotes {
 		s.votes = slices.Grow(s.votes, 1)[:len(s.votes)+1] // Keeps the element's memory from earlier blocks.
 		p.stagedNumber = uint32(len(s.votes))
 		staged := &s.votes[p.stagedNumber-1]
-		staged.proposal, staged.isChanged, staged.ownsRows = p, false, false
-		staged.table = p.votes
-		staged.table.abstentions = slices.Clone(p.votes.abstentions)
+		staged.proposal, staged.isChanged = p, false
+		staged.table.copyFrom(&p.votes)
 	}
 	return &s.votes[p.stagedNumber-1]
 }
@@ -216,10 +199,7 @@ func (l *Ledger) applyStatements() {
 		if len(staged.table.supports) > len(p.votes.supports) && p.confirmAtMs != 0 {
 			p.confirmAtMs = min(p.confirmAtMs, l.steadyMs+confirmationDelayMs)
 		}
-		if staged.ownsRows {
-			staged.supportsBuffer, staged.table.supports = staged.table.supports, append(p.votes.supports[:0], staged.table.supports...)
-		}
-		p.votes = staged.table
+		p.votes.copyFrom(&staged.table)
 	}
 	for _, vote := range l.staged.timedVotes {
 		l.recordVoteLatency(vote)

@@ -91,19 +91,3 @@ func TestFloodOfAttemptsIsBoundedAndKeepsPendingPositions(t *testing.T) {
 	h.queueVote(h.online, id, newEndorsement(""))
 	h.requireDecision(h.executeBlock(20), committed, 0)
 }
-
-// A snapshot merges all deferred citations, so the other tests defer none across blocks.
-func TestEntriesDoNotDependOnWhenCitationsAreMerged(t *testing.T) {
-	fixture, blocks := buildSteadyLoad(40, 1, 20)
-	deferring, merging := New(fixture.Log), New(fixture.Log)
-	for index, block := range blocks[:len(blocks)-1] {
-		batch, orphan := DecodeBatch(block.payload), DecodeBatch(blocks[index+1].payload)
-		orphan.VerifySignatures(fixture.Log)
-		deferring.Prepare(block.header.GetHeight(), orphan)
-		actual, expected := deferring.Execute(block.header, batch), merging.Execute(block.header, batch)
-		requireEqual(t, "result", formatResult(deferring, actual), formatResult(merging, expected))
-		merging.buildSnapshot()
-	}
-	requireEqual(t, "log has entries", merging.GetCheckpoint().GetLogSize() > 0, true)
-	requireEqual(t, "snapshot digest", deferring.buildSnapshot().Digest, merging.buildSnapshot().Digest)
-}

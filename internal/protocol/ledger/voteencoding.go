@@ -11,7 +11,6 @@ import (
 
 // writeMessage encodes the table as a pb.VoteTable, for an entry or a snapshot.
 func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
-	t.mergeDeferred()
 	tableStart := w.BeginMessage(field)
 	w.WriteSet(1, &t.endorsedBy)
 	w.WriteSet(2, &t.rejectedBy)

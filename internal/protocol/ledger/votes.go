@@ -30,9 +30,17 @@ type abstention struct {
 	validators        validatorset.Set
 }
 
+// copyFrom reuses the table's own memory for the rows that votes modify. It shares the slices that only grow,
+// so only one of the two tables may take further votes.
+func (t *voteTable) copyFrom(source *voteTable) {
+	supports, abstentions := append(t.supports[:0], source.supports...), append(t.abstentions[:0], source.abstentions...)
+	*t = *source
+	t.supports, t.abstentions = supports, abstentions
+}
+
 // applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record, defersCitations bool) (isChanged bool) {
+func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {
 	if t.excluded.Contains(validator) {
 		return false
 	}
@@ -41,7 +49,7 @@ func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ba
 			isChanged = t.applyAbstention(validator, record)
 		} else {
 			t.irrelevantCount--
-			isChanged = t.applyFinalVote(validator, reader, record, defersCitations) && (record.Verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0)
+			isChanged = t.applyFinalVote(validator, reader, record) && (record.Verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0)
 		}
 	}
 	for _, citation := range reader.GetConfirmations(record) {
@@ -57,7 +65,6 @@ func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ba
 
 // excludeValidators removes the votes and confirmations of validators, and ignores their later ones.
 func (t *voteTable) excludeValidators(validators validatorset.Set) {
-	t.mergeDeferred()
 	for validator := range validators.Subtract(t.excluded).All() {
 		t.excluded.Add(validator)
 		t.endorsedBy.Remove(validator)
@@ -71,7 +78,7 @@ func (t *voteTable) excludeValidators(validators validatorset.Set) {
 }
 
 // applyFinalVote ignores an endorsement or a rejection whose form could not pass the justification check.
-func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record *ballot.Record, defersCitations bool) bool {
+func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record *ballot.Record) bool {
 	citations := reader.GetCitations(record)
 	if record.Verdict == pb.Verdict_VERDICT_ENDORSE {
 		if len(citations) != int(t.obligationCount) || slices.ContainsFunc(citations, func(c ballot.Citation) bool { return c.Item == 0 }) {
@@ -88,11 +95,13 @@ func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record 
 		t.removeAbstention(validator)
 	}
 	for index := range citations {
-		if citation := &citations[index]; defersCitations {
-			t.deferCitation(validator, citation, reader.GetLocation(citation))
-		} else {
-			t.addSupporter(validator, citation, reader.GetLocation(citation))
+		citation := &citations[index]
+		location := reader.GetLocation(citation)
+		row := t.findCitation(citation, location)
+		if row < 0 {
+			row = t.addCitation(citation, location)
 		}
+		t.supports[row].CitedBy.Add(validator)
 	}
 	return true
 }
@@ -160,7 +169,6 @@ func (t *voteTable) getAnswered() validatorset.Set {
 }
 
 func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
-	t.mergeDeferred()
 	return policy.FindValidVoters(t.endorsedBy, t.rejectedBy, t.supports, int(t.obligationCount), t.byzantineCount)
 }
 
