@@ -33,7 +33,8 @@ type abstention struct {
 // copyFrom reuses the table's own memory for the rows that votes modify. It shares the slices that only grow,
 // so only one of the two tables may take further votes.
 func (t *voteTable) copyFrom(source *voteTable) {
-	supports, abstentions := append(t.supports[:0], source.supports...), append(t.abstentions[:0], source.abstentions...)
+	supports, abstentions := t.supports[:0], t.abstentions[:0]
+	supports, abstentions = append(supports, source.supports...), append(abstentions, source.abstentions...)
 	*t = *source
 	t.supports, t.abstentions = supports, abstentions
 }
