@@ -363,10 +363,23 @@ func (n *node) HandleShard(id signing.Digest)  { n.addNotification(id, "shard") 
 func (n *node) HandleCheck(id signing.Digest)  { n.addNotification(id, "check") }
 func (n *node) HandleExpiry(id signing.Digest) { n.addNotification(id, "expiry") }
 
-func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, _ *justification.Change) {
+func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, authenticChange *justification.Change) {
+	if claim, err := n.config.Log.InspectAttempt(attempt); authenticChange != nil && (err != nil || !n.config.Log.Committee.Verifier.Verify(claim)[0]) {
+		n.cluster.t.Fatalf("node %d reports the forged attempt %s as authentic", n.index, id)
+	}
 	if expected := signing.HashProposal(attempt.GetSignedProposal().GetProposal()); proposalID != expected {
 		n.cluster.t.Fatalf("proposal ID is %s, expected %s", proposalID, expected)
 	}
 	n.addNotification(id, "bundle")
 	n.bundles[id] = b
+}
+
+func (q *jobQueue) countJobs() int {
+	count := q.runningCount
+	for _, account := range q.waiting {
+		for j := account.first; j != nil; j = j.next {
+			count++
+		}
+	}
+	return count
 }

@@ -26,33 +26,18 @@ func TestPushFloodNeitherEvictsNorDelaysAnotherPeer(t *testing.T) {
 	for index := range 10_000 {
 		target.HandleMessage(5+index%2, c.renewSubmission(flood, index).buildPush(1))
 	}
-	heldBytes, jobCount := target.GetBacklog()
+	heldBytes, jobCount := target.memory.held.usedBytes, target.computeJobs.countJobs()
 	if heldBytes > target.memory.unordered.capacity*81/100 || jobCount < 1000 {
 		t.Fatalf("node holds %d bytes in %d jobs, expected a backlog of four fifths of the budget", heldBytes, jobCount)
 	}
 	// The push waits for the running jobs, but not for the queued ones.
 	s := c.nodes[0].pushNewBundle()
 	target.expectComplete(s)
-	if _, jobCount := target.GetBacklog(); jobCount < 900 || target.records[earlier.id].verified == nil {
+	if jobCount := target.computeJobs.countJobs(); jobCount < 900 || target.records[earlier.id].verified == nil {
 		t.Fatalf("%d jobs remain, expected the flood to be queued and the earlier bundle to be held", jobCount)
 	}
 	c.runFor(target.evidenceTimeout + sweepInterval)
 	target.expectIdle()
-}
-
-func TestBacklogLeavesOutWhatFaultyPeersControl(t *testing.T) {
-	c := newCluster(t, 12)
-	target, dump := c.nodes[1], bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, 1<<20)}
-	c.nodes[0].pushNewBundle()
-	honestBytes := target.memory.held.usedBytes
-	c.nodes[11].pushNewBundle(dump)
-	c.intercept = dropPushesTo(1)
-	withheld := c.nodes[11].pushNewBundle(dump)
-	c.requireFor(requireInterval, withheld, c.getAllValidators(), false, target)
-	target.expectComplete(withheld)
-	if heldBytes, _ := target.GetBacklog(); heldBytes != honestBytes || heldBytes == 0 {
-		t.Fatalf("backlog is %d bytes, expected the %d of the correct peer", heldBytes, honestBytes)
-	}
 }
 
 func TestOneIngressCanCarryThePeakWithSlowJudges(t *testing.T) {

@@ -27,7 +27,6 @@ type jobQueue struct {
 	waiting      []*jobAccount // The accounts that have waiting jobs.
 	virtualTime  uint64
 	runningCount int
-	waitingCount int
 }
 
 type jobAccount struct {
@@ -40,8 +39,6 @@ func newJobQueue(scheduler runloop.Scheduler, pool runloop.Pool, maxRunningCount
 	return &jobQueue{scheduler: scheduler, pool: pool, maxRunningCount: maxRunningCount, accounts: make([]jobAccount, accountCount)}
 }
 
-func (q *jobQueue) countJobs() int { return q.runningCount + q.waitingCount }
-
 func (q *jobQueue) submitJob(accountIndex int, j *job) {
 	account := &q.accounts[accountIndex]
 	if account.first == nil {
@@ -52,7 +49,6 @@ func (q *jobQueue) submitJob(accountIndex int, j *job) {
 		account.last.next = j
 	}
 	account.last = j
-	q.waitingCount++
 	q.dispatchJobs()
 }
 
@@ -73,7 +69,6 @@ func (q *jobQueue) dispatchJobs() {
 			account.last = nil
 			q.waiting = slices.Delete(q.waiting, selected, selected+1)
 		}
-		q.waitingCount--
 		q.startJob(account, j)
 	}
 }

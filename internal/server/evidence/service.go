@@ -14,7 +14,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
@@ -165,19 +164,6 @@ func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 	case *pb.EvidenceMessage_PullResponse:
 		s.pulls.HandleResponse(body.PullResponse.GetRequestId(), peer, body.PullResponse)
 	}
-}
-
-// GetBacklog returns the bytes of pushed evidence in memory and the number of waiting or running computations.
-// heldBytes leaves out the f peers that hold the most, so that faulty peers cannot make this validator refuse clients.
-func (s *Service) GetBacklog() (heldBytes uint64, queuedJobs int) {
-	var buffer [validatorset.MaxValidators]uint64
-	peerBytes := append(buffer[:0], s.memory.held.accountBytes[:len(s.peers)]...)
-	heldBytes, peerBytes[s.config.Self] = peerBytes[s.config.Self], 0
-	slices.Sort(peerBytes)
-	for _, size := range peerBytes[:len(peerBytes)-s.config.Log.ByzantineCount] {
-		heldBytes += size
-	}
-	return heldBytes, s.computeJobs.countJobs()
 }
 
 // sweepState expires records and tombstones, and refills the peers' allowances.
