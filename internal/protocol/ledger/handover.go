@@ -54,7 +54,7 @@ func (l *Ledger) restoreAnyVersion(state *pb.SnapshotState, buckets []bucket) (e
 // importState replaces everything but the checkpoint with a state of l.legacy.
 func (l *Ledger) importState(state *pb.SnapshotState, contents [][]byte) error {
 	legacy, checkpoint := l.legacy, l.checkpoint
-	*l = *New(legacy.GetGovernance().Log)
+	l.ledgerState = New(legacy.GetGovernance().Log).ledgerState
 	l.legacy, l.checkpoint, l.drain, l.successor = legacy, checkpoint, state.GetDrain(), state.GetSuccessor()
 	var buckets []bucket
 	for _, data := range contents {
@@ -74,7 +74,7 @@ func (l *Ledger) executeLegacy(header *pb.BlockHeader, batch *Batch) *Result {
 		entries, state, contents := l.legacy.Close(header)
 		mustImport(state, contents)
 		l.legacy = nil
-		result := l.Execute(header, batch)
+		result := l.executeBlock(header, batch)
 		result.Entries = append(convertEntries(entries), result.Entries...)
 		return result
 	}

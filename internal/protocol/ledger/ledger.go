@@ -30,6 +30,13 @@ const minSnapshotIntervalEntries = 1 << 14
 
 // Ledger is the replicated state after the last executed block.
 type Ledger struct {
+	// writerMutex excludes Prepare and Execute from each other. Readers do not take it.
+	writerMutex sync.Mutex
+	ledgerState
+}
+
+// ledgerState is the part of a Ledger that a block of version 1 replaces, while Execute holds writerMutex.
+type ledgerState struct {
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint
 	frontier   *compact.Range
@@ -83,9 +90,7 @@ type Ledger struct {
 	changed []*proposal
 	writer  wire.Writer
 
-	// writerMutex excludes Prepare and Execute from each other, and guards the following fields. Readers do not take it.
-	writerMutex sync.Mutex
-	// preparedBatch is the batch whose statements Prepare has staged on the current state, or nil.
+	// Prepare writes the following fields. preparedBatch is the batch whose statements it has staged on the current state, or nil.
 	preparedBatch *Batch
 	staged        stagedStatements
 	authenticity  authenticityCache
@@ -122,7 +127,7 @@ type Ignored struct {
 
 // New returns the ledger at genesis.
 func New(log *genesis.Log) *Ledger {
-	l := &Ledger{
+	l := &Ledger{ledgerState: ledgerState{
 		legacy:            newLegacyLedger(log),
 		resolutions:       newDigestWindow(governance.ResolutionWindowMs),
 		checkpoint:        &pb.Checkpoint{LogRoot: rfc6962.DefaultHasher.EmptyRoot()},
@@ -139,7 +144,7 @@ func New(log *genesis.Log) *Ledger {
 		drawsByChange:     map[signing.Digest]uint32{},
 		attempts:          map[signing.Digest]*Attempt{},
 		attemptsByIngress: make([]uint32, len(log.Validators)),
-	}
+	}}
 	l.addConfiguration(log)
 	l.updateMonitors()
 	l.restoreAuthorizations(nil)
@@ -171,6 +176,11 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 	if l.legacy != nil {
 		return l.executeLegacy(header, batch)
 	}
+	return l.executeBlock(header, batch)
+}
+
+// executeBlock requires writerMutex.
+func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	l.header, l.result = header, result
 
