@@ -10,12 +10,11 @@ import (
 
 const (
 	minWindowSize = 4
-	// congestionInterval is the time within which congestion signals count together. The window shrinks once per interval.
+	// congestionInterval is the time within which congestion signals count together.
 	congestionInterval = 500 * time.Millisecond
-	windowDecrease     = 0.7
-	// windowIncrease per decision doubles the window in about three round trips.
-	windowIncrease = 0.25
-	// recoveryIncrease per decision doubles the window in each round trip, once recoveryDelay has passed since the last decrease.
+	// windowIncrease per decision is also the number of refused uploads per decision under lasting overload.
+	windowIncrease = 0.125
+	// recoveryIncrease per decision doubles the window in each round trip, once recoveryDelay has passed since the last quorum of signals.
 	recoveryIncrease = 1
 	recoveryDelay    = 2 * congestionInterval
 )
@@ -31,7 +30,7 @@ type window struct {
 	mutex       sync.Mutex
 	size        float64
 	activeCount int
-	decreasedAt time.Time
+	congestedAt time.Time
 	// waiters holds a channel per waiting submission, oldest first.
 	waiters       list.List
 	intervalStart time.Time
@@ -89,7 +88,7 @@ func (w *window) grantSlots() {
 	}
 }
 
-func (w *window) isRecovering() bool { return time.Since(w.decreasedAt) > recoveryDelay }
+func (w *window) isRecovering() bool { return time.Since(w.congestedAt) > recoveryDelay }
 
 // signalCongestion records that source refused a submission for now. It may be faulty, so it counts once per interval.
 func (w *window) signalCongestion(source *endpoint, now time.Time) {
@@ -99,11 +98,11 @@ func (w *window) signalCongestion(source *endpoint, now time.Time) {
 		w.intervalStart = now
 		clear(w.signalers)
 	}
-	if w.signalers[source] {
-		return
+	if w.signalers[source] = true; len(w.signalers) >= w.signalQuorum {
+		w.congestedAt = now
 	}
-	if w.signalers[source] = true; len(w.signalers) == w.signalQuorum {
-		w.size, w.decreasedAt = max(windowDecrease*min(w.size, float64(w.activeCount)), minWindowSize), now
+	if now.Sub(w.congestedAt) <= recoveryDelay { // Each refusal costs one slot, so the window shrinks to what is admitted.
+		w.size = max(min(w.size, float64(w.activeCount))-1, minWindowSize)
 	}
 }
 

@@ -41,7 +41,7 @@ func TestWindowShrinksOnlyOnAQuorumOfSignalsAndServesTheNewestFirst(t *testing.T
 		}
 		cancels[2]()
 		synctest.Wait()
-		for range 31 {
+		for range 2 {
 			w.release(false)
 		}
 		synctest.Wait()
@@ -55,8 +55,7 @@ func TestWindowRecoversOnceTheSignalsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, source := newWindow(1), &endpoint{}
 		w.activeCount = 1000
-		for range 20 {
-			time.Sleep(congestionInterval)
+		for range 1000 {
 			w.signalCongestion(source, time.Now())
 		}
 		expected := float64(minWindowSize)

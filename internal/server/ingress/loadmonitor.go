@@ -63,9 +63,12 @@ func (m *loadMonitor) recordStorage(delay time.Duration) {
 func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 	m.sample.ClusterOrderedCount += len(result.Admitted)
 	m.sample.ClusterStoredCount += len(result.Available)
+	clients := make([]string, 0, len(result.Entries))
 	for _, entry := range result.Entries {
+		clients = append(clients, entry.Entry.GetDecision().GetSignedProposal().GetProposal().GetClient())
 		m.sample.ClusterPackedBytes += entry.Entry.GetDecision().GetEncoding().GetPackedSize()
 	}
+	m.gate.RecordDecisions(clients)
 	for _, id := range result.Closed {
 		m.removePending(id)
 	}
@@ -106,6 +109,9 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
 	if len(unstored) > outlierCount {
 		sample.WaitingTime = now - unstored[outlierCount].startedAt
+	}
+	if now/time.Second != m.sampledAt/time.Second {
+		m.gate.DecayDecisions()
 	}
 	m.sample, m.sampledAt = load.Sample{}, now
 

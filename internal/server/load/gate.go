@@ -12,7 +12,9 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
-	pendingRetryDelay            = 250 * time.Millisecond
+	// quietWindowFactor enlarges MaxUnstored for a quiet client.
+	quietWindowFactor = 4
+	pendingRetryDelay = 250 * time.Millisecond
 )
 
 // ErrOverloaded matches every OverloadError.
@@ -69,6 +71,8 @@ type Gate struct {
 	mutex             sync.Mutex
 	limits            Limits
 	unstored, pending clientCounts
+	// recent counts the cluster's decisions, and decays.
+	recent clientCounts
 	// hasRefused is set by a refusal for MaxUnstored.
 	hasRefused bool
 }
@@ -78,6 +82,7 @@ func NewGate() *Gate {
 	return &Gate{
 		limits:   Limits{MaxUnstored: maxBurstSize, MaxPending: math.MaxInt32},
 		unstored: clientCounts{byClient: map[string]int{}}, pending: clientCounts{byClient: map[string]int{}},
+		recent: clientCounts{byClient: map[string]int{}},
 	}
 }
 
@@ -103,6 +108,37 @@ func (g *Gate) AddPending(client string, change int) {
 	g.pending.addCount(client, change)
 }
 
+// RecordDecisions counts one decision for each element of clients.
+func (g *Gate) RecordDecisions(clients []string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, client := range clients {
+		g.recent.addCount(client, 1)
+	}
+}
+
+// DecayDecisions halves the counts of RecordDecisions.
+func (g *Gate) DecayDecisions() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for client, count := range g.recent.byClient {
+		g.recent.addCount(client, count/2-count)
+	}
+}
+
+// hasStorageCapacity favors a quiet client, which has had far fewer decisions than the busiest ones.
+// The local counts cannot tell it from a client that floods many ingresses.
+func (g *Gate) hasStorageCapacity(client string) bool {
+	limit := g.limits.MaxUnstored
+	if g.unstored.total < limit {
+		return true
+	}
+	if 4*g.recent.sumCapped(client) < 3*g.recent.total {
+		limit *= quietWindowFactor
+	}
+	return g.unstored.sumCapped(client) < limit
+}
+
 // CheckClient returns the error that Reserve would.
 func (g *Gate) CheckClient(client string) error {
 	g.mutex.Lock()
@@ -119,10 +155,10 @@ func (g *Gate) checkClient(client string) error {
 			"the judges or the memory of the validators allow %d undecided proposals; there are %d, and %d are of client %q",
 			maxPending, g.pending.total+g.unstored.total, g.pending.byClient[client]+g.unstored.byClient[client], client)}
 	}
-	if limit := g.limits.MaxUnstored; g.unstored.total >= limit && g.unstored.sumCapped(client) >= limit {
+	if !g.hasStorageCapacity(client) {
 		g.hasRefused = true
 		return &OverloadError{RetryAfter: min(max(g.limits.StorageDelay, minRetryDelay), maxRetryDelay), Cause: fmt.Sprintf(
-			"%d bundles may await storage; there are %d, and %d are of client %q", limit, g.unstored.total, g.unstored.byClient[client], client)}
+			"%d bundles may await storage; there are %d, and %d are of client %q", g.limits.MaxUnstored, g.unstored.total, g.unstored.byClient[client], client)}
 	}
 	return nil
 }

@@ -36,6 +36,15 @@ func TestGateSharesAFullWindow(t *testing.T) {
 	}
 }
 
+func TestGateTellsAQuietClientFromOnesThatFloodAllIngresses(t *testing.T) {
+	gate := NewGate()
+	gate.SetLimits(Limits{MaxUnstored: 2, MaxPending: math.MaxInt32})
+	gate.RecordDecisions(append(slices.Repeat([]string{"a", "b", "c"}, 100), "quiet"))
+	if counts := []int{reserveAll(gate, "a", 1), reserveAll(gate, "b", 1), reserveAll(gate, "c", 1), reserveAll(gate, "quiet", 1)}; !slices.Equal(counts, []int{1, 1, 0, 1}) {
+		t.Errorf("the admitted counts are %d, expected a refusal of the third flooding client only", counts)
+	}
+}
+
 func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 	gate := NewGate()
 	gate.SetLimits(Limits{MaxUnstored: 100, MaxPending: 90})
