@@ -106,6 +106,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	now, sample, log := m.config.GetElapsed(), m.sample, m.config.Log
 	sample.Interval = max(now-m.sampledAt, time.Millisecond)
 	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
+	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay()
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
 	if len(unstored) > outlierCount {
 		sample.WaitingTime = now - unstored[outlierCount].startedAt
@@ -116,7 +117,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.sample, m.sampledAt = load.Sample{}, now
 
 	maxUnstored, delay := m.window.Update(sample)
-	report := &pb.LoadReport{MaxPending: m.computeMaxPending(), StorageDelayMs: uint32(delay.Milliseconds())}
+	report := &pb.LoadReport{MaxPending: m.computeMaxPending(), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently()}
 	if m.reports.UpdateOwn(report, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
@@ -125,7 +126,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, m.reports.GetMedianStorageDelay()).Milliseconds())}
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	m.hint.Store(hint)
 }

@@ -76,6 +76,7 @@ func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedR
 		}
 		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
 		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
+		sample.ClusterOrderedCount = admittedCount
 		refusedCount += offeredCount - admittedCount
 		sample.ClusterStoredCount, sample.HasRefused, sample.WaitingTime = sample.StoredCount, admittedCount < offeredCount, now-admittedAt[0]
 		if size, _ = window.Update(sample); index >= warmupTicks+50 {

@@ -46,7 +46,7 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
 	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs())
 	// Clients hedge until they learn of a long delay.
 	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
-	isDue := previous == nil || hasDoubled || age >= maxReportInterval || hasChanged && age >= minReportInterval
+	isDue := previous == nil || hasDoubled || report.GetOverloaded() != previous.GetOverloaded() || age >= maxReportInterval || hasChanged && age >= minReportInterval
 	if isDue {
 		r.RecordReport(r.self, report, now)
 	}
@@ -69,6 +69,16 @@ func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set) int 
 	}
 	slices.Sort(limits)
 	return max(int(limits[faultyCount]), minPendingLimit)
+}
+
+// CountOverloaded returns the number of validators that report an overload.
+func (r *Reports) CountOverloaded() (count int) {
+	for _, report := range r.reports {
+		if report.GetOverloaded() {
+			count++
+		}
+	}
+	return count
 }
 
 // ListStorageDelays returns the delays of the active ingresses in ascending order.

@@ -50,7 +50,7 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	neededCount := max(int(math.Ceil(max(s.rate/s.ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
 	s.preferredCount = min(max(s.preferredCount, neededCount), neededCount+neededCount/4, len(s.order)) // With hysteresis.
 
-	avoided = avoided.Union(s.findSlowIngresses(sample.Interval, reports))
+	avoided = avoided.Union(s.findSlowIngresses(sample, reports))
 	var usable, others []uint32
 	for _, validator := range s.order {
 		if avoided.Contains(validator) {
@@ -64,11 +64,12 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	return usable[:preferredCount], usable[preferredCount:min(preferredCount+spareCount, len(usable))]
 }
 
-func (s *Steering) findSlowIngresses(interval time.Duration, reports *Reports) (slow validatorset.Set) {
+// findSlowIngresses adds none during an overload, in which the delays follow the clients.
+func (s *Steering) findSlowIngresses(sample Sample, reports *Reports) (slow validatorset.Set) {
 	median := reports.GetMedianStorageDelay()
 	for _, validator := range s.order {
-		s.exclusionTimes[validator] -= interval
-		if s.slowTimes[validator] += interval; reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
+		s.exclusionTimes[validator] -= sample.Interval
+		if s.slowTimes[validator] += sample.Interval; sample.IsClusterOverloaded || reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
 			s.slowTimes[validator] = 0
 		}
 		if s.slowTimes[validator] >= minSlowTime {

@@ -7,17 +7,19 @@ import (
 
 const (
 	// The active ingresses share clusterBurstSize, within these bounds for each.
-	clusterBurstSize           = 1280
+	clusterBurstSize           = 960
 	minBurstSize, maxBurstSize = 32, 384
-	minWindowSize              = 8
+	minWindowSize              = 4
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
+	maxTargetDelay  = 2 * time.Second
 	// minQueueDelay is the least time by which the target exceeds the delay without overload.
-	minQueueDelay = 40 * time.Millisecond
+	minQueueDelay                    = 40 * time.Millisecond
+	minAssumedDelay, maxAssumedDelay = 100 * time.Millisecond, time.Second
 	// overloadTimeout is the time without a refusal after which an overload has ended.
 	overloadTimeout = 2 * time.Second
 	// minUtilization is the fraction of the cluster's peak rate below which the target delay rises.
-	minUtilization = 0.8
+	minUtilization = 0.65
 )
 
 // Sample describes the interval since the previous one.
@@ -36,6 +38,10 @@ type Sample struct {
 	LacksFallbackBudget bool
 	ActiveIngressCount  int
 	HasRefused          bool
+	// IsClusterOverloaded means that more validators than may lie report HasRefusedRecently.
+	IsClusterOverloaded bool
+	// MedianDelay is the storage delay of the active ingresses.
+	MedianDelay time.Duration
 }
 
 // updateAverage moves an exponentially weighted moving average with the given time constant toward value.
@@ -55,6 +61,9 @@ type StorageWindow struct {
 	delay, normalDelay, targetDelay                float64
 	// overloadTime is what remains of overloadTimeout, and idleTime the time since the last submission.
 	overloadTime, idleTime time.Duration
+	// isSurging means that the cluster orders far more than it normally does.
+	isOverloaded, isSurging bool
+	hasOwnSamples           bool
 	// fallbackTime is the time for which the fallback budget has been used up.
 	fallbackTime time.Duration
 }
@@ -64,6 +73,7 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 	if w.overloadTime -= sample.Interval; sample.HasRefused {
 		w.overloadTime = overloadTimeout
 	}
+	w.isOverloaded = w.HasRefusedRecently() || sample.IsClusterOverloaded
 	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.WaitingTime > 0 {
 		w.idleTime = 0
 	}
@@ -80,50 +90,61 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 		return minWindowSize + int(w.rate*w.delay/2), delay
 	}
 	minTargetDelay := w.normalDelay + max(w.normalDelay, minQueueDelay.Seconds())
-	if w.overloadTime <= 0 {
+	if !w.isOverloaded {
 		w.targetDelay = minTargetDelay
-		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
-		rate := 1.5 * w.normalRate
-		if w.orderedRate < 1.5*w.normalOrderedRate+maxBurstSize { // The cluster's load has not grown, so clients may shift it here.
-			rate += w.normalOrderedRate / minPreferredCount
+		if w.isSurging && sample.WaitingTime.Seconds() > minTargetDelay {
+			return minBurstSize + int(2*w.normalRate*sample.WaitingTime.Seconds()), delay
 		}
+		// Clients may shift load here from other ingresses.
+		rate := 1.5*w.normalRate + w.normalOrderedRate/minPreferredCount
+		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
 		return burstSize + int(rate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
 	}
 	// If a smaller window lowers the throughput, the delay does not come from a queue.
-	if w.clusterRate < minUtilization*w.peakClusterRate && 2*w.delay > w.targetDelay {
+	if w.clusterRate < max(minUtilization*w.peakClusterRate, 0.9*w.normalOrderedRate) && 2*w.delay > w.targetDelay {
 		w.targetDelay *= 1 + sample.Interval.Seconds()
 	} else {
 		sample.updateAverage(&w.targetDelay, minTargetDelay, time.Second)
 	}
-	w.targetDelay = min(w.targetDelay, maxStorageDelay.Seconds())
-	return minWindowSize + int(math.Ceil(w.rate*w.targetDelay)), delay
+	w.targetDelay = min(w.targetDelay, maxTargetDelay.Seconds())
+	rate := max(w.rate, w.clusterRate/float64(max(sample.ActiveIngressCount, minPreferredCount)))
+	return minWindowSize + int(math.Ceil(rate*w.targetDelay)), delay
 }
+
+// HasRefusedRecently reports whether this ingress is overloaded.
+func (w *StorageWindow) HasRefusedRecently() bool { return w.overloadTime > 0 }
 
 func (w *StorageWindow) updateAverages(sample Sample) {
 	sample.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
 	sample.updateAverage(&w.peakClusterRate, w.clusterRate, 5*time.Second)
 	w.peakClusterRate = max(w.peakClusterRate, w.clusterRate)
 	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 500*time.Millisecond)
-	if w.overloadTime <= 0 {
+	if w.isSurging = w.orderedRate > 2*(w.normalOrderedRate+maxBurstSize); !w.isOverloaded {
 		sample.updateAverage(&w.normalOrderedRate, w.orderedRate, 4*time.Second)
+	}
+	// The first own samples may come from an overload. Liars can choose the median, so it is clamped.
+	if w.hasOwnSamples = w.hasOwnSamples || sample.StoredCount > 0; !w.hasOwnSamples && sample.MedianDelay > 0 {
+		w.updateDelay(sample, min(max(sample.MedianDelay, minAssumedDelay), maxAssumedDelay).Seconds())
 	}
 	if sample.StoredCount == 0 && sample.WaitingTime > 0 {
 		return // A stall says nothing about the capacity.
 	}
 	rate := float64(sample.StoredCount) / sample.Interval.Seconds()
 	sample.updateAverage(&w.rate, rate, 400*time.Millisecond)
-	if w.overloadTime <= 0 {
+	if !w.isOverloaded {
 		sample.updateAverage(&w.normalRate, rate, 4*time.Second)
 	}
-	if sample.StoredCount == 0 {
-		return
+	if sample.StoredCount > 0 {
+		w.updateDelay(sample, sample.TotalDelay.Seconds()/float64(sample.StoredCount))
 	}
-	delay := sample.TotalDelay.Seconds() / float64(sample.StoredCount)
+}
+
+func (w *StorageWindow) updateDelay(sample Sample, delay float64) {
 	if w.delay == 0 {
 		w.delay, w.normalDelay = delay, delay
 	}
 	sample.updateAverage(&w.delay, delay, 200*time.Millisecond)
-	if w.overloadTime <= 0 || delay < w.normalDelay {
+	if !w.isOverloaded && !w.isSurging || delay < w.normalDelay {
 		sample.updateAverage(&w.normalDelay, delay, 4*time.Second)
 	}
 }

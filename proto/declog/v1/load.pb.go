@@ -28,8 +28,10 @@ type LoadReport struct {
 	MaxPending uint32 `protobuf:"varint,1,opt,name=max_pending,json=maxPending,proto3" json:"max_pending,omitempty"`
 	// The time that the sender's own submissions need to reach storage. 0 if it has had none lately.
 	StorageDelayMs uint32 `protobuf:"varint,2,opt,name=storage_delay_ms,json=storageDelayMs,proto3" json:"storage_delay_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender has just refused a submission because too many awaited storage.
+	Overloaded    bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -74,6 +76,13 @@ func (x *LoadReport) GetStorageDelayMs() uint32 {
 		return x.StorageDelayMs
 	}
 	return 0
+}
+
+func (x *LoadReport) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 // IngressHint is one validator's unverified advice on where to submit.
@@ -152,12 +161,15 @@ var File_declog_v1_load_proto protoreflect.FileDescriptor
 
 const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/load.proto\x12\tdeclog.v1\"W\n" +
+	"\x14declog/v1/load.proto\x12\tdeclog.v1\"w\n" +
 	"\n" +
 	"LoadReport\x12\x1f\n" +
 	"\vmax_pending\x18\x01 \x01(\rR\n" +
 	"maxPending\x12(\n" +
-	"\x10storage_delay_ms\x18\x02 \x01(\rR\x0estorageDelayMs\"\x81\x01\n" +
+	"\x10storage_delay_ms\x18\x02 \x01(\rR\x0estorageDelayMs\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x03 \x01(\bR\n" +
+	"overloaded\"\x81\x01\n" +
 	"\vIngressHint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tpreferred\x18\x02 \x03(\rR\tpreferred\x12\x14\n" +
