@@ -28,8 +28,8 @@ and 25% of a twentieth of them that all lineages found hard. It rejected 0.4% of
 |---|---|---|
 | Dry run with a misspelled member | 0 | Names the obligation and the term |
 | `policy test` | 0 | Finds the 20 variants and no others |
-| First collection | 4,800 | |
-| Upgrade of one lineage with `--reuse` | 600 | 4,200 votes reused |
+| First collection | 4,800 | 14 to 43 s in four runs |
+| Upgrade of one lineage with `--reuse` | 600 | 4,200 votes reused; 1.8 to 2.4 s |
 
-The guess that 300 harmful cases always support `delta` 0.01 was wrong. The budget is then the worst case observed. One set of cases gave a threshold of 6 at 0.01.
-In a second set, one case drew 5 wrong endorsements, no threshold was feasible, and the votes supported 0.016.
+The guess that 300 harmful cases always support `delta` 0.01 was wrong. The budget is then the worst case observed. Two of four sets of cases were feasible at 0.01.
+In one of the others, a case drew 5 wrong endorsements, and the votes supported 0.016. The last was installed at 0.025.
