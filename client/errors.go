@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
@@ -77,6 +78,11 @@ func findClaim(err error) *claimError {
 		return &claimError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}
 	}
 	return nil
+}
+
+// isDomainWaiting reports whether err concerns one proposal's domain, and so says nothing about the endpoint or the load.
+func isDomainWaiting(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable && rpc.GetRetryDelay(err, maxBackoff) > 0
 }
 
 func newVerificationError(format string, arguments ...any) error {

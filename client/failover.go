@@ -26,6 +26,8 @@ const (
 	minBackoff         = 10 * time.Millisecond
 	minOverloadBackoff = 100 * time.Millisecond
 	maxBackoff         = time.Second
+	// maxDomainBackoff is long because the submissions to a waiting domain accumulate.
+	maxDomainBackoff = 5 * time.Second
 	// slowTransferRate, in bytes per second, extends the hedge delay of large transfers.
 	slowTransferRate = 2 << 20
 )
@@ -90,7 +92,9 @@ type execution[T any] struct {
 	inFlight []*request
 	useCount map[*endpoint]int
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
-	verdicts    map[*endpoint]error
+	verdicts map[*endpoint]error
+	// deferring lists the endpoints that said that the domain waits.
+	deferring   []*endpoint
 	backoff     time.Duration
 	lastFailure error
 	// isInProgress is set once a hedged request has ended with errKeepWaiting, or requests run in parallel on purpose.
@@ -227,6 +231,11 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 // While slow judges work, a periodic query overtakes a healthy ingress by chance. Suspecting it would soon
 // leave few endpoints to carry the whole load.
 func (e *execution[T]) recordSuccess(position int) {
+	if e.backoff < maxBackoff { // The domain was open moments later.
+		for _, target := range e.deferring {
+			e.pool.markSuspect(target)
+		}
+	}
 	if e.isInProgress && position > 0 {
 		return
 	}
@@ -254,6 +263,11 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		e.pool.markSuspect(target)
 		e.verdicts[target] = e.lastFailure
 		return 0, e.findFinalError()
+	case isDomainWaiting(err):
+		e.pool.retryCount.Add(1)
+		e.deferring = append(e.deferring, target)
+		e.backoff = min(max(4*e.backoff, minOverloadBackoff), maxDomainBackoff)
+		return e.drawBackoff(), nil
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
 		if floor = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
@@ -269,8 +283,10 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 			return 0, fmt.Errorf("%w; last failure: %s", errYield, e.lastFailure.Error())
 		}
 	}
-	return e.backoff/2 + rand.N(e.backoff/2), nil
+	return e.drawBackoff(), nil
 }
+
+func (e *execution[T]) drawBackoff() time.Duration { return e.backoff/2 + rand.N(e.backoff/2) }
 
 // findFinalError returns a claim that enough endpoints have made, or an error if no endpoint is left to ask.
 // Otherwise it returns nil.

@@ -141,15 +141,16 @@ func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, is
 	response, _ := execute(ctx, p, operation[*pb.GetDecisionResponse]{
 		hedgeDelay: referenceHedgeDelay, isRaced: isRaced,
 		send: func(ctx context.Context, target *endpoint, _ []*endpoint) (*pb.GetDecisionResponse, error) {
-			return lookUpProposal(ctx, target, proposalID)
+			return lookUpProposal(ctx, target, proposalID, nil)
 		},
 	})
 	p.recordHint(response.GetIngressHint(), true)
 	return response.GetState() != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
 }
 
-func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Digest) (*pb.GetDecisionResponse, error) {
-	return target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID), BeforeSubmit: true})
+// lookUpProposal also asks whether the domain of deferred, unless that is nil, still waits.
+func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Digest, deferred *pb.Proposal) (*pb.GetDecisionResponse, error) {
+	return target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID), BeforeSubmit: true, Proposal: deferred})
 }
 
 // rankIngress returns how often a submission asks each preferred endpoint before it asks target. The caller holds the mutex.

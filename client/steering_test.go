@@ -1,8 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -187,5 +192,34 @@ func TestHintedLiarsDelayTheHedgeOnlyOnce(t *testing.T) {
 	c.pool.current.Load().steering.latest.preferred = c.pool.listEndpoints()[3:]
 	if requireDecision(t, c, "a"); lookupCount.Load() != 1 || !c.pool.current.Load().steering.isContradicted {
 		t.Errorf("the liars answered %d lookups, expected 1 and then a new reference", lookupCount.Load())
+	}
+}
+
+func TestWaitingDomainDelaysNoOtherSubmission(t *testing.T) {
+	t.Parallel()
+	const waitingCount = 3 * minWindowSize
+	refusals := make(chan struct{}, 1000)
+	refuseWaiting := func(_ context.Context, request any, honest func() (any, error)) (any, error) {
+		upload, _ := request.(*pb.SubmitRequest)
+		lookup, _ := request.(*pb.GetDecisionRequest)
+		if !strings.HasPrefix(cmp.Or(upload.GetSignedProposal().GetProposal(), lookup.GetProposal()).GetChange().GetResource(), "waiting") {
+			return honest()
+		}
+		refusals <- struct{}{}
+		return nil, rpc.NewRetryableError(connect.CodeUnavailable, errors.New("a lineage is down"), time.Second)
+	}
+	c, validators := startCluster(t, newMockLog(), refuseWaiting, refuseWaiting, refuseWaiting)
+	for index := range waitingCount {
+		go func() { _, _ = c.Submit(t.Context(), newRequest(fmt.Sprint("waiting-", index))) }()
+	}
+	for range 3 * waitingCount {
+		select {
+		case <-refusals:
+		case <-time.After(testTimeout):
+			t.Fatal("the waiting submissions are not retried")
+		}
+	}
+	if requireDecision(t, c, "other"); c.pool.window.isLimited() || countSubmits(validators) != waitingCount+1 {
+		t.Errorf("the window is limited: %t, after %d uploads; expected no limit and %d", c.pool.window.isLimited(), countSubmits(validators), waitingCount+1)
 	}
 }

@@ -120,6 +120,8 @@ type submission struct {
 	ingress atomic.Pointer[endpoint]
 	// isRetry is set once the proposal may have been sent. A lookup then precedes each upload.
 	isRetry atomic.Bool
+	// deferred is set to proposal once a validator has said that its domain waits.
+	deferred atomic.Pointer[pb.Proposal]
 
 	mutex  sync.Mutex
 	signed *pb.SignedProposal
@@ -208,13 +210,22 @@ func (s *submission) discardSignature() {
 	s.signed = nil
 }
 
-// send sends the bundle to target, unless a lookup there shows that it is not needed or would be refused.
 func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
+	decision, err := s.sendIfNeeded(ctx, target, silent)
+	if isDomainWaiting(err) {
+		s.deferred.Store(s.proposal)
+		s.releaseSlot(false) // The proposals of other domains must not wait for it.
+	}
+	return decision, err
+}
+
+// sendIfNeeded sends the bundle to target, unless a lookup there shows that it is not needed or would be refused.
+func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
 	if !s.isRetry.Swap(true) {
 		return s.sendBundle(ctx, target)
 	}
 	pool, waitingTime := s.client.pool, time.Since(*s.sentAt.Load())
-	response, err := lookUpProposal(ctx, target, s.proposalID)
+	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
 	pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case err != nil && findClaim(err) == nil:

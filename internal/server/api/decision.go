@@ -63,6 +63,11 @@ func (s *service) adviseSubmitter(ctx context.Context, request *pb.GetDecisionRe
 	} else if err != nil { // An upload is always safe, and Submit reports a lasting error.
 		response = &pb.GetDecisionResponse{}
 	}
+	if proposal := request.GetProposal(); proposal != nil && response.GetState() == pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED {
+		if _, err := callOnLoop(ctx, backend, func(done func(any, error)) { done(nil, backend.Replica.GetIngress().CheckDomain(proposal)) }); err != nil {
+			return nil, err
+		}
+	}
 	if response.GetState() < pb.ProposalState_PROPOSAL_STATE_STORED {
 		err := backend.Replica.GetIngress().CheckClient(getCaller(ctx).client.Name)
 		if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {

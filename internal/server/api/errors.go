@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -46,6 +47,9 @@ func convertError(err error) error {
 	}
 	if overload, isOverload := errors.AsType[*load.OverloadError](err); isOverload {
 		return rpc.NewRetryableError(connect.CodeResourceExhausted, err, overload.RetryAfter)
+	}
+	if ingress.IsDomainWaiting(err) {
+		return rpc.NewRetryableError(connect.CodeUnavailable, err, time.Second)
 	}
 	for _, mapping := range errorCodes {
 		if errors.Is(err, mapping.cause) {

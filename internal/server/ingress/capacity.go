@@ -1,11 +1,15 @@
 package ingress
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // maxUnstoredBytes bounds the packed bundles that this validator's links have yet to carry.
@@ -25,6 +29,19 @@ func (in *Ingress) CheckClient(client string) error {
 		return err
 	}
 	return in.monitor.gate.CheckClient(client)
+}
+
+// CheckDomain returns an error for which IsDomainWaiting holds, or nil.
+func (in *Ingress) CheckDomain(proposal *pb.Proposal) error {
+	if err := in.config.Speculative.CheckAdmission(&pb.SignedProposal{Proposal: proposal}, signing.Digest{}); IsDomainWaiting(err) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// IsDomainWaiting reports whether err concerns the proposal's domain at every validator, and not this validator.
+func IsDomainWaiting(err error) bool {
+	return errors.Is(err, ledger.ErrLineageUnavailable) || errors.Is(err, ledger.ErrUnresponsive)
 }
 
 // Reserve counts a submission from before Prepare; see Submission.Reservation. It is safe for concurrent use.

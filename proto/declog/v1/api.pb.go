@@ -493,7 +493,9 @@ type GetDecisionRequest struct {
 	AllowStale bool `protobuf:"varint,20,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// With proposal_id: ask whether to upload the proposal. An unknown proposal then gives the state UNSPECIFIED,
 	// or unavailable if Submit would. The other options are ignored.
-	BeforeSubmit  bool `protobuf:"varint,21,opt,name=before_submit,json=beforeSubmit,proto3" json:"before_submit,omitempty"`
+	BeforeSubmit bool `protobuf:"varint,21,opt,name=before_submit,json=beforeSubmit,proto3" json:"before_submit,omitempty"`
+	// With before_submit, optional: the proposal, so that the answer is unavailable while its domain waits for validators.
+	Proposal      *Proposal `protobuf:"bytes,22,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *GetDecisionRequest) GetBeforeSubmit() bool {
 		return x.BeforeSubmit
 	}
 	return false
+}
+
+func (x *GetDecisionRequest) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
 }
 
 type isGetDecisionRequest_Selector interface {
@@ -2142,7 +2151,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
-	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\x9b\x02\n" +
+	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xcc\x02\n" +
 	"\x12GetDecisionRequest\x12\x16\n" +
 	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x12!\n" +
 	"\vproposal_id\x18\x02 \x01(\fH\x00R\n" +
@@ -2153,7 +2162,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x0eknown_log_size\x18\x06 \x01(\x04R\fknownLogSize\x12\x1f\n" +
 	"\vallow_stale\x18\x14 \x01(\bR\n" +
 	"allowStale\x12#\n" +
-	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmitB\n" +
+	"\rbefore_submit\x18\x15 \x01(\bR\fbeforeSubmit\x12/\n" +
+	"\bproposal\x18\x16 \x01(\v2\x13.declog.v1.ProposalR\bproposalB\n" +
 	"\n" +
 	"\bselector\"\xe0\x01\n" +
 	"\x13GetDecisionResponse\x12.\n" +
@@ -2354,21 +2364,22 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*SignedClaim)(nil),              // 35: declog.v1.SignedClaim
 	(*ConfigurationVersion)(nil),     // 36: declog.v1.ConfigurationVersion
 	(*SuspensionRecord)(nil),         // 37: declog.v1.SuspensionRecord
-	(*QuorumCertificate)(nil),        // 38: declog.v1.QuorumCertificate
-	(*EntryRange)(nil),               // 39: declog.v1.EntryRange
-	(*SearchQuery)(nil),              // 40: declog.v1.SearchQuery
-	(*Manifest)(nil),                 // 41: declog.v1.Manifest
-	(*Change)(nil),                   // 42: declog.v1.Change
-	(*Policy)(nil),                   // 43: declog.v1.Policy
-	(*Vote)(nil),                     // 44: declog.v1.Vote
-	(*OutageStatus)(nil),             // 45: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 46: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 47: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 48: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 49: declog.v1.EscalationStatus
-	(*ListEscalationsRequest)(nil),   // 50: declog.v1.ListEscalationsRequest
-	(*ListEscalationsResponse)(nil),  // 51: declog.v1.ListEscalationsResponse
-	(*EpochChain)(nil),               // 52: declog.v1.EpochChain
+	(*Proposal)(nil),                 // 38: declog.v1.Proposal
+	(*QuorumCertificate)(nil),        // 39: declog.v1.QuorumCertificate
+	(*EntryRange)(nil),               // 40: declog.v1.EntryRange
+	(*SearchQuery)(nil),              // 41: declog.v1.SearchQuery
+	(*Manifest)(nil),                 // 42: declog.v1.Manifest
+	(*Change)(nil),                   // 43: declog.v1.Change
+	(*Policy)(nil),                   // 44: declog.v1.Policy
+	(*Vote)(nil),                     // 45: declog.v1.Vote
+	(*OutageStatus)(nil),             // 46: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 47: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 48: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 49: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 50: declog.v1.EscalationStatus
+	(*ListEscalationsRequest)(nil),   // 51: declog.v1.ListEscalationsRequest
+	(*ListEscalationsResponse)(nil),  // 52: declog.v1.ListEscalationsResponse
+	(*EpochChain)(nil),               // 53: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2381,60 +2392,61 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	32, // 7: declog.v1.SubmitClaimResponse.certificate:type_name -> declog.v1.Certificate
 	36, // 8: declog.v1.GetConfigurationResponse.version:type_name -> declog.v1.ConfigurationVersion
 	37, // 9: declog.v1.GetConfigurationResponse.suspensions:type_name -> declog.v1.SuspensionRecord
-	0,  // 10: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
-	32, // 11: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
-	33, // 12: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
-	38, // 13: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
-	39, // 14: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
-	40, // 15: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
-	32, // 16: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
-	41, // 17: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
-	42, // 18: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
-	31, // 19: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
-	43, // 20: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
-	44, // 21: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
-	27, // 22: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	26, // 23: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	45, // 24: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	46, // 25: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	47, // 26: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	48, // 27: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	49, // 28: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	28, // 29: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 30: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 31: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 32: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 33: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 34: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	50, // 35: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 36: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 37: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 38: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 39: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 40: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 41: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 42: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 43: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 44: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 45: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 46: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 47: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 48: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	51, // 49: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 50: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 51: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 52: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 53: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 54: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 55: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 56: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	52, // 57: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 58: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	38, // 10: declog.v1.GetDecisionRequest.proposal:type_name -> declog.v1.Proposal
+	0,  // 11: declog.v1.GetDecisionResponse.state:type_name -> declog.v1.ProposalState
+	32, // 12: declog.v1.GetDecisionResponse.certificate:type_name -> declog.v1.Certificate
+	33, // 13: declog.v1.GetDecisionResponse.ingress_hint:type_name -> declog.v1.IngressHint
+	39, // 14: declog.v1.ReadLogResponse.checkpoint:type_name -> declog.v1.QuorumCertificate
+	40, // 15: declog.v1.ReadLogResponse.range:type_name -> declog.v1.EntryRange
+	41, // 16: declog.v1.SearchRequest.query:type_name -> declog.v1.SearchQuery
+	32, // 17: declog.v1.SearchResponse.certificates:type_name -> declog.v1.Certificate
+	42, // 18: declog.v1.GetEvidenceResponse.manifest:type_name -> declog.v1.Manifest
+	43, // 19: declog.v1.JudgeCaseRequest.change:type_name -> declog.v1.Change
+	31, // 20: declog.v1.JudgeCaseRequest.evidence:type_name -> declog.v1.Evidence
+	44, // 21: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
+	45, // 22: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
+	27, // 23: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
+	26, // 24: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	46, // 25: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	47, // 26: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	48, // 27: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	49, // 28: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	50, // 29: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	28, // 30: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 31: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 32: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 33: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 34: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 35: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	51, // 36: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 37: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 38: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 39: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 40: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 41: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 42: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 43: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 44: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 45: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 46: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 47: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 48: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 49: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	52, // 50: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 51: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 52: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 53: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 54: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 55: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 56: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 57: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	53, // 58: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 59: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }
