@@ -29,6 +29,7 @@ require (
 	github.com/tidwall/match v1.2.3
 	github.com/tidwall/pretty v1.3.2
 	github.com/transparency-dev/merkle v0.0.2
+	github.com/ulikunitz/xz v0.5.17
 	github.com/zricethezav/gitleaks/v8 v8.30.1
 	go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
 	golang.org/x/sync v0.25.0

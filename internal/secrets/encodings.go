@@ -1,17 +1,23 @@
 package secrets
 
 import (
+	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"compress/bzip2"
 	"compress/gzip"
 	"encoding/base64"
 	"fmt"
+	"html"
 	"io"
 	"iter"
 	"regexp"
 	"strconv"
 	"sync/atomic"
 	"unicode/utf8"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
@@ -22,7 +28,26 @@ const (
 	minBase64Length = 32
 )
 
-var gzipMagic, zipMagic = []byte("\x1f\x8b\x08"), []byte("PK\x03\x04")
+const (
+	zipMagic                 = "PK\x03\x04"
+	tarMagic, tarMagicOffset = "ustar", 257
+)
+
+type decompressor func(io.Reader) (io.Reader, error)
+
+var decompressorsByMagic = map[string]decompressor{
+	"\x1f\x8b\x08": func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) },
+	"BZh":          func(source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil },
+	"\xfd7z":       func(source io.Reader) (io.Reader, error) { return xz.NewReader(source) },
+	"\x28\xb5\x2f": func(source io.Reader) (io.Reader, error) {
+		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1)) // Starts no goroutine, so it needs no Close.
+	},
+}
+
+// findDecompressor returns nil unless content starts like a compressed stream.
+func findDecompressor(content []byte) decompressor {
+	return decompressorsByMagic[string(content[:min(len(content), 3)])]
+}
 
 // scanner holds the state of one ScanContent call.
 type scanner struct {
@@ -30,12 +55,22 @@ type scanner struct {
 }
 
 func (s *scanner) scanFile(content []byte, depth int) error {
-	if depth < maxEncodingDepth && bytes.HasPrefix(content, gzipMagic) {
-		if reader, err := gzip.NewReader(bytes.NewReader(content)); err == nil {
-			return s.scanCompressed(reader, depth)
+	if decompress := findDecompressor(content); depth < maxEncodingDepth && decompress != nil {
+		if reader, err := decompress(bytes.NewReader(content)); err == nil {
+			if err := s.scanCompressed(reader, depth); err != nil {
+				return err
+			}
 		}
 	}
-	if depth < maxEncodingDepth && bytes.HasPrefix(content, zipMagic) {
+	if depth < maxEncodingDepth && bytes.HasPrefix(content[min(len(content), tarMagicOffset):], []byte(tarMagic)) {
+		archive := tar.NewReader(bytes.NewReader(content))
+		for _, err := archive.Next(); err == nil; _, err = archive.Next() {
+			if err := s.scanCompressed(archive, depth); err != nil {
+				return err
+			}
+		}
+	}
+	if depth < maxEncodingDepth && bytes.HasPrefix(content, []byte(zipMagic)) {
 		if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
 			return s.scanArchive(archive, depth)
 		}
@@ -57,15 +92,15 @@ func (s *scanner) scanArchive(archive *zip.Reader, depth int) error {
 		if err != nil {
 			return fmt.Errorf("archive cannot be scanned for secrets: %w", err)
 		}
-		if err := s.scanCompressed(reader, depth); err != nil {
+		err = s.scanCompressed(reader, depth)
+		if reader.Close(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *scanner) scanCompressed(reader io.ReadCloser, depth int) error {
-	defer reader.Close()
+func (s *scanner) scanCompressed(reader io.Reader, depth int) error {
 	// The readable part of a damaged stream can still hold a secret.
 	content, _ := io.ReadAll(io.LimitReader(reader, maxDecompressedBytes-s.decompressedBytes.Load()+1))
 	if s.decompressedBytes.Add(int64(len(content))) > maxDecompressedBytes {
@@ -76,10 +111,10 @@ func (s *scanner) scanCompressed(reader io.ReadCloser, depth int) error {
 
 var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
 
-// unescapeText removes terminal colors and one level of JSON escapes. An escaped line feed becomes a carriage return,
-// which keeps the line numbers.
+// unescapeText removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
+// a carriage return, which keeps the line numbers.
 func unescapeText(text []byte) []byte {
-	if !bytes.ContainsAny(text, "\\\x1b") {
+	if !bytes.ContainsAny(text, "\\%&\x1b") {
 		return text
 	}
 	text = colorSequence.ReplaceAll(text, nil)
@@ -99,9 +134,18 @@ func unescapeText(text []byte) []byte {
 					character, index = byte(code), index+5
 				}
 			}
-			if character == '\n' {
-				character = '\r'
+		} else if character == '%' {
+			if code, err := strconv.ParseUint(string(text[index+1:min(index+3, len(text))]), 16, 7); err == nil {
+				character, index = byte(code), index+2
 			}
+		} else if character == '&' {
+			length := bytes.IndexByte(text[index:min(index+len("&#x0022;"), len(text))], ';') + 1
+			if entity := html.UnescapeString(string(text[index : index+length])); len(entity) == 1 {
+				character, index = entity[0], index+length-1
+			}
+		}
+		if character == '\n' && text[index] != '\n' {
+			character = '\r'
 		}
 		unescaped = append(unescaped, character)
 	}
@@ -109,12 +153,13 @@ func unescapeText(text []byte) []byte {
 }
 
 // decodeBase64Runs yields the offset and content of each run of base64 that encodes text or an archive.
-// A run continues on the next line, as in the output of the base64 command.
+// A run continues on the next line, after any indentation, as in the output of the base64 command and in YAML.
 func decodeBase64Runs(text []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for start, end := 0, 0; start < len(text); start = end + 1 {
+			isWrapped := false
 			for end = start; end < len(text); end++ {
-				isWrapped := end-start >= minBase64Length && (text[end] == '\n' || text[end] == '\r')
+				isWrapped = end-start >= minBase64Length && (text[end] == '\n' || text[end] == '\r' || isWrapped && text[end] == ' ')
 				if !isBase64Character(text[end]) && !isWrapped {
 					break
 				}
@@ -122,8 +167,8 @@ func decodeBase64Runs(text []byte) iter.Seq2[int, []byte] {
 			if end-start < minBase64Length {
 				continue
 			}
-			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, text[start:end]) // A truncated run gives its prefix.
-			isReadable := utf8.Valid(decoded[:min(len(decoded), minBase64Length/2)]) || bytes.HasPrefix(decoded, gzipMagic) || bytes.HasPrefix(decoded, zipMagic)
+			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, bytes.ReplaceAll(text[start:end], []byte(" "), nil)) // A truncated run gives its prefix.
+			isReadable := utf8.Valid(decoded[:min(len(decoded), minBase64Length/2)]) || findDecompressor(decoded) != nil || bytes.HasPrefix(decoded, []byte(zipMagic))
 			if isReadable && !yield(start, decoded) {
 				return
 			}

@@ -18,7 +18,12 @@ const (
 	planDescription = "a Terraform plan or state, or an excerpt of one"
 	// A rule is tried from leadingBytes before each of its keywords to trailingBytes after it.
 	leadingBytes, trailingBytes = 320, 480
+	// maxPrefixBytes is the context before a match that can allow it.
+	maxPrefixBytes = 32
 )
+
+// replacedRuleIDs are the rules of gitleaks that rules.toml replaces.
+var replacedRuleIDs = []string{"generic-api-key", "kubernetes-secret-yaml"}
 
 //go:embed rules.toml
 var additionalRules string
@@ -43,6 +48,10 @@ type rule struct {
 	Entropy     float64
 	Keywords    []string
 	Allowlists  []allowlist
+	// IsAnchored tries Regex, which starts with ^, only at the start of a keyword. That keeps frequent keywords cheap.
+	IsAnchored bool
+	// AllowedPrefix, if set, allows a match that follows a match of it.
+	AllowedPrefix *lazyPattern
 }
 
 type allowlist struct {
@@ -68,7 +77,7 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 			panic(fmt.Sprintf("embedded secret rules: %v", err))
 		}
 		for _, r := range config.Rules {
-			if r.Regex == nil || r.ID == "generic-api-key" {
+			if r.Regex == nil || slices.Contains(replacedRuleIDs, r.ID) {
 				continue
 			}
 			r.Allowlists = append(r.Allowlists, config.Allowlist)
@@ -102,10 +111,12 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 	}
 	var windows []*window
 	lastWindows := map[*rule]*window{}
-	s.keywords.Walk(folded, func(position, _, keyword int64) bool {
+	s.keywords.Walk(folded, func(position, length, keyword int64) bool {
 		first, last := max(start+int(position)-leadingBytes, 0), min(start+int(position)+trailingBytes, len(text))
 		for _, r := range s.rulesByKeyword[keyword] {
-			if previous := lastWindows[r]; previous != nil && previous.end >= first {
+			if r.IsAnchored {
+				windows = append(windows, &window{r, start + int(position-length) + 1, last})
+			} else if previous := lastWindows[r]; previous != nil && previous.end >= first {
 				previous.end = last
 			} else {
 				lastWindows[r] = &window{r, first, last}
@@ -133,11 +144,21 @@ func (w *window) findSecret(text []byte) int {
 		return isBase64Character(character) || strings.IndexByte("_-.", character) >= 0
 	}
 	start, end := w.start, w.end
-	for start > max(w.start-maxMatchBytes, 0) && isToken(text[start]) {
+	for !w.rule.IsAnchored && start > max(w.start-maxMatchBytes, 0) && isToken(text[start]) {
 		start--
 	}
 	for end < min(w.end+maxMatchBytes, len(text)) && isToken(text[end-1]) {
 		end++
+	}
+	// Inside a token that is longer than any credential, the extended windows would overlap many times.
+	if start == w.start-maxMatchBytes {
+		start = w.start
+	}
+	if end == w.end+maxMatchBytes {
+		end = w.end
+	}
+	if prefix := w.rule.AllowedPrefix; prefix != nil && prefix.load().Match(text[max(start-maxPrefixBytes, 0):start]) {
+		return -1
 	}
 	excerpt := string(text[start:end])
 	for _, match := range w.rule.Regex.load().FindAllStringSubmatchIndex(excerpt, -1) {
@@ -149,7 +170,7 @@ func (w *window) findSecret(text []byte) int {
 }
 
 // auditKeyMember precedes the identifier of the caller's key in each CloudTrail event. The secret key is never there.
-var auditKeyMember = regexp.MustCompile(`"accessKeyId\\*"\s*:\s*\\*"$`)
+var auditKeyMember = regexp.MustCompile(`accessKeyId(\\*"|&\S+;)\s*:\s*(\\*"|&\S+;)$`)
 
 func (r *rule) isSecret(text string, match []int) bool {
 	matched := text[match[0]:match[1]]
@@ -160,7 +181,7 @@ func (r *rule) isSecret(text string, match []int) bool {
 			break
 		}
 	}
-	if computeEntropy(secret) <= r.Entropy || r.ID == "aws-access-token" && auditKeyMember.MatchString(text[max(match[0]-32, 0):match[0]]) {
+	if computeEntropy(secret) <= r.Entropy || r.ID == "aws-access-token" && auditKeyMember.MatchString(text[max(match[0]-maxPrefixBytes, 0):match[0]]) {
 		return false
 	}
 	return !slices.ContainsFunc(r.Allowlists, func(list allowlist) bool {

@@ -10,13 +10,18 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"html"
 	"math/rand/v2"
+	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/tidwall/gjson"
+	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -55,6 +60,15 @@ func createZip(name, text string) string {
 	return buffer.String()
 }
 
+func createTar(text string) string {
+	var buffer bytes.Buffer
+	writer := tar.NewWriter(&buffer)
+	require.Value(0, writer.WriteHeader(&tar.Header{Name: "output.txt", Size: int64(len(text))}))
+	require.Value(writer.Write([]byte(text)))
+	require.Value(0, writer.Close())
+	return buffer.String()
+}
+
 func escapeText(text string) string {
 	return string(require.Value(json.Marshal(map[string]string{"output": text})))
 }
@@ -72,16 +86,23 @@ var encodings = map[string]struct {
 	"UTF-16 without BOM": {func(text string) string {
 		return require.Value(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewEncoder().String(text))
 	}, 3},
-	"gzip": {compressText, 3},
-	"zip":  {func(text string) string { return createZip("output.txt", text) }, 3},
-	"tar.gz": {func(text string) string {
+	"gzip":        {compressText, 3},
+	"zip":         {func(text string) string { return createZip("output.txt", text) }, 3},
+	"tar.gz":      {func(text string) string { return compressText(createTar(text)) }, 3},
+	"gzip in tar": {func(text string) string { return createTar(compressText(strings.Repeat(text, 3))) }, 3},
+	"zstd":        {func(text string) string { return string(zstd.EncodeTo(nil, []byte(strings.Repeat(text, 3)))) }, 3},
+	"xz": {func(text string) string {
 		var buffer bytes.Buffer
-		writer := tar.NewWriter(&buffer)
-		require.Value(0, writer.WriteHeader(&tar.Header{Name: "output.txt", Size: int64(len(text))}))
+		writer := require.Value(xz.WriterConfig{DictCap: 1 << 16}.NewWriter(&buffer))
 		require.Value(writer.Write([]byte(text)))
 		require.Value(0, writer.Close())
-		return compressText(buffer.String())
+		return buffer.String()
 	}, 3},
+	"HTML": {html.EscapeString, 3},
+	"URL":  {url.PathEscape, 1},
+	"indented base64": {func(text string) string {
+		return "data: " + regexp.MustCompile(".{36}").ReplaceAllString(base64.StdEncoding.EncodeToString([]byte(text)), "$0\n  ")
+	}, 1},
 	"JSON string":        {escapeText, 1},
 	"nested JSON string": {func(text string) string { return escapeText(escapeText(text)) }, 1},
 	"base64":             {func(text string) string { return "data: " + base64.StdEncoding.EncodeToString([]byte(text)) }, 1},
@@ -89,8 +110,16 @@ var encodings = map[string]struct {
 
 func TestSecretsAreFoundInEveryEncoding(t *testing.T) {
 	privateKey := string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: generateBytes(48)}))
+	encryptedKey := string(pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}, Bytes: generateBytes(1200)}))
+	password := generateToken("a1", alphanumerics, 41)
 	for _, text := range []string{
-		privateKey, privateKey[:80],
+		privateKey, privateKey[:80], encryptedKey, strings.ReplaceAll(encryptedKey, "\n", "\n[12:00:01] "),
+		strings.ReplaceAll(encryptedKey, "RSA PRIVATE KEY", "PGP PRIVATE KEY BLOCK"), "Private-Lines: 1\n" + password,
+		`{"kty":"EC","d":"` + password + `"}`, `{"auths":{"example.com":{"auth":"` + password + `"}}}`, "https://example.com/?sv=2022-11-02&sig=" + password,
+		"machine example.com login ci password " + password, "mysql --password " + password, "Uid=sa;Pwd=" + password, "<password>" + password + "</password>",
+		"- name: DB_PASSWORD\n  value: " + password, `{"Type":"SecureString","Value":"` + password + `"}`, `{"SecretString": "` + password + `"}`,
+		`{"kind":"Secret","data":{"url":"` + password + `"}}`, "data:\n  url: " + password + "\nkind: Secret", "token: " + password, "AUTH_TOKEN=" + password,
+		`1,"{""password"":""` + password + `""}"`, `{'version': 4, 'terraform_version': '1.11.4', 'serial': 3`,
 		generateToken("key AKIA", alphanumerics[:26], 16),
 		generateToken("aws_secret_access_key = ", alphanumerics+"/+", 40),
 		generateToken(`{"SecretAccessKey": "`, alphanumerics+"/+", 40) + `"}`,
@@ -149,6 +178,9 @@ func TestOrdinaryEvidenceHasNoFinding(t *testing.T) {
 		`{"password":"********","db_password":"${var.password}","has_password":true,"admin_password":"<redacted>","old_password":"(sensitive)"}`,
 		`{"secret":"production/orders/database-v2","password":"enabled"}`,
 		"Reset the password: see the ticket.\nhttps://example.com:8443/a@b ssh://git@example.com postgres://orders:****@db PASSWORD=$PASSWORD",
+		fmt.Sprintf(`docker://nginx:1.27@sha256:%s {"/etc/passwd":"%[1]s"} /v1?page-token=%[1]s`, digest),
+		"secret: orders-db-credentials-7f9c6b5d4", `{"password":"compliant","last_password":"2026-03-01T00:00:00Z"}`,
+		`[{"name":"DB_PASSWORD","valueFrom":"orders-database"}] <input type="password" value=""> {"a":[{"password":""}]}]},"b"`,
 		`{"tool":"scanner","terraform_version":"1.11.4","resource_changes":3,"actions":["create"]}`,
 		"# aws_instance.web will be created\nPlan: 1 to add, 0 to change, 0 to destroy.",
 		"+resource \"aws_instance\" \"web\" {\n+  password = var.password\n+}",
@@ -198,6 +230,7 @@ func BenchmarkScanContent(b *testing.B) {
 	record := `{"time":"2026-03-02T09:14:07Z","event":"object.read","key":"reports/2026.csv","url":"https://example.com/a","actor":"user/alice"}` + "\n"
 	for name, content := range map[string][]byte{
 		"audit log": bytes.Repeat([]byte(record), size/len(record)),
+		"keywords":  bytes.Repeat([]byte(`{"secretId":"orders","message":"token refreshed","url":"a://b"}`+"\n"), size/64),
 		"binary":    generateBytes(size),
 		"base64":    base64.StdEncoding.AppendEncode(nil, generateBytes(size/4*3)),
 	} {
