@@ -87,7 +87,8 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
 		w.fallbackTime = 0
 	} else if w.fallbackTime > overloadTimeout {
-		return minWindowSize + int(w.rate*w.delay/2), delay
+		// Admissions refill that budget, so only bursts and growth are refused.
+		return minBurstSize + int(w.normalRate*min(w.delay, maxStorageDelay.Seconds())), delay
 	}
 	minTargetDelay := w.normalDelay + max(w.normalDelay, minQueueDelay.Seconds())
 	if !w.isOverloaded {
