@@ -28,3 +28,50 @@ otherwise idle 32-core VM, alternating runs:
 That was only part of it. Blocks kept their pace and overload errors stayed rare in both variants, so the starved process was the
 load generator. It had inherited the validators' 400 MiB memory limit, and with a backlog of 1 GB its collector ran continuously.
 The generator lost the limit. Validators had the same trap with slow judges, so their limit now follows the live heap.
+
+# Admission by capacity
+
+The sections above describe commit f8f4870. With 1,000 separate clients and slow judges, its rules failed in three ways. Evidence that was
+1.5 s late counted as overload. Full judge queues did not: at three times the capacity of 16 agents, commits fell from 11/s to 0.7/s. And a
+memory limit a tenth above the live heap gave the collector 52% of the CPU time on 64 VMs.
+
+## Feedback loops and their bounds
+
+| Loop | Bound |
+|---|---|
+| A backlog grows the heap, and the collector delays its draining | Admission stops at half of the memory budget. The collector always gets half of the live heap as headroom |
+| Judges start cases that expire, so nothing commits | The queue holds 2 s or half of a call's duration. Overdue cases get only idle capacity |
+| A rate limit causes retries, which cause rate limits | The whole queue pauses, and its concurrency falls to the calls in progress |
+| Slow storage causes hedges | A hedge is uploaded only if the second validator's own storage delay is shorter than the wait so far |
+| Refusals and outages cause repeated uploads | Every retry begins with a lookup that says whether an upload would be admitted |
+| In a stall, each client connects to every validator | It uses the hinted ingresses and six standbys |
+| Callers repeat a running call | The calls share one submission |
+
+## Options
+
+- **The ingress's own judge as the signal** was rejected on paper: the scarce judges belong to the slowest lineage, and the ingress usually does not.
+  Validators therefore broadcast a report. It holds a window (pending proposals plus free slots), not free credits, because a window
+  hardly changes and can be sent every 10 s. Only stored proposals count, since a faulty ingress can order forged ones.
+- **A fair queue at the ingress** before the body is read was rejected on paper: unread HTTP/2 streams use up their connection's flow-control window.
+- **A fixed delay target** cannot tell a queue from a slow network. The storage window uses one only after the unstored submissions have outgrown
+  a burst plus the recent rate times the current delay.
+
+## Results
+
+Single runs. Those marked * were on a 32-core machine that other work also used.
+
+| Change | Run | Before | After |
+|---|---|---|---|
+| Memory budget, with the panel changes of commit 3198a1e | `uneven-judges`, 64 VMs, 2,000/s | Goodput 52%, collector 52% | 99%, 2%, 1,980 MiB |
+| Reports and the fair judge queue* | `judge-overload`, 16 validators, 70 s | Goodput 6% at three times the capacity | 103% at five times; quiet p99 1.24 times the baseline |
+| Storage window* | `slow-evidence`, 16 validators, 600/s | p99 14 s (64 validators, 800/s) | Goodput 96%, p99 3.8 s |
+
+## What failed
+
+- A flood at five times the validators' capacity* kept the throughput near that capacity, but quiet clients waited 11 to 19 times longer.
+  Before the first refusal, the ingresses together admitted about 5 s of work. Ingresses that were first used by the flood took its delay for normal.
+  And 16 clients that flood 16 ingresses look quiet to each. So validators now share the overload state, and tell quiet clients by their share of the whole log.
+- Raising the delay target whenever the throughput was below 80% of its peak followed noise up to the maximum. It is now 65%, or the rate before the overload.
+- Halving the window while the widening budget is used up would prolong the shortage, because admissions refill that budget. The window now keeps the normal rate.
+- Counting repeated `unavailable` answers as congestion stopped all domains while one waited for a lineage: on 64 VMs, commits fell to almost none.
+  That error now names a retry delay, and the client keeps such a submission outside its window.
