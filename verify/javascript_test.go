@@ -266,6 +266,7 @@ func TestJavaScriptAgreesOnMinimums(t *testing.T) {
 func TestJavaScriptAgreesOnVersion1(t *testing.T) {
 	fixture := genesistest.NewWithPanels(32, signing.Ed25519Verifier{})
 	source := proto.CloneOf(fixture.Log.Genesis)
+	source.Configuration.ProtocolVersion = 0
 	for _, profile := range source.Configuration.Profiles {
 		profile.Version, profile.Panels.Steps = policy.Version1, nil
 		for index, lineage := range profile.Lineages {
