@@ -22,6 +22,13 @@ That needs the read barrier, because a stale honest validator and `f` liars woul
 
 The first version also listed escalations below a gap. Their resolutions can lie in the gap, so it could show a resolved one as open.
 
+Seconds to list 20 open escalations, alternately, with 4 validators on an overloaded 32-core machine. Larger logs were not measured.
+
+| Entries | Index | Reading the log |
+|---|---|---|
+| 20 | 0.40, 1.18, 0.39 | 0.33, 0.58, 0.34 |
+| 14,761 | 0.24, 0.30, 0.34 | 0.80, 0.73, 0.66 |
+
 ## Resolving
 
 | Option | Result |
