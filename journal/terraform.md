@@ -61,3 +61,13 @@ Terraform 1.11.4, and compared with OpenTofu's `internal/command/jsonplan`.
 | Leaving sensitive values out of the HMAC costs nothing | The author chooses what is sensitive, so any value could change after its resolution. So could a provisioner's command | The HMAC covers all values, the configuration and the variables. Its key already prevents guessing |
 | The JSON shows every provisioner | Neither tool shows those of a `removed` block | None is possible from the JSON; documented |
 | Ephemeral resources are not listed | OpenTofu lists them with the action `open`; Terraform does not | Treated as reads |
+
+## Acceptance with new plans
+
+100 new plans went through `plan`, `submit` and `gate` on 8 validators; 26 got a wrong result. Fifteen passed: six reads that issue credentials, four
+protection tags, a volume deleted with its snapshot, `revoke_rules_on_delete`, a removed condition without values, deferred actions, and two allowed accounts.
+Eleven were refused: eight that only narrow access, `iam:GetRole`, a rule from `100.64.0.0/10`, and an expiry with a set operator.
+
+OpenTofu showed that a plan omits a provider's `dynamic "assume_role"` block with its references, so one grant had the same digest for two accounts.
+Covering all variables would miss locals. The digest now covers the whole plan unless a constant or a unique ID fixes the account; such a plan needs new approvals
+when it is planned again. With such a block and an empty state, a change still shows the account of `--account`.

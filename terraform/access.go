@@ -41,7 +41,7 @@ var (
 		`kms:(decrypt|encrypt|verify|generatedatakey[a-z]*)|lambda:invokefunction|states:startexecution|athena:(start|stop)queryexecution|` +
 		`ec2:(start|stop|reboot)instances|rds:(start|stop|reboot)dbinstance|rds-db:connect|ecr:batchchecklayeravailability|ses:send(raw)?email)$`)
 	// credentialAction matches the reads that issue credentials, which can outlast the grant.
-	credentialAction = regexp.MustCompile(`(?i):get[a-z]*(credentials?|(federation|session|bearer|openid)token|passworddata|accessdetails)`)
+	credentialAction = regexp.MustCompile(`(?i):(get[a-z0-9]*(credential|token|password|accessdetails|(access|url)$)|(get|list)[a-z]*(access|api)key|describeuserpoolclient$)`)
 	// parentResource captures the one resource that contains all matches of an ARN pattern.
 	parentResource = regexp.MustCompile(`^(?:(arn:[\w-]+:s3:::[^*?]+)/.*|` +
 		`(arn:[^*?]+:(?:log-group|function):[^:*?]+):.*|(arn:[^*?]+:(?:table|stream|parameter)/[^*?]+)/.*|(arn:[^*?]+:secret:[^:*?]+)-\?{6})$`)
@@ -133,6 +133,9 @@ func readGrants(m *resourceMapper, statement attributes, principal string) (gran
 		excludedActions: readStrings(m, statement, "NotAction"), excludedResources: readStrings(m, statement, "NotResource"),
 		conditions: readConditions(m, statement),
 	}
+	for index, action := range g.excludedActions {
+		g.excludedActions[index] = strings.ToLower(action)
+	}
 	resources := readStrings(m, statement, "Resource")
 	if statement["NotAction"] != nil {
 		g.actions = []string{"*"}
@@ -162,12 +165,13 @@ func (g grant) coversAction(other grant, action string) bool {
 		avoidsExclusions(g.excludedActions, action, other.excludedActions) && avoidsExclusions(g.excludedResources, other.resource, other.excludedResources)
 }
 
-// avoidsExclusions reports whether each of exclusions is in kept, or differs from pattern before the first wildcard.
+// avoidsExclusions reports whether each of exclusions is covered by one in kept, or differs from pattern before the first wildcard.
 func avoidsExclusions(exclusions []string, pattern string, kept []string) bool {
 	getPrefix := func(text string) string { return strings.ToLower(text[:strings.IndexAny(text+"*", "*?$")]) }
 	return !slices.ContainsFunc(exclusions, func(excluded string) bool {
 		first, second := getPrefix(excluded), getPrefix(pattern)
-		return !slices.Contains(kept, excluded) && (strings.HasPrefix(first, second) || strings.HasPrefix(second, first))
+		isKept := slices.ContainsFunc(kept, func(wider string) bool { return coversPattern(wider, excluded) })
+		return !isKept && (strings.HasPrefix(first, second) || strings.HasPrefix(second, first))
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	expiryTest    = regexp.MustCompile(`^(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
+	expiryTest    = regexp.MustCompile(`^(ForAnyValue:|ForAllValues:)?(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
 	expiryLayouts = []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"}
 )
 
@@ -33,6 +33,9 @@ func readConditions(m *resourceMapper, statement attributes) conditions {
 		operands := readValue[attributes](m, "Condition", operators[operator])
 		for _, key := range slices.Sorted(maps.Keys(operands)) {
 			test := operator + " " + strings.ToLower(key)
+			if result.tests[test] == nil { // A test without values restricts the statement too.
+				result.tests[test] = []string{}
+			}
 			for _, value := range listElements(operands[key]) {
 				if number, isNumber := value.(float64); isNumber {
 					value = strconv.FormatFloat(number, 'f', -1, 64)
@@ -80,13 +83,13 @@ func parseLatestTime(values []string) (latest time.Time) {
 // coversConditions reports whether c holds whenever other does.
 func (c conditions) coversConditions(other conditions) bool {
 	for test, values := range c.tests {
-		wider, narrower := values, other.tests[test]
-		operator, _, _ := strings.Cut(test, " ")
+		operator, key, _ := strings.Cut(test, " ")
+		wider, narrower := values, other.findImplyingValues(operator, key)
+		if narrower == nil {
+			return false
+		}
 		if strings.Contains(operator, "Not") {
 			wider, narrower = narrower, wider
-		}
-		if len(narrower) == 0 {
-			return false
 		}
 		for _, value := range narrower {
 			if !slices.ContainsFunc(wider, func(pattern string) bool { return coversOperand(operator, pattern, value) }) {
@@ -97,13 +100,36 @@ func (c conditions) coversConditions(other conditions) bool {
 	return c.expiry.IsZero() || !other.expiry.IsZero() && !other.expiry.After(c.expiry)
 }
 
+// findImplyingValues returns the values of a test on key that has operator, or a stricter form of it.
+func (c conditions) findImplyingValues(operator, key string) []string {
+	required := strings.TrimSuffix(operator, "IfExists")
+	for _, candidate := range []string{operator, required, strings.Replace(required, "StringLike", "StringEquals", 1)} {
+		if values, isFound := c.tests[candidate+" "+key]; isFound {
+			return values
+		}
+	}
+	return nil
+}
+
+// parseRange reads a CIDR or a single address. For any other text, the result overlaps no prefix.
+func parseRange(text string) netip.Prefix {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return netip.PrefixFrom(address, address.BitLen())
+	}
+	prefix, _ := netip.ParsePrefix(text)
+	return prefix
+}
+
 func coversOperand(operator, wider, narrower string) bool {
 	if strings.Contains(operator, "IpAddress") {
-		outer, _ := netip.ParsePrefix(wider) // An invalid prefix overlaps none.
-		inner, _ := netip.ParsePrefix(narrower)
+		outer, inner := parseRange(wider), parseRange(narrower)
 		return wider == narrower || outer.Bits() <= inner.Bits() && outer.Overlaps(inner)
 	}
-	return wider == narrower || strings.Contains(operator, "Like") && coversPattern(wider, narrower)
+	outer, outerErr := strconv.ParseFloat(wider, 64)
+	inner, innerErr := strconv.ParseFloat(narrower, 64)
+	isTighterBound := outerErr == nil && innerErr == nil &&
+		(strings.Contains(operator, "NumericLess") && inner < outer || strings.Contains(operator, "NumericGreater") && inner > outer)
+	return wider == narrower || isTighterBound || strings.Contains(operator, "Like") && coversPattern(wider, narrower)
 }
 
 // coversPattern reports whether the IAM pattern wider matches all that narrower matches.

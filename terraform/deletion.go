@@ -2,6 +2,9 @@ package terraform
 
 import (
 	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -16,9 +19,15 @@ var dataStoreTypes = []string{
 // protectionAttributes show that someone meant to keep the data. The provider can override some, as with force_destroy.
 var protectionAttributes = []string{"deletion_protection", "deletion_protection_enabled", "object_lock_configuration", "object_lock_enabled"}
 
+// copyAttributes name the data store that another is a copy of, or is copied to.
+var copyAttributes = []string{"replicate_source_db", "replication_configuration", "replication_source_identifier", "snapshot_id", "volume_id"}
+
 var (
 	tagAttributes = []string{"tags", "tags_all"}
-	protectionTag = regexp.MustCompile(`(?i)(\b|_|legal|litigation)hold|retain|protect|do.?not.?(delete|destroy)|prevent.?destroy`)
+	protectionTag = regexp.MustCompile(`(?i)(\b|_|\bon|legal|litigation)hold|retain|retention|protect|preserve|immutable|\b(keep|locked|worm)\b|` +
+		`(not?|never|don.?t|prevent).?(delet|destroy|remove)`)
+	// permissionTag matches the keys of tags that protect the data if their value is negative.
+	permissionTag = regexp.MustCompile(`(?i)delete?able|destroyable|disposable|(allow|can|safe.?to).?(delet|destroy)|(deletion|delete).?allowed`)
 	negativeTag   = regexp.MustCompile(`(?i)^(false|no|none|off|0|disabled|released)$`)
 )
 
@@ -42,6 +51,7 @@ func addDeletionChange(m *resourceMapper) {
 			}
 		}
 	}
+	checkDeletedCopies(m)
 	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
 		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, false)
 	}
@@ -49,5 +59,32 @@ func addDeletionChange(m *resourceMapper) {
 
 func isProtectionTag(key string, value any) bool {
 	text, isText := value.(string)
-	return !isText || protectionTag.MatchString(key+" "+text) && !negativeTag.MatchString(text)
+	if negativeTag.MatchString(text) {
+		return permissionTag.MatchString(key)
+	}
+	return !isText || protectionTag.MatchString(key+" "+text)
+}
+
+// checkDeletedCopies reports a gap if the plan also deletes the source or the replica of a data store.
+func checkDeletedCopies(m *resourceMapper) {
+	for _, name := range copyAttributes {
+		if isEmpty(m.before[name]) {
+			continue
+		}
+		references := string(m.encodeJSON(m.before[name]))
+		for _, other := range m.plan.document.ResourceChanges {
+			if other.Address == m.resource.Address || !deletesData(other) {
+				continue
+			}
+			for _, key := range []string{"arn", "id", "identifier"} {
+				if id, _ := findValue(other.Change.Before, key).(string); id != "" && strings.Contains(references, strconv.Quote(id)) {
+					m.addGap("the plan also deletes %s, and one may be the backup of the other", other.Address)
+				}
+			}
+		}
+	}
+}
+
+func deletesData(r resourceChange) bool {
+	return slices.Contains(dataStoreTypes, r.Type) && slices.Contains(r.Change.Actions, "delete")
 }

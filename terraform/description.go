@@ -79,6 +79,9 @@ func (m *resourceMapper) setDigest(isUnmapped bool) {
 	inputs := []any{m.resource.digest[:], m.plan.providersDigest[:], m.plan.Account, m.description.Target}
 	// The identifier of a security group implies its account.
 	hasAccount := len(m.description.Target.Accounts) > 0 || m.after["security_group_id"] != nil || m.before["arn"] != nil
+	if m.plan.hasConfiguration {
+		hasAccount = m.description.Target.isConstant || m.hasUniqueID()
+	}
 	marks, _ := m.resource.Change.AfterUnknown.(attributes)
 	hasUnknownInput := slices.ContainsFunc(slices.Collect(maps.Keys(marks)), func(name string) bool {
 		return hasMark(marks[name]) && !slices.Contains(generatedAttributes, name)

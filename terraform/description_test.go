@@ -30,6 +30,7 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 		{`"profile":{"constant_value":"deploy"}`, "111122223333", false},
 		{`"access_key":{"references":["local.key"]}`, "111122223333", false},
 		{`"allowed_account_ids":{"references":["local.accounts"]}`, "", false},
+		{`"allowed_account_ids":{"constant_value":["111122223333","444455556666"]}`, "", false},
 		{localRole + "," + allowedAccount, "", true},
 		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", true},
 	} {
@@ -60,6 +61,32 @@ func TestResourceInAModuleHasTheTargetOfItsProviderAlias(t *testing.T) {
 		if listChanges(t, strings.ReplaceAll(text, edit[0], edit[1]))[0].GetDigest() == changes[0].GetDigest() {
 			t.Errorf("edit %q keeps the digest", edit)
 		}
+	}
+}
+
+func listChangesInAccount(t *testing.T, text string) []terraform.Change {
+	t.Helper()
+	plan := require.Value(terraform.ParsePlan(strings.NewReader(text)))
+	plan.Account = "111122223333"
+	return require.Value(plan.ListChanges(nil))
+}
+
+// A plan omits the provider's block dynamic "assume_role", and its reference to the variable.
+func TestDynamicRoleCannotReuseACertificate(t *testing.T) {
+	text := addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
+		`"variables":{"role":{"value":"staging"}},"configuration":{"provider_config":{"aws":{"name":"aws"}}}`)
+	if listChangesInAccount(t, text)[0].GetDigest() == listChangesInAccount(t, strings.Replace(text, "staging", "production", 1))[0].GetDigest() {
+		t.Error("another value of the variable keeps the digest")
+	}
+	text = addMembers(text, `"prior_state":{"values":{"root_module":{"resources":[{"mode":"data","type":"aws_caller_identity","values":{"account_id":"444455556666"}}]}}}`)
+	checkSummaries(t, listChangesInAccount(t, text), []string{readSummary + "876000", "unmapped: the state belongs to account 444455556666, not to the target account"})
+}
+
+func TestDeletionUnderAnUnknownAliasLacksTheAccountOfTheEnvironment(t *testing.T) {
+	changes := listChangesInAccount(t, addMembers(formatPlan("aws_s3_bucket", `"actions":["delete"],"before":{"arn":"arn:aws:s3:::logs"}`),
+		`"configuration":{"provider_config":{"aws":{"name":"aws"},"aws.production":{"name":"aws","expressions":{"profile":{"constant_value":"production"}}}}}`))
+	if accounts := getDescription(changes[0], "target.accounts"); accounts != "" || len(changes) != 2 {
+		t.Errorf("the accounts are %q and the changes %q, expected no account and an escalation", accounts, summarizeChanges(changes))
 	}
 }
 

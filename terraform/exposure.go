@@ -2,15 +2,23 @@ package terraform
 
 import (
 	"math"
+	"net/netip"
 
 	"go4.org/netipx"
 )
+
+// sharedAddressSpace (RFC 6598) is not routed on the internet, and is a common secondary range of a VPC.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func isPrivateAddress(address netip.Addr) bool {
+	return address.IsPrivate() || sharedAddressSpace.Contains(address)
+}
 
 // isPublicIngress reports whether the shipped policy limits the width of the rule's range.
 func (r firewallRule) isPublicIngress() bool {
 	isWebPort := r.fromPort == r.toPort && (r.toPort == 80 || r.toPort == 443)
 	return r.direction == "ingress" && r.cidr.IsValid() && protocolNames[r.protocol] != "" && !isWebPort &&
-		(!r.cidr.Addr().IsPrivate() || !netipx.PrefixLastIP(r.cidr).IsPrivate())
+		(!isPrivateAddress(r.cidr.Addr()) || !isPrivateAddress(netipx.PrefixLastIP(r.cidr)))
 }
 
 // coversTraffic reports whether r allows the protocol and ports of other, whatever their peers.
@@ -32,9 +40,13 @@ func mergeRanges(rules []firewallRule, isSelected func(firewallRule) bool) *neti
 }
 
 // wasAllowed reports whether the security group allowed all traffic of rule before the plan.
-func (p *planMapper) wasAllowed(rule firewallRule) bool {
+// A group that is replaced within its VPC counts as the same group.
+func (m *resourceMapper) wasAllowed(rule firewallRule) bool {
+	if vpcID := m.after["vpc_id"]; rule.groupID == "" && isKnownText(vpcID) && vpcID == m.before["vpc_id"] {
+		rule.groupID, _ = m.before["id"].(string)
+	}
 	var oldRules []firewallRule
-	for _, other := range p.firewalls[rule.groupID] {
+	for _, other := range m.plan.firewalls[rule.groupID] {
 		oldRules = append(oldRules, other.oldEffects.rules...)
 	}
 	return rule.groupID != "" && mergeRanges(oldRules, func(old firewallRule) bool { return old.coversTraffic(rule) }).ContainsPrefix(rule.cidr)

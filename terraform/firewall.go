@@ -129,12 +129,15 @@ func expandRule(m *resourceMapper, rule firewallRule, values attributes, protoco
 
 // addFirewallChanges removes and adds the rules that differ, and in a replacement all rules.
 func addFirewallChanges(m *resourceMapper) {
+	if !m.isUpdate && !isEmpty(m.before["revoke_rules_on_delete"]) {
+		m.addGap("attribute revoke_rules_on_delete also removes the rules of other groups that refer to this one")
+	}
 	for _, rule := range listChangedRules(m, m.oldEffects.rules, m.newEffects.rules) {
 		addRuleChange(m, "firewall.remove_rule", rule, m.formatReason())
 	}
 	for _, rule := range listChangedRules(m, m.newEffects.rules, m.oldEffects.rules) {
 		addRuleChange(m, actionAddRule, rule, m.formatReason())
-		if rule.isPublicIngress() && !m.plan.wasAllowed(rule) {
+		if rule.isPublicIngress() && !m.wasAllowed(rule) {
 			addCombinedExposure(m, rule)
 		}
 	}
@@ -167,7 +170,7 @@ func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason s
 	m.addChange(action, formatGroup(m, rule.groupID), attributes{
 		"direction": rule.direction, "protocol": rule.protocol, "cidr": rule.cidr,
 		"from_port": rule.fromPort, "to_port": rule.toPort, "reason": reason,
-	}, action == actionAddRule && m.plan.wasAllowed(rule))
+	}, action == actionAddRule && m.wasAllowed(rule))
 }
 
 func formatGroup(m *resourceMapper, groupID string) string {

@@ -108,6 +108,11 @@ var mappingCases = map[string]struct {
 		[]string{"firewall.add_rule security-group/sg-1 ingress all 0.0.0.0/0 0 65535"}},
 	"tag update": {"aws_security_group", `"actions":["update"],"before":{"id":"sg-1"},"after":{"id":"sg-1","tags":{"a":"b"}}`,
 		[]string{"firewall.update_metadata security-group/sg-1"}},
+	"group that revokes other rules": {"aws_security_group", `"actions":["delete"],"before":{"id":"sg-1","revoke_rules_on_delete":true}`,
+		[]string{"unmapped: attribute revoke_rules_on_delete also removes the rules of other groups that refer to this one"}},
+	"replaced group with a narrower rule": {"aws_security_group", `"actions":["delete","create"],"before":{"id":"sg-1","vpc_id":"vpc-1","ingress":[{` + sshRule +
+		`,"cidr_blocks":["0.0.0.0/0"]}]},"after":{"vpc_id":"vpc-1","ingress":[{` + sshRule + `,"cidr_blocks":["192.0.2.1/32"]}]}`,
+		[]string{"firewall.remove_rule security-group/sg-1 ingress tcp 0.0.0.0/0 22 22", "unmapped: it keeps or narrows access that the policy would not grant anew"}},
 	"group without rules": {"aws_security_group", `"actions":["delete"],"before":{"id":"sg-1"}`, []string{"unmapped: no domain covers the changed attributes"}},
 	"added statement": {"aws_iam_role_policy", `"actions":["update"],"before":` + formatRolePolicy(denial) + `,"after":` + formatRolePolicy(denial, readGrant),
 		[]string{readSummary + "876000"}},
@@ -132,6 +137,37 @@ func TestResourcesMapToChanges(t *testing.T) {
 			checkSummaries(t, listChanges(t, formatPlan(test.resourceType, test.change)), test.expected)
 		})
 	}
+}
+
+// The policy refuses a permanent grant, so only the change that widens a statement may become one.
+func TestOnlyAWiderStatementIsANewGrant(t *testing.T) {
+	const conditionalRead = `"Action":"s3:GetObject","Resource":"*","Condition":`
+	for _, test := range []struct{ prefix, wider, narrower string }{
+		{`"Resource":"*","NotAction":`, `"IAM:Create*"`, `"iam:*"`},
+		{`"Action":"s3:GetObject","NotResource":`, `"arn:aws:s3:::a/b/*"`, `"arn:aws:s3:::a/*"`},
+		{conditionalRead, `{}`, `{"IpAddress":{"aws:SourceIp":[]}}`},
+		{conditionalRead, `{"IpAddress":{"aws:SourceIp":"192.0.2.0/24"}}`, `{"IpAddress":{"aws:SourceIp":"192.0.2.1"}}`},
+		{conditionalRead, `{"StringLike":{"s3:prefix":"a/*"}}`, `{"StringEquals":{"s3:prefix":"a/b"}}`},
+		{conditionalRead, `{"BoolIfExists":{"aws:MultiFactorAuthPresent":true}}`, `{"Bool":{"aws:MultiFactorAuthPresent":"true"}}`},
+		{conditionalRead, `{"NumericLessThan":{"aws:MultiFactorAuthAge":3600}}`, `{"NumericLessThan":{"aws:MultiFactorAuthAge":600}}`},
+	} {
+		hasGrant := func(before, after string) bool {
+			formatValues := func(member string) string { return formatRolePolicy(`{"Effect":"Allow",` + test.prefix + member + `}`) }
+			changes := listChanges(t, formatPlan("aws_iam_role_policy", `"actions":["update"],"before":`+formatValues(before)+`,"after":`+formatValues(after)))
+			return changes[0].GetAction() == "access.grant"
+		}
+		if isNarrowedGrant, isWidenedGrant := hasGrant(test.wider, test.narrower), hasGrant(test.narrower, test.wider); isNarrowedGrant || !isWidenedGrant {
+			t.Errorf("%+v: narrowing gives a grant: %t, widening: %t", test, isNarrowedGrant, isWidenedGrant)
+		}
+	}
+}
+
+func TestDeletionOfAVolumeWithItsSnapshotEscalates(t *testing.T) {
+	plan := strings.Replace(formatPlan("aws_ebs_snapshot", `"actions":["delete"],"before":{"arn":"arn:snapshot","volume_id":"vol-1"}`), "[",
+		`[{"address":"aws_ebs_volume.a","type":"aws_ebs_volume","provider_name":"aws","change":{"actions":["delete"],"before":{"arn":"arn:volume","id":"vol-1"}}},`, 1)
+	expected := []string{"data.delete arn:volume", "data.delete arn:snapshot", "unmapped: the plan also deletes aws_ebs_volume.a, and one may be the backup of the other"}
+	checkSummaries(t, listChanges(t, plan), expected)
+	checkSummaries(t, listChanges(t, strings.Replace(plan, "vol-1", "vol-2", 1)), expected[:2])
 }
 
 func TestDeletionNeedsAWSProvider(t *testing.T) {
@@ -183,15 +219,16 @@ func TestOtherDocumentsAreNotEmptyPlans(t *testing.T) {
 		"PK\x03\x04":      "invalid JSON",
 		`{}`:              "format_version",
 		`{"@level":1} {}`: "invalid JSON",
-		`{"format_version":"2.0","planned_values":{}}`:                           "format_version",
-		`{"format_version":"1.0","values":{}}`:                                   "may be a state",
-		`{"format_version":"1.2","planned_values":{},"errored":true}`:            "planning failed",
-		`{"format_version":"1.2","planned_values":{},"action_invocations":[{}]}`: "action_invocations",
-		`{"format_version":"1.2","resource_changes":[{"address":"a"}]}`:          "no change.actions",
-		`{"format_version":"1.2","planned_values":{},"configuration":[]}`:        `"/configuration"`,
-		`{"format_version":"1.2","planned_values":{},"deferred_changes":[{}]}`:   "deferred_changes",
-		`{"format_version":"1.2","resource_changes":{}}`:                         `"/resource_changes"`,
-		`{"format_version":"1.2","resource_changes":[],"resource_changes":[]}`:   "duplicate key",
+		`{"format_version":"2.0","planned_values":{}}`:                                    "format_version",
+		`{"format_version":"1.0","values":{}}`:                                            "may be a state",
+		`{"format_version":"1.2","planned_values":{},"errored":true}`:                     "planning failed",
+		`{"format_version":"1.2","planned_values":{},"action_invocations":[{}]}`:          "action_invocations",
+		`{"format_version":"1.2","resource_changes":[{"address":"a"}]}`:                   "no change.actions",
+		`{"format_version":"1.2","planned_values":{},"configuration":[]}`:                 `"/configuration"`,
+		`{"format_version":"1.2","planned_values":{},"deferred_changes":[{}]}`:            "deferred_changes",
+		`{"format_version":"1.2","planned_values":{},"deferred_action_invocations":[{}]}`: "action_invocations",
+		`{"format_version":"1.2","resource_changes":{}}`:                                  `"/resource_changes"`,
+		`{"format_version":"1.2","resource_changes":[],"resource_changes":[]}`:            "duplicate key",
 	} {
 		if _, err := terraform.ParsePlan(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %q is %v, expected %q", text, err, expected)

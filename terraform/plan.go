@@ -166,7 +166,7 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 		return nil, errors.New("planning failed (errored is true), so the plan is incomplete")
 	case len(document.DeferredChanges) > 0:
 		return nil, errors.New("plan has deferred_changes, so it is incomplete")
-	case len(document.ActionInvocations) > 0:
+	case len(document.ActionInvocations)+len(document.DeferredActionInvocations) > 0:
 		return nil, errors.New("plan has action_invocations, which cannot be gated")
 	}
 	for index, resource := range document.ResourceChanges {

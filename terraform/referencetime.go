@@ -39,13 +39,10 @@ func readReferenceTime(directory string) (record referenceTime, err error) {
 
 // checkAge refuses a time that would understate a grant's duration, or let an old backup support a deletion.
 func (r referenceTime) checkAge(plan *Plan) error {
-	deletesData := slices.ContainsFunc(plan.document.ResourceChanges, func(resource resourceChange) bool {
-		return slices.Contains(dataStoreTypes, resource.Type) && slices.Contains(resource.Change.Actions, "delete")
-	})
 	switch age := time.Since(r.Time); {
 	case age < -maxClockSkew:
 		return fmt.Errorf("%s has the time %s, which is ahead of the local clock", referenceTimeFile, r.Time.Format(time.RFC3339))
-	case age > maxDeletionAge && deletesData:
+	case age > maxDeletionAge && slices.ContainsFunc(plan.document.ResourceChanges, deletesData):
 		return fmt.Errorf("the plan deletes data, and its backups cover only the time until %s, more than %s ago; run 'declog plan' again",
 			r.Time.Format(time.RFC3339), maxDeletionAge)
 	}

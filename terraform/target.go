@@ -18,8 +18,8 @@ var (
 	instanceKey = regexp.MustCompile(`\[(\d+|"(\\.|[^"\\])*")\]`)
 )
 
-// credentialArguments are those of the AWS provider that select credentials, beside assume_role.
-var credentialArguments = []string{"access_key", "assume_role_with_web_identity", "profile", "shared_config_files", "shared_credentials_file", "shared_credentials_files"}
+// credentialArguments are those of the AWS provider that select credentials.
+var credentialArguments = []string{"access_key", "assume_role", "assume_role_with_web_identity", "profile", "shared_config_files", "shared_credentials_file", "shared_credentials_files"}
 
 // target says where a resource is applied, as far as the plan shows.
 type target struct {
@@ -31,6 +31,9 @@ type target struct {
 	Region   string   `json:"region,omitempty"`
 	// isBound is set if other credentials cannot apply the plan to another account.
 	isBound bool
+	// isConstant is set if a constant names the account. Otherwise another plan with the same provider block can have
+	// another account, because a plan omits dynamic blocks and shows only the references of an expression.
+	isConstant bool
 }
 
 // readTargets collects what decides the accounts and regions: the provider blocks, their variables, and the state.
@@ -118,16 +121,31 @@ func (m *resourceMapper) findProviderKey() string {
 	if configured := m.plan.findConfiguration(m.resource.Address); configured != nil {
 		return configured.ProviderKey
 	}
-	var keys []string
-	for key, provider := range m.plan.document.Configuration.Providers {
-		if provider["full_name"] == m.resource.ProviderName || provider["name"] == path.Base(m.resource.ProviderName) {
+	if keys := m.plan.listProviderKeys(m.resource.ProviderName); len(keys) == 1 {
+		return keys[0]
+	}
+	return ""
+}
+
+func (p *Plan) listProviderKeys(providerName string) (keys []string) {
+	for key, provider := range p.document.Configuration.Providers {
+		if provider["full_name"] == providerName || provider["name"] == path.Base(providerName) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) != 1 {
-		return ""
+	return keys
+}
+
+// overridesCredentials reports whether the provider block replaces the credentials of Plan.Account. If the plan has
+// no block with this key, as for a deleted resource, each block of the provider can apply.
+func (m *resourceMapper) overridesCredentials(key string) bool {
+	providers, keys := m.plan.document.Configuration.Providers, []string{key}
+	if providers[key] == nil {
+		keys = m.plan.listProviderKeys(m.resource.ProviderName)
 	}
-	return keys[0]
+	return slices.ContainsFunc(keys, func(key string) bool {
+		return slices.ContainsFunc(credentialArguments, func(name string) bool { return findValue(providers[key], "expressions."+name) != nil })
+	})
 }
 
 func (m *resourceMapper) findTarget() target {
@@ -151,12 +169,12 @@ func (m *resourceMapper) findTarget() target {
 	allowed, _ := p.evaluateExpression(expressions["allowed_account_ids"]).([]any)
 	roleAccounts, allowedAccounts := appendAccounts(nil, p.evaluateExpression(role["role_arn"])), appendAccounts(nil, allowed...)
 	accessKey, _ := p.evaluateExpression(expressions["access_key"]).(string)
-	// Plan.Account is the account of the environment, which these arguments override.
-	usesEnvironment := role == nil && !slices.ContainsFunc(credentialArguments, func(name string) bool { return expressions[name] != nil })
-	if !usesEnvironment {
+	if m.overridesCredentials(key) {
 		result.Accounts = nil
 	}
-	result.isBound = len(roleAccounts)+len(allowedAccounts)+len(result.Accounts) > 0 || role == nil && accessKey != ""
+	result.isBound = len(roleAccounts)+len(result.Accounts) > 0 || len(allowedAccounts) == 1 || role == nil && accessKey != ""
+	result.isConstant = len(roleAccounts) == 1 && findValue(role, "role_arn.constant_value") != nil ||
+		len(allowedAccounts) == 1 && findValue(expressions, "allowed_account_ids.constant_value") != nil
 	for _, accounts := range [][]string{roleAccounts, appendAccounts(nil, m.before["arn"]), result.Accounts, allowedAccounts, p.callerAccounts, p.stateAccounts} {
 		if len(accounts) > 0 {
 			result.Accounts = accounts[:min(len(accounts), maxShownAccounts)]
@@ -166,13 +184,27 @@ func (m *resourceMapper) findTarget() target {
 	return result
 }
 
-// checkAccount reports a gap if a commit for one account could be applied to another. The ID of a security group or a VPC
-// exists in one account only, but the name of a role or a table need not.
+// hasUniqueID reports whether the resource has the ID of a security group or a VPC. That exists in one account only,
+// but the name of a role or a table need not.
+func (m *resourceMapper) hasUniqueID() bool {
+	values := m.after
+	if values == nil {
+		values = m.before
+	}
+	return isKnownText(values["security_group_id"]) || isKnownText(values["vpc_id"])
+}
+
+// checkAccount reports a gap if a commit for one account could be applied to another.
 func (m *resourceMapper) checkAccount() {
-	hasUniqueID := slices.ContainsFunc([]any{m.after["security_group_id"], m.after["vpc_id"]}, isKnownText) ||
-		m.after == nil && slices.ContainsFunc([]any{m.before["security_group_id"], m.before["vpc_id"]}, isKnownText)
-	if m.plan.hasConfiguration && !m.description.Target.isBound && !hasUniqueID {
-		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids")
+	p, target := m.plan, m.description.Target
+	isTarget := func(account string) bool { return slices.Contains(target.Accounts, account) }
+	observed := slices.Concat(p.callerAccounts, p.stateAccounts)
+	switch {
+	case !p.hasConfiguration || m.hasUniqueID():
+	case !target.isBound:
+		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account")
+	case len(p.listProviderKeys(m.resource.ProviderName)) == 1 && len(observed) > 0 && !slices.ContainsFunc(observed, isTarget):
+		m.addGap("the state belongs to account %s, not to the target account", observed[0])
 	}
 }
 
