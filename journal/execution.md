@@ -45,8 +45,18 @@ In a profile of 16 real processes, the loop had no sample in the staging of stat
 
 Above 16,384 undecided proposals the interval doubles with their number, so that snapshots encode at most one proposal per entry. A restart then replays up to twice that number of entries.
 
+End to end, the effect is within the noise of a machine at a load average of 80 to 90. `declog bench --validators 16 --rate 400 --duration 5s --timeout 4s`, each pair at the same time:
+
+| Change | CPU-ms per decision: before | After | p50, ms: before | After |
+|---|---|---|---|---|
+| The split of `replica` into packages, commit d4447ec | 16.2, 16.5, 16.7 | 16.1, 16.8, 16.5 | 868, 838, 877 | 725, 693, 714 |
+| Decoding and statements in jobs, commit 0654740, with the sample of overdue attempts | 18.1, 17.4, 23.1 | 18.8, 18.9, 20.5 | 527, 1,029, 3,221 | 413, 953, 1,791 |
+
+Alternating runs at 1,000/s varied between 42 and 1,019 decisions/s with the machine's other load, and show nothing.
+
 ## What failed
 
+- **The first version crashed on data of version 1.** The handover replaced the whole `Ledger`, and with it the locked mutex. Only the integration test executed such a block; now a unit test does too.
 - **Exchanging the rows** of a table and its copy, instead of copying them back, moved 4 us from the loop to the job and added 5. The cost is the cache misses and not the bytes.
 - **Deferred citations** append an endorsement to a buffer, and build the rows only for an evaluation. We expected a quarter less with slow judges. The misses moved to the buffer and the merge.
   It is the commit "Defer the citations of endorsements until they are read", which the next one removes.
