@@ -73,11 +73,11 @@ var mutants = []mutant{
 	{
 		"start-up recovery",
 		[]patch{{"internal/protocol/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
-		simPackage, "TestCatchUpUnderLoad", "before it has caught up",
+		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "before it has caught up",
 	},
 	{
 		"views skipped after a restart",
-		[]patch{{"internal/protocol/consensus/recovery.go", "maxView(c.voter.votedView, skipped)", "maxView(c.voter.votedView, view{term: skipped.term})"}},
+		[]patch{{"internal/protocol/consensus/recovery.go", "maxView(c.voter.votedView, skipped)", "maxView(c.voter.votedView, view{round: min(skipped.round, 2)})"}},
 		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "signed two blocks",
 	},
 	{

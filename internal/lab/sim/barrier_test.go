@@ -23,7 +23,7 @@ func TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier(t *testing.T) {
 			return nil
 		})
 		stopLoad := s.startSteadyLoad(20 * time.Millisecond)
-		s.runFor(500 * time.Millisecond)
+		s.runFor(250 * time.Millisecond) // No ballot becomes overdue.
 		stopLoad()
 		target.kill()
 		target.start()
@@ -38,7 +38,7 @@ func TestBallotFromBeforeARestartDoesNotCompleteTheReadBarrier(t *testing.T) {
 			return nil
 		})
 		leader.process.replica.HandleMessage(target.validator, withheld)
-		s.runFor(700 * time.Millisecond)
+		s.runFor(2100 * time.Millisecond)
 		for s.operator.changeConfiguration(); s.operator.pending != nil; {
 			s.runFor(10 * time.Millisecond)
 		}

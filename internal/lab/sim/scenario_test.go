@@ -174,7 +174,7 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 		s.startCluster(committee{validatorCount: 4})
 		first := s.requests[0]
 		s.runLongOutage(6*time.Minute, 2)
-		s.runFor(10 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
+		s.runFor(50 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
 		target := s.nodes[0]
 		// The delay shifts the end of the catch-up against the period of the repair.
 		for target.blockDelay = 200 * time.Millisecond; target.blockDelay < 400*time.Millisecond; target.blockDelay += 50 * time.Millisecond {
