@@ -53,6 +53,6 @@ Three runs of `byzantine-lineage-down` on 64 VMs, before the last two fixes, hel
 On one machine, `faulty-leaders` at 800/s gains only in its worst case. The old version got past the five leaders by chance in four of six runs, at a p99 of 7.4 to 12.0 s, and in the other two had 16.5 and 19.5 s.
 The two versions with a budget always got past them, at 8.0 to 13.6 s, and the final one at 7.8 to 10.8 s: five leaders in a row take 1 to 3 s each.
 
-Not solved: a leader that delays only up to `t` validators draws too few complaints. [promises.md](../docs/reference/promises.md#limits) has that cost.
+[term-changes.md](term-changes.md) continues this entry. Not solved at the time: a leader that delays only up to `t` validators draws too few complaints. [promises.md](../docs/reference/promises.md#limits) has that cost.
 The review also showed, with and without this monitor, that five stalling leaders and a connected but silent lineage exceed the 10 s after a heal. A renewal that is shorter by one heartbeat
 would gain 0.75 s, too little on a slow network, and would narrow the margin against a hidden dissent. It was not built.

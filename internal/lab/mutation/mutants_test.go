@@ -73,7 +73,7 @@ var mutants = []mutant{
 	{
 		"start-up recovery",
 		[]patch{{"internal/protocol/consensus/recovery.go", "r.replied.Count()+1 >= c.committee.GetQuorumSize()", "true"}},
-		simPackage, "TestRestoredLeaderDoesNotProposeTwice", "before it has caught up",
+		simPackage, "TestIsolatedValidatorServesNothingAfterARestart", "before it has caught up",
 	},
 	{
 		"views skipped after a restart",

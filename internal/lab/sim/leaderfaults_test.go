@@ -38,8 +38,8 @@ func (s *simulation) listLeaders(count int) (leaders []*node) {
 	return leaders
 }
 
-// delayBallots makes the leader receive all ballots of the victims late, also from other peers.
-func (leader *node) delayBallots(victims []*node, delay time.Duration) {
+// delayBallots makes the leader receive the ordinary and the overdue ballots of the victims late.
+func (leader *node) delayBallots(victims []*node, delay, overdueDelay time.Duration) {
 	leader.isByzantine = true
 	p, handler := leader.process, leader.process.handler
 	leader.filterMessages(func(sender int, message *pb.PeerMessage) *pb.PeerMessage {
@@ -47,7 +47,11 @@ func (leader *node) delayBallots(victims []*node, delay time.Duration) {
 		if signed == nil || !slices.Contains(victims, leader.nodes[ballot.PeekValidator(signed)]) {
 			return message
 		}
-		p.RunAfter(delay, func() { handler.HandleMessage(sender, message) })
+		messageDelay := delay
+		if message.GetBallot() == nil {
+			messageDelay = overdueDelay
+		}
+		p.RunAfter(messageDelay, func() { handler.HandleMessage(sender, message) })
 		return nil
 	})
 }
@@ -68,21 +72,43 @@ func TestFaultyLeadersDelayDecisionsBriefly(t *testing.T) {
 			leaders[0].isByzantine, leaders[0].proposalDelay = true, 250*time.Millisecond
 		}, 1200 * time.Millisecond},
 		"delays t validators": {func(s *simulation, leaders []*node) {
-			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], 1200*time.Millisecond)
+			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], 1200*time.Millisecond, 1200*time.Millisecond)
 		}, 1200 * time.Millisecond},
+		"delays t validators up to each limit": {func(s *simulation, leaders []*node) {
+			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 380*time.Millisecond)
+		}, 2500 * time.Millisecond},
+		"five cannot send":    {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) }, time.Second},
+		"five cannot receive": {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[5:], leaders[:5])) }, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulation) {
 				s.startCluster(committee{validatorCount: 22, byzantineCount: 2})
 				leaders := s.listLeaders(len(s.nodes))
 				s.runAfter(time.Second, func() { testCase.applyFault(s, leaders) })
-				worst := slices.Max(s.measureLatencies(leaders[3:], 40*time.Millisecond, 3*time.Second))
+				worst := slices.Max(s.measureLatencies(leaders[5:], 40*time.Millisecond, 3*time.Second))
 				if t.Logf("slowest decision: %v", worst); worst > testCase.maxLatency {
 					s.failf("the slowest decision took %v, expected at most %v", worst, testCase.maxLatency)
 				}
 			})
 		})
 	}
+}
+
+func TestFiveFaultyLeadersInARow(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 64, byzantineCount: 5})
+		term, leaders := s.getTerm(), s.listLeaders(len(s.nodes))
+		s.runFor(22 * time.Second) // The backoff from the terms of the start expires.
+		s.runAfter(550*time.Millisecond, func() {
+			for index, behavior := range []adversary.Behavior{adversary.SilentLeader, adversary.SlowLeader, adversary.CensoringLeader, adversary.CensoringLeader, adversary.SlowLeader} {
+				leaders[index].setBehaviors(behavior)
+			}
+		})
+		worst := slices.Max(s.measureLatencies(leaders[len(leaders)-16:], 100*time.Millisecond, 3*time.Second))
+		if t.Logf("slowest decision %v, %d terms", worst, s.getTerm()-term); worst > 3*time.Second || s.getTerm() != term+5 {
+			s.failf("expected decisions within 3 s, and 5 changes of the term")
+		}
+	})
 }
 
 // TestOverdueBallotsReachANewLeaderOnce has every validator hold a large overdue ballot of every liar when a partition heals.

@@ -62,6 +62,24 @@ func TestCatchUpUnderLoad(t *testing.T) {
 	}
 }
 
+func TestIsolatedValidatorServesNothingAfterARestart(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.startSteadyLoad(100 * time.Millisecond)
+		for _, target := range s.nodes {
+			s.runFor(time.Second)
+			target.kill()
+			s.runFor(time.Second)
+			heal := s.partition([]*node{target})
+			target.start()
+			if s.runFor(time.Second); target.process.replica.GetView() != nil {
+				s.failf("%v answers before it has caught up", target)
+			}
+			heal()
+		}
+	})
+}
+
 // TestReplacingEveryDiskInTurn loses every original copy of the log and of the evidence, t at a time.
 func TestReplacingEveryDiskInTurn(t *testing.T) {
 	runScenario(t, func(s *simulation) {

@@ -24,7 +24,7 @@ type Config struct {
 	LeaderTimeout time.Duration
 	// SnapshotInterval is the number of blocks between two snapshots.
 	SnapshotInterval uint64
-	// HasSingleCore makes a leader pace its rounds. It also omits the early broadcast of a large block's certificate,
+	// HasSingleCore makes a leader omit the early broadcast of a large block's certificate,
 	// because it cannot execute the block while it sends. See journal/rounds.md.
 	HasSingleCore bool
 	// Nonce must be unpredictable and fresh at each start. It proves that recovery replies are not replayed.
@@ -36,7 +36,7 @@ type Config struct {
 type Demand struct {
 	// HasWork makes a leader propose after Config.BlockInterval instead of the idle interval.
 	HasWork bool
-	// PacedInterval, if longer, replaces Config.BlockInterval for a leader with a single core.
+	// PacedInterval, if longer, replaces Config.BlockInterval.
 	PacedInterval time.Duration
 	// ExpectsBlock reports that the unfinalized blocks give the leader work, so that it may not idle.
 	ExpectsBlock bool

@@ -76,10 +76,7 @@ func (c *Core) getProposalInterval(parent *blockNode) time.Duration {
 	if c.isIdle(parent) {
 		return c.timers.idle
 	}
-	if c.config.HasSingleCore {
-		return max(c.config.BlockInterval, c.demand.PacedInterval)
-	}
-	return c.config.BlockInterval
+	return max(c.config.BlockInterval, c.demand.PacedInterval)
 }
 
 // isIdle reports whether nobody waits for the child of parent.

@@ -113,6 +113,25 @@ func TestClusterStartsOnSlowDisks(t *testing.T) {
 	c.requireTerm(term)
 }
 
+func TestBusyLeadersGetMoreTime(t *testing.T) {
+	const proposalDelay = 600 * time.Millisecond
+	c := startStableCluster(t, 16)
+	c.runFor(15 * time.Second)
+	c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
+		isFirst := message.GetProposal().GetBlock().GetHeader().GetRound() == 1
+		if isFirst {
+			c.schedule(c.now+proposalDelay, func() { to.receive(from.validator, message) })
+		}
+		return isFirst
+	}
+	c.getFutureLeader(0).kill()
+	c.requireProgress(4 * time.Second)
+	c.hasWork = false
+	if c.runFor(time.Minute); c.getFutureLeader(1).core.GetStatus().Backoff != 0 {
+		t.Error("the backoff is above 0 after a minute of progress")
+	}
+}
+
 func TestSuspectedLeaderIsReplacedAtTPlusOne(t *testing.T) {
 	c := startStableCluster(t, 7)
 	term := c.getTerm()

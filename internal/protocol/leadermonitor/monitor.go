@@ -130,7 +130,8 @@ func (m *Monitor) RestartTimers(now time.Duration) {
 }
 
 // Tick checks the own ballots, oldest first, and the overdue ones. allowance is added to the age limit.
-func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowance time.Duration) (actions Actions) {
+// isIdle means that no block with content is in progress, which could keep the leader busy.
+func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowance time.Duration, isIdle bool) (actions Actions) {
 	elapsed := now - m.now.time
 	m.now.time = now
 	ageLimit := m.leaderTimeout*3/7 + allowance + allowedSyncsPerBallot*m.syncTime + allowedExecutionsPerBallot*m.executionTime
@@ -146,7 +147,8 @@ func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowa
 		} else {
 			sentAt.time += m.idleInterval
 		}
-		if !own.IsExecuted && now >= m.publishAt && m.isOmitted(sentAt, ageLimit, maxOwnBlockCount) {
+		isOverdue := isIdle && own.HasContent && now-sentAt.time > ageLimit || m.isOmitted(sentAt, ageLimit, maxOwnBlockCount)
+		if isOverdue && !own.IsExecuted && now >= m.publishAt {
 			actions.ShouldPublish, m.publishAt = true, now+2*m.leaderTimeout
 		}
 	}

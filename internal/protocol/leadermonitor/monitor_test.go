@@ -14,13 +14,14 @@ const (
 type harness struct {
 	*Monitor
 	elapsed time.Duration
+	isIdle  bool
 }
 
 func newHarness() *harness { return &harness{Monitor: New(64, 5, 700*time.Millisecond, time.Second)} }
 
 func (h *harness) runTick(ballots ...OwnBallot) Actions {
 	h.elapsed += tickInterval
-	return h.Tick(h.elapsed, slices.Values(ballots), 0)
+	return h.Tick(h.elapsed, slices.Values(ballots), 0, h.isIdle)
 }
 
 // countReplacements feeds the monitor the ages of unfinalized ballots in a cycle, and ends the term at each complaint.
@@ -129,5 +130,13 @@ func TestOverdueBallotIsOfferedToEachLeaderBeforeTheComplaint(t *testing.T) {
 	h.StopTimer(author)
 	if delay := h.measureDelay(tickInterval, false, hasComplained); delay != time.Minute {
 		t.Errorf("complaint %v after StopTimer, expected none", delay)
+	}
+}
+
+func TestIdleLeaderHasNoTimeForASlowRound(t *testing.T) {
+	h := newHarness()
+	h.isIdle = true
+	if delay := h.measureDelay(time.Hour, false, func(actions Actions) bool { return actions.ShouldPublish }, OwnBallot{HasContent: true}); delay != 325*time.Millisecond {
+		t.Errorf("published after %v, expected 325ms", delay)
 	}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Syncer      *environment.Syncer
 	Consensus   Consensus
 	Content     Content
+	// PacesRounds trades latency under light load for CPU time.
+	PacesRounds bool
 }
 
 func (c *Config) isLeader() bool { return c.Consensus.GetLeader() == c.Self }
@@ -78,7 +80,10 @@ func New(config Config) *Mempool {
 	m := &Mempool{
 		config: config, pool: newBallotPool(validatorCount), quotas: &quotas{accounts: make([]account, validatorCount)},
 		monitor: leadermonitor.New(validatorCount, config.Log.ByzantineCount, leaderTimeout, consensus.GetIdleInterval(leaderTimeout)),
-		pacer:   newRoundPacer(validatorCount, config.GetBlockInterval(), leaderTimeout),
+		pacer:   &roundPacer{minInterval: config.GetBlockInterval()},
+	}
+	if config.PacesRounds {
+		m.pacer = newRoundPacer(validatorCount, config.GetBlockInterval(), leaderTimeout)
 	}
 	m.overdue = &overdueBallots{
 		config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor, fetcher: newBallotFetcher(leaderTimeout / 14),
@@ -111,7 +116,7 @@ func (m *Mempool) HandleBallotRequest(peer int, reference *pb.BallotReference) {
 	m.overdue.handleRequest(peer, reference)
 }
 
-// GetRoundInterval returns the time between two proposals for the present load, for a leader that is short of CPU time.
+// GetRoundInterval returns the time between two proposals for the present load.
 func (m *Mempool) GetRoundInterval() time.Duration { return m.pacer.getInterval() }
 
 // HasContent reports whether a pooled ballot is more than a heartbeat.
@@ -186,7 +191,8 @@ func (m *Mempool) Tick(now time.Duration) {
 	}
 	m.overdue.dropSatisfied()
 	m.overdue.requestBallots()
-	actions := m.monitor.Tick(now, m.outbox.listInFlight, m.config.Consensus.GetConsensusStatus().Backoff+2*m.pacer.getPacedInterval())
+	allowance := m.config.Consensus.GetConsensusStatus().Backoff + 2*m.pacer.getPacedInterval()
+	actions := m.monitor.Tick(now, m.outbox.listInFlight, allowance, !m.config.Consensus.HasUnfinalizedContent())
 	m.overdue.offerBallots(actions.Offers)
 	if actions.ShouldPublish {
 		m.overdue.handleBallot(m.config.Self, m.outbox.publishOverdue())

@@ -165,15 +165,13 @@ func (o *Outbox) handleFinalized(batch *ledger.Batch) {
 	// The others stop timing at any sequence that reaches the overdue one, such as one from before a restart.
 	if o.overdue != nil && o.config.Speculative.GetSequence(o.config.Self) >= o.sequence {
 		o.settleBallots()
+		o.monitor.AllowPublication()
 		o.RequestBallot()
 	}
 }
 
 // settleBallots gives up all ballots in flight.
-func (o *Outbox) settleBallots() {
-	o.inFlight, o.overdue = nil, nil
-	o.monitor.AllowPublication()
-}
+func (o *Outbox) settleBallots() { o.inFlight, o.overdue = nil, nil }
 
 // requeueContent gives up all ballots in flight and queues again whatever the ledger lacks.
 func (o *Outbox) requeueContent() {
