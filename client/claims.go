@@ -80,6 +80,11 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 	if err != nil {
 		return nil, err
 	}
+	if errors.Is(recorded.CheckAccepted(), verify.ErrNotClaimed) { // A concurrent try may have closed the claim.
+		if earlier, err := c.findAccepted(ctx, result, kind); !errors.Is(err, ErrNotFound) {
+			return earlier, err
+		}
+	}
 	return recorded, recorded.CheckAccepted()
 }
 

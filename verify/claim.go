@@ -26,7 +26,7 @@ var denials = map[pb.ClaimDenial]struct {
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED:   {ErrNotCommitted, "is neither a commit nor an approved resolution"},
 	pb.ClaimDenial_CLAIM_DENIAL_EXPIRED:          {ErrExpired, "is too old to be claimed"},
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED:    {ErrNotPermitted, "was proposed by another client, so claiming it needs the executor role"},
-	pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED:      {ErrNotClaimed, "is not claimed"},
+	pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED:      {ErrNotClaimed, "is in no unapplied claim with this client, claim ID and set of entries"},
 	pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED:        {ErrWithdrawn, "is withdrawn by the suspension of its domain"},
 	pb.ClaimDenial_CLAIM_DENIAL_CLIENT_REVOKED:   {ErrWithdrawn, "is withdrawn by the revocation of its client's key or permission"},
 	pb.ClaimDenial_CLAIM_DENIAL_ATTESTOR_REVOKED: {ErrWithdrawn, "is withdrawn by the revocation of an attestor that its policy accepts"},

@@ -11,6 +11,7 @@ import (
 const (
 	pageIndexCount  = 1 << 16
 	pageHeaderBytes = 8
+	pageBitmapBytes = pageIndexCount / 8
 	// pageRecordBytes holds a 16-bit offset in the page and a 24-bit group number, both big-endian.
 	pageRecordBytes = 5
 )
@@ -19,7 +20,8 @@ const (
 type authorizationPage struct {
 	// records has the page number, and then one record per authorization in ascending order.
 	records bucket
-	// claimed has one bit per entry. It is a part of its own, so that a late claim causes no hashing of the records.
+	// claimed has one bit per entry, and then the fingerprints of the holders.
+	// It is a part of its own, so that a late claim causes no hashing of the records.
 	claimed bucket
 }
 
@@ -55,7 +57,7 @@ func (pages *authorizationPages) getOrCreatePage(index uint64, nowMs int64) *aut
 	if !isFound {
 		*pages = slices.Insert(*pages, position, &authorizationPage{
 			records: bucket{data: binary.BigEndian.AppendUint64(nil, index/pageIndexCount), usedAtMs: nowMs},
-			claimed: bucket{data: make([]byte, pageIndexCount/8)},
+			claimed: bucket{data: make([]byte, pageBitmapBytes)},
 		})
 	}
 	return (*pages)[position]
@@ -106,8 +108,8 @@ func (pages authorizationPages) listBuckets() []*bucket {
 // restoreBucket takes the results of listBuckets in order.
 func (pages *authorizationPages) restoreBucket(b bucket) error {
 	if count := len(*pages); count > 0 && (*pages)[count-1].claimed.data == nil {
-		if len(b.data) != pageIndexCount/8 {
-			return fmt.Errorf("claim bitmap has %d bytes, expected %d", len(b.data), pageIndexCount/8)
+		if len(b.data) < pageBitmapBytes || (len(b.data)-pageBitmapBytes)%holderFingerprintBytes != 0 {
+			return fmt.Errorf("claim part has %d bytes, expected %d plus a multiple of %d", len(b.data), pageBitmapBytes, holderFingerprintBytes)
 		}
 		(*pages)[count-1].claimed = b
 		return nil

@@ -123,6 +123,7 @@ func (l *Ledger) pruneAuthorizations() {
 	previousFloor := a.FloorIndex
 	for len(a.pages) > 0 && l.getMonotonicTimeMs()-a.pages[0].records.usedAtMs > l.log.Parameters.GetExecutionWindowMs() {
 		a.FloorIndex = min(a.pages[0].getEndIndex(), l.frontier.End())
+		a.retainHolders(a.pages[0])
 		a.pages = slices.Delete(a.pages, 0, 1)
 	}
 	if a.FloorIndex == previousFloor {

@@ -122,17 +122,20 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 	l.decidedKeys.addDigest(requestID, l.timeMs)
 	l.history.recordAdmission(l.timeMs)
 	claim := signed.GetClaim()
-	record := l.decideClaim(claim)
-	if record.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED && claim.GetKind() == pb.ClaimKind_CLAIM_KIND_ACQUIRE {
-		for _, index := range claim.GetEntryIndexes() {
-			l.authorizations.pages.markClaimed(index, l.getMonotonicTimeMs())
+	entry := &pb.Entry{Claim: &pb.ClaimRecord{Claim: claim}}
+	switch claim.GetKind() {
+	case pb.ClaimKind_CLAIM_KIND_EXEMPT:
+		entry.Configuration = l.log.Reference
+	case pb.ClaimKind_CLAIM_KIND_ACQUIRE:
+		if entry.Claim = l.decideClaim(claim); entry.Claim.GetDenial() == pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED {
+			l.authorizations.grantClaim(claim, l.getMonotonicTimeMs())
+		}
+	default:
+		if !l.authorizations.recordResult(claim) {
+			entry.Claim.Denial, entry.Claim.DeniedIndex = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED, claim.GetEntryIndexes()[0]
 		}
 	}
-	id, keyID := signing.IdentifyClaimRecord(record)
-	entry := &pb.Entry{Claim: record}
-	if claim.GetKind() == pb.ClaimKind_CLAIM_KIND_EXEMPT {
-		entry.Configuration = l.log.Reference
-	}
+	id, keyID := signing.IdentifyClaimRecord(entry.GetClaim())
 	l.appendGovernance(entry, id, keyID)
 	return nil
 }
@@ -141,7 +144,7 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 func (l *Ledger) decideClaim(claim *pb.Claim) *pb.ClaimRecord {
 	record, claimant := &pb.ClaimRecord{Claim: claim}, l.log.FindClient(claim.GetClient())
 	for _, index := range claim.GetEntryIndexes() {
-		switch denial, withdrawalIndex := l.findDenial(claimant, claim.GetKind(), index); denial {
+		switch denial, withdrawalIndex := l.findDenial(claimant, index); denial {
 		case pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED, record.GetDenial():
 		case pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:
 			record.Denial, record.DeniedIndex = denial, index
@@ -153,23 +156,18 @@ func (l *Ledger) decideClaim(claim *pb.Claim) *pb.ClaimRecord {
 	return record
 }
 
-// findDenial accepts a result after a withdrawal and after the execution window, because the change may be applied by then.
-func (l *Ledger) findDenial(claimant *genesis.Client, kind pb.ClaimKind, index uint64) (denial pb.ClaimDenial, withdrawalIndex *uint64) {
-	a, isResult := &l.authorizations, kind != pb.ClaimKind_CLAIM_KIND_ACQUIRE
+func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.ClaimDenial, withdrawalIndex *uint64) {
+	a := &l.authorizations
 	number, isClaimed := a.pages.findEntry(index)
 	switch group := a.Groups[number]; {
-	case index < a.FloorIndex && isResult:
 	case index < a.FloorIndex:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	case number == untrackedGroup && index >= a.FirstTrackedIndex:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED
-	case isWithdrawn(group) && !isResult:
+	case isWithdrawn(group):
 		return group.GetWithdrawal(), group.WithdrawalIndex
 	case group.GetClient() != "" && group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED
-	case isResult && !isClaimed:
-		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED
-	case isResult:
 	case number == untrackedGroup && l.isLabelled(index):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
 	case isClaimed:

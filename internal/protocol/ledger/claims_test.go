@@ -84,6 +84,25 @@ func TestClaimIsGrantedOnceAndAtomically(t *testing.T) {
 	h.requireClaim(alreadyClaimed, "executor", third)
 }
 
+func TestOnlyTheHolderRecordsAResult(t *testing.T) {
+	const windowMs, notClaimed = 10_000, pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED
+	const applied, failed = pb.ClaimKind_CLAIM_KIND_APPLIED, pb.ClaimKind_CLAIM_KIND_FAILED
+	for _, delayMs := range []int64{0, windowMs + 1000} {
+		h := startHarness(t, genesistest.New(4, signing.Ed25519Verifier{}, snapshotEveryBlock, addClaimants, editParameters(func(p *pb.Parameters) { p.ExecutionWindowMs = windowMs })))
+		first, second, unclaimed := h.commitProposal(), h.commitProposal(), h.commitProposal()
+		h.requireClaim(accepted, "executor", first, second)
+		h.runFor(delayMs)
+		requireEqual(t, "FloorIndex > unclaimed", h.ledger.authorizations.FloorIndex > unclaimed, delayMs > 0)
+		h.requireAnswer(notClaimed, applied, proposerName, first, second)
+		h.requireAnswer(notClaimed, failed, "other", first, second)
+		h.requireAnswer(notClaimed, applied, "executor", second)
+		h.requireAnswer(notClaimed, applied, "executor", unclaimed)
+		h.requireAnswer(accepted, failed, "executor", first, second)
+		h.requireAnswer(accepted, applied, "executor", first, second)
+		h.requireAnswer(notClaimed, failed, "executor", first, second)
+	}
+}
+
 func TestForgedOrReplayedClaimMakesNoEntry(t *testing.T) {
 	h := newClaimHarness(t)
 	first, second := h.commitProposal(), h.commitProposal()
@@ -244,7 +263,7 @@ func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
 		appendSyntheticCommits(l, 2000)
 		shared := l.buildSnapshot()
 		oldest := l.frontier.End() - min(l.frontier.End(), 6*windowMs)
-		if denial, _ := l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, oldest); denial != accepted {
+		if denial, _ := l.findDenial(executor, oldest); denial != accepted {
 			t.Fatalf("entry %d is within its window, but has the denial %v", oldest, denial)
 		}
 		l.authorizations.pages.markClaimed(oldest+3, l.getMonotonicTimeMs())
@@ -252,7 +271,7 @@ func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
 		_, _, err := Restore(l.log, shared.Parts) // It fails if a part has been modified.
 		require.NoError(t, err)
 	}
-	denial, _ := l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, 3)
+	denial, _ := l.findDenial(executor, 3)
 	requireEqual(t, "denial of a pruned claim", denial, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED)
 	if pageCount, groupCount := len(l.authorizations.pages), len(l.authorizations.Groups); pageCount > 3 || groupCount > 1030 {
 		t.Errorf("the state has %d pages and %d groups, expected at most 3 and 1030", pageCount, groupCount)
@@ -264,9 +283,9 @@ func TestAuthorizationStateIsBoundedByTheExecutionWindow(t *testing.T) {
 	appendSyntheticCommits(l, 0)
 	requireEqual(t, "pages of an idle log", len(l.authorizations.pages), 0)
 	appendSyntheticCommits(l, 1)
-	denial, _ = l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, claimedIndex)
+	denial, _ = l.findDenial(executor, claimedIndex)
 	requireEqual(t, "denial of a pruned claim in a recreated page", denial, pb.ClaimDenial_CLAIM_DENIAL_EXPIRED)
-	denial, _ = l.findDenial(executor, pb.ClaimKind_CLAIM_KIND_ACQUIRE, claimedIndex+3)
+	denial, _ = l.findDenial(executor, claimedIndex+3)
 	requireEqual(t, "denial of a new commit in a recreated page", denial, accepted)
 }
 

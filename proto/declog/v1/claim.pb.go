@@ -89,7 +89,7 @@ const (
 	ClaimDenial_CLAIM_DENIAL_EXPIRED         ClaimDenial = 3
 	// The client is neither the proposer nor an executor.
 	ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED ClaimDenial = 4
-	// A result concerns an authorization that nobody has claimed.
+	// No unapplied claim has the client, claim ID and indexes of a result.
 	ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED ClaimDenial = 5
 	// The withdrawals.
 	ClaimDenial_CLAIM_DENIAL_SUSPENDED        ClaimDenial = 6
@@ -383,9 +383,11 @@ type AuthorizationState struct {
 	// The entries below this index were written by format version 1. They belong to groups[0] unless a page lists them.
 	FirstTrackedIndex uint64 `protobuf:"varint,2,opt,name=first_tracked_index,json=firstTrackedIndex,proto3" json:"first_tracked_index,omitempty"`
 	// An empty element is a free slot.
-	Groups        []*AuthorizationGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups []*AuthorizationGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The fingerprints of the newest unapplied claims on entries below floor_index.
+	ExpiredHolders []byte `protobuf:"bytes,4,opt,name=expired_holders,json=expiredHolders,proto3" json:"expired_holders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -435,6 +437,13 @@ func (x *AuthorizationState) GetFirstTrackedIndex() uint64 {
 func (x *AuthorizationState) GetGroups() []*AuthorizationGroup {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *AuthorizationState) GetExpiredHolders() []byte {
+	if x != nil {
+		return x.ExpiredHolders
 	}
 	return nil
 }
@@ -564,12 +573,13 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x06denial\x18\x02 \x01(\x0e2\x16.declog.v1.ClaimDenialR\x06denial\x12!\n" +
 	"\fdenied_index\x18\x03 \x01(\x04R\vdeniedIndex\x12.\n" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
-	"\x11_withdrawal_index\"\x9c\x01\n" +
+	"\x11_withdrawal_index\"\xc5\x01\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
 	"\x13first_tracked_index\x18\x02 \x01(\x04R\x11firstTrackedIndex\x125\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1d.declog.v1.AuthorizationGroupR\x06groups\"\xfa\x02\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1d.declog.v1.AuthorizationGroupR\x06groups\x12'\n" +
+	"\x0fexpired_holders\x18\x04 \x01(\fR\x0eexpiredHolders\"\xfa\x02\n" +
 	"\x12AuthorizationGroup\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x1c\n" +
