@@ -41,13 +41,9 @@ func (s *wideningState) getVoteTimeoutMs() int64 {
 	return overdueFactor * s.voteLatencySumMs / voteLatencyWindow
 }
 
-// GetIngress returns the lowest of the validators that ordered the attempt. Its budgets pay for the attempt's fallbacks.
-func (a *Attempt) GetIngress() int {
-	for ingress := range a.ingresses.All() {
-		return ingress
-	}
-	return 0
-}
+// GetIngresses returns the validators that ordered the attempt. Any validator can order a copy,
+// so the budget of any one of them must suffice for the attempt's fallbacks.
+func (a *Attempt) GetIngresses() validatorset.Set { return a.ingresses }
 
 // timedVote is a vote on an attempt that was admitted at admittedAtMs.
 type timedVote struct {
@@ -108,18 +104,20 @@ func (l *Ledger) findStageTimeoutMs(p *proposal, expected policy.Tally) (timeout
 // admitLateWidening is called when the timer of a stage that may still decide has fired. It charges the budget and reports true,
 // or sets the timer again.
 func (l *Ledger) admitLateWidening(p *proposal, expected policy.Tally) bool {
-	ageMs, ingress := l.getStageAgeMs(p), p.available.GetIngress()
+	ageMs, ingresses := l.getStageAgeMs(p), p.available.ingresses
 	if remainingMs := l.findStageTimeoutMs(p, expected) - ageMs; remainingMs > 0 {
 		// The judges may become faster, so the timeout is computed again when the age has doubled.
 		l.setWideningTimer(p, l.steadyMs+min(remainingMs, max(ageMs, panelGraceMs)))
 		return false
 	}
-	if usage := &l.validators[ingress].wideningUsage; *usage+wideningCost <= maxWideningUsage {
-		*usage += wideningCost
-		return true
+	for ingress := range ingresses.All() {
+		if usage := &l.validators[ingress].wideningUsage; *usage+wideningCost <= maxWideningUsage {
+			*usage += wideningCost
+			return true
+		}
 	}
 	if !slices.ContainsFunc(l.validators, func(v validatorClock) bool { return ageMs < v.getVoteTimeoutMs()+starvationDelayMs }) {
-		l.result.Panels.StarvedIngresses.Add(ingress)
+		l.result.Panels.StarvedIngresses = l.result.Panels.StarvedIngresses.Union(ingresses)
 	}
 	l.setWideningTimer(p, l.steadyMs+max(ageMs/4, panelGraceMs))
 	return false

@@ -90,6 +90,20 @@ func TestLatePanelWidensAfterAMultipleOfTheTimeOfItsFirstHalf(t *testing.T) {
 	h.requireStage(h.executeBlock(1), 1)
 }
 
+func TestValidatorWithoutWideningBudgetCannotDelayAnAttemptByOrderingItAgain(t *testing.T) {
+	const faultyIngress, honestIngress = 0, 9
+	h := newPanelHarness(t)
+	h.id = h.admitAttempt(honestIngress, h.newAttempt(newProposal("copied-key", "copied-network"), 60_000))
+	h.queueEvidence(h.id)
+	h.queueVote(h.selectMembers(0, 21), h.id, newEndorsement(""))
+	h.executeBlock(0)
+	h.admitAttempt(faultyIngress, h.requirePending(h.id).Header)
+	for _, l := range []*Ledger{h.ledger, h.restored} {
+		l.validators[faultyIngress].wideningUsage = maxWideningUsage
+	}
+	h.requireStage(h.executeBlock(panelGraceMs), 1)
+}
+
 func TestSlowLineageIsLateOnlyAfterAMultipleOfItsOwnLatency(t *testing.T) {
 	const latencyMs = 1_000
 	h := newPanelHarness(t)

@@ -220,7 +220,9 @@ func (l *Ledger) markAvailable(attempt *Attempt) {
 		return
 	}
 	p.available = attempt
-	l.validators[attempt.GetIngress()].subtractUsage(availabilityCredit)
+	for ingress := range attempt.ingresses.All() {
+		l.validators[ingress].subtractUsage(availabilityCredit)
+	}
 	if p.needsVotes() {
 		p.availableAtMs = p.domain.voteMs
 		p.voteTimer.moveTo(&p.domain.judgeTimers, p)

@@ -30,8 +30,10 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
-	if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(attempt.GetIngress()), maxPushLateness) || needsCheck && !lacksEvidence {
-		v.fallbacks.queueFallback(attempt.GetIngress(), func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })
+	for ingress := range attempt.GetIngresses().All() {
+		if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(ingress), maxPushLateness) || needsCheck && !lacksEvidence {
+			v.fallbacks.queueFallback(ingress, func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })
+		}
 	}
 }
 
