@@ -178,12 +178,28 @@ func isMinimumAtRisk(lineage policy.Lineage, unusableWeight, minimum uint64) boo
 	return usableWeight < minimum || minimum > 0 && usableWeight == minimum && unusableWeight > lineage.ByzantineWeight
 }
 
+// mayBeCausedByLiars reports whether the unusable members can be f liars that cannot supply the minimum themselves.
+// That requires a minimum that operators have raised.
+func (l *Ledger) mayBeCausedByLiars(outage *pb.Outage) bool {
+	for _, d := range l.current.domains {
+		if !slices.Contains(outage.GetDomains(), d.Name) || !d.Policy.Source.GetContinueInOutage() {
+			continue
+		}
+		number := slices.IndexFunc(d.Rule.Lineages, func(lineage policy.Lineage) bool { return lineage.Name == outage.GetLineage() })
+		lineage := d.Rule.Lineages[number]
+		if weight := d.Rule.SumWeight(lineage.Members.Intersect(l.outage.unusable)); weight <= lineage.ByzantineWeight && weight < d.Rule.GetMinimum(number) {
+			return true
+		}
+	}
+	return false
+}
+
 // selectWaived returns the outage that gets the automatic waiver, or nil. It prefers the lineage that stops a domain
 // to those that can just supply their minimum. If several stop one, a waiver would only use up the budget.
 func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 	var oldest, stopping *pb.Outage
 	for _, outage := range observed {
-		if l.outage.budget.getRemainingMs() == 0 || l.outage.waiver != nil && l.outage.waiver.GetLineage() != outage.GetLineage() {
+		if l.outage.budget.getRemainingMs() == 0 || l.outage.waiver != nil && l.outage.waiver.GetLineage() != outage.GetLineage() || l.mayBeCausedByLiars(outage) {
 			continue
 		}
 		for _, d := range l.current.domains {

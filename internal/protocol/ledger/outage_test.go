@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -184,4 +185,16 @@ func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
 	requireEqual(t, "list of blocking lineages", fmt.Sprint(h.ledger.GetOutageStatus().GetBlockingLineages()), "[lineage-0]")
 	h.commitAttempt(h.newAttempt(newProposal("valid", "other"), 60_000))
 	requireEqual(t, "count of blocking lineages after a commit", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
+}
+
+func TestSilentLiarsCannotWaiveARaisedMinimum(t *testing.T) {
+	fixture := newFixture(validatorCount)
+	for _, profile := range fixture.Log.Genesis.GetConfiguration().GetProfiles() {
+		profile.Lineages[0].Minimum = 6
+	}
+	fixture.Log = require.Value(genesis.New(fixture.Log.Genesis, fixture.Log.Committee.Verifier))
+	h := startHarness(t, fixture)
+	h.requireOutageEntries(h.reportUnusable(firstLineage.Intersect(newSpan(0, 3*8))), "lineage-0 3 false")
+	h.requireWaitingDomains("access", "deletion", "firewall")
+	h.requireOutageEntries(h.reportUnusable(firstLineage.Intersect(newSpan(0, 6*8))), "lineage-0 3 true")
 }
