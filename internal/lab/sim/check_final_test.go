@@ -36,9 +36,9 @@ func (s *simulation) checkCommitResumes() time.Duration {
 	return probe.decidedAt - submittedAt
 }
 
-// getSettlingTimeout allows for the clock of the decision deadline, which is slower on an idle log.
+// getSettlingTimeout allows for a widening at the judge timeout, which restarts the decision deadline.
 func (s *simulation) getSettlingTimeout() time.Duration {
-	return max(settlingTimeout, 3*time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond)
+	return max(settlingTimeout, commitDeadline+time.Duration(s.log.Parameters.GetJudgeTimeoutMs()+s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond)
 }
 
 func (s *simulation) runUntilAnswered() {
