@@ -81,7 +81,6 @@ func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.D
 }
 
 // SignRequest returns the message that Submit would send now, for use with another HTTP or gRPC client.
-// If the ingress may lie, call FindEarlierDecision first.
 func (c *Client) SignRequest(request Request, detach bool) (*pb.SubmitRequest, error) {
 	submission, err := c.prepareSubmission(request, detach)
 	if err != nil {
@@ -156,7 +155,7 @@ func (s *submission) deliverGuarded(ctx context.Context, isRepeated bool) (*veri
 		if decision, err := s.guard.findDecision(ctx); decision != nil || err != nil {
 			return decision, err
 		}
-		guardedCtx, cancel := context.WithDeadline(ctx, s.guard.getDeadline())
+		guardedCtx, cancel := context.WithDeadline(ctx, s.guard.deadline)
 		decision, err := s.deliverProposal(guardedCtx)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
@@ -201,7 +200,9 @@ func (s *submission) buildMessage() *pb.SubmitRequest {
 		message := signing.BuildProposalMessage(s.client.log.ID, s.proposalID, nowMs+validityMs)
 		s.signed = &pb.SignedProposal{Proposal: s.proposal, ExpiresAtMs: nowMs + validityMs, Signature: s.client.key.Sign(message)}
 	}
-	return &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach, UndecidedAtMs: s.guard.undecidedAtMs.Load()}
+	message := &pb.SubmitRequest{SignedProposal: s.signed, Evidence: s.bundle.GetEvidence(), Detach: s.detach}
+	s.guard.signUndecidedTime(message)
+	return message
 }
 
 func (s *submission) discardSignature() {

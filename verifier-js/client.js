@@ -4,7 +4,7 @@ import {setTimeout as sleep} from 'node:timers/promises';
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
 import {followEpochs} from './epochs.js';
 import {hashMessage, requireCondition} from './primitives.js';
-import {buildProposal, signProposal} from './proposal.js';
+import {buildProposal, signProposal, signUndecidedTime} from './proposal.js';
 import {decodeMessage} from './protobuf.js';
 import {verifyReceipt} from './receipt.js';
 
@@ -60,13 +60,13 @@ export class Client {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
     const parameters = this.#membership.parameters ?? this.#genesis.configuration.parameters;
-    // After that time, validators may have forgotten a decision, and a lying ingress could obtain a second one.
+    // After that time, validators would have to search the archive for each retry.
     const lastSubmissionAtMs = request.createdAtMs + Number(parameters.archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
     requireCondition(Date.now() < lastSubmissionAtMs,
       `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
     const buildMessage = () => ({
       signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + parameters.max_proposal_lifetime_ms / 2n),
-      evidence, undecided_at_ms: request.createdAtMs,
+      evidence, ...signUndecidedTime(this.#logId, this.#key, proposal, BigInt(Math.floor(request.createdAtMs))),
     });
     return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
   }

@@ -59,6 +59,18 @@ export function signProposal(logId, key, proposal, expiresAtMs) {
 }
 
 /**
+ * Returns the fields of a SubmitRequest that state that the proposal was not decided before undecidedAtMs.
+ * @param {Buffer} logId
+ * @param {import('node:crypto').KeyObject} key
+ * @param {Message} proposal
+ * @param {bigint} undecidedAtMs
+ */
+export function signUndecidedTime(logId, key, proposal, undecidedAtMs) {
+  const message = buildSignedMessage(logId, 'undecided', 0n, hashMessage('proposal', 'Proposal', proposal), encodeUint64(undecidedAtMs));
+  return {undecided_at_ms: undecidedAtMs, undecided_signature: sign(null, message, key)};
+}
+
+/**
  * @param {Buffer} logId
  * @param {Message} proposal
  * @param {bigint} expiresAtMs

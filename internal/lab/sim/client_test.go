@@ -151,7 +151,10 @@ func (r *request) buildMessage() *pb.SubmitRequest {
 	if r.signed.GetExpiresAtMs() < nowMs+validityMs/2 {
 		r.signed = r.fixture.SignProposal(r.proposal, nowMs+validityMs)
 	}
-	return &pb.SubmitRequest{SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(), UndecidedAtMs: r.createdAtMs}
+	return &pb.SubmitRequest{
+		SignedProposal: r.signed, Evidence: r.source.Bundle.GetEvidence(),
+		UndecidedAtMs: r.createdAtMs, UndecidedSignature: r.fixture.Client.Sign(signing.BuildUndecidedMessage(r.log.ID, r.proposalID, r.createdAtMs)),
+	}
 }
 
 // sendAttempt submits to the next node. Earlier attempts stay outstanding, and every answer is checked.

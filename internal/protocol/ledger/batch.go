@@ -137,6 +137,9 @@ func validateAttempt(log *genesis.Log, attempt *pb.Attempt) (*genesis.Domain, er
 	if size, limit := attempt.GetEncoding().GetPackedSize(), getMaxPackedSize(log); size == 0 || size > limit {
 		return nil, fmt.Errorf("packed_size is %d, expected 1 to %d", size, limit)
 	}
+	if size := len(attempt.GetUndecidedSignature()); size > signing.SignatureSize {
+		return nil, fmt.Errorf("undecided_signature has %d bytes, limit is %d", size, signing.SignatureSize)
+	}
 	domain := log.FindDomainByPolicy(attempt.GetPolicyDigest())
 	if domain == nil && len(attempt.GetPolicyDigest()) > 0 {
 		return nil, fmt.Errorf("policy_digest %.32x is not that of any domain", attempt.GetPolicyDigest())

@@ -195,7 +195,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		header := &pb.Attempt{
 			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
 			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
-			Panel: source.GetPanel(), StageIndex: source.GetStageIndex(),
+			Panel: source.GetPanel(), StageIndex: source.GetStageIndex(), UndecidedAtMs: source.GetUndecidedAtMs(), UndecidedSignature: source.GetUndecidedSignature(),
 		}
 		encoded := signing.Marshal(header)
 		attempts = append(attempts, &Attempt{

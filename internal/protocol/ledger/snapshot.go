@@ -187,6 +187,8 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.WriteBool(10, attempt.isVerified)
 		w.WriteUint64(11, uint64(attempt.Header.GetPanel()))
 		w.WriteUint64(12, uint64(attempt.Header.GetStageIndex()))
+		w.WriteUint64(13, uint64(attempt.Header.GetUndecidedAtMs()))
+		w.WriteBytes(14, attempt.Header.GetUndecidedSignature())
 		w.EndMessage(attemptStart)
 	}
 	w.WriteUint64(8, uint64(slices.Index(p.attempts, p.available)+1))

@@ -100,7 +100,7 @@ func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
 		}
 		raw := require.Value(c.client.SignRequest(repeated, false))
-		raw.UndecidedAtMs = 0
+		raw.UndecidedAtMs, raw.UndecidedSignature = 0, nil
 		service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 		response, err := service.Submit(c.ctx, raw)
 		for connect.CodeOf(err) == connect.CodeUnavailable && clock.Sleep(c.ctx, 50*time.Millisecond) { // The tiny hot window is full at times.

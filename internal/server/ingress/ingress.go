@@ -35,8 +35,9 @@ type Ingress struct {
 	unsent        []*admission
 	// uncovered lists the decided admissions that wait for a signed checkpoint.
 	uncovered []*admission
-	// retrySearchCount is the number of submissions that wait for the archive.
-	retrySearchCount int
+	// retrySearchCount is the number of searches that wait for the archive.
+	retrySearchCount      int
+	retrySearchesByClient map[string]int
 
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]
@@ -56,7 +57,7 @@ type admission struct {
 
 // New returns an Ingress without admissions.
 func New(config Config) *Ingress {
-	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}, monitor: newLoadMonitor(config)}
+	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}, retrySearchesByClient: map[string]int{}, monitor: newLoadMonitor(config)}
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {

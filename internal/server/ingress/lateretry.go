@@ -4,84 +4,148 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// maxRetrySearches bounds the submissions that wait, with their evidence, for a search of the archive.
-const maxRetrySearches = 16
+// maxRetrySearches bounds the submissions and checks that wait, with their evidence, for a search of the archive.
+// No client gets more of them than remain free.
+const maxRetrySearches = 32
 
 // retrySearch is the part of the log in which a decision may lie whose idempotency key the store has forgotten.
 type retrySearch struct {
+	client              string
 	query               *pb.SearchQuery
 	nextIndex, endIndex uint64
 	// isLocal is set once the object stores have failed. The disk may still have the entries.
-	isLocal bool
+	isLocal, isCanceled bool
+	// decidedIndex is set if the log has the decision.
+	decidedIndex *uint64
 }
 
-// planRetrySearch follows the lookup of the key, so that no entry leaves the store unseen in between.
-func (in *Ingress) planRetrySearch(submission *Submission, request *pb.SubmitRequest) error {
-	log, nowMs := in.config.Log, in.config.Finalized.GetTimeMs()
-	undecidedAtMs := search.FindUndecidedTimeMs(log, request.GetEvidence().GetManifest(), request.GetUndecidedAtMs(), nowMs)
-	query := search.BuildRetryQuery(log, submission.ProposalID, undecidedAtMs)
-	if query.GetFirstTimeMs() >= nowMs-log.GetIdempotencyWindowMs() {
-		return nil
+func (s *retrySearch) isComplete() bool { return s.nextIndex >= s.endIndex || s.decidedIndex != nil }
+
+// isWithinWindow reports whether the store's index has every decision since undecidedAtMs. It must follow the lookup of the key.
+func (in *Ingress) isWithinWindow(undecidedAtMs int64) bool {
+	return undecidedAtMs >= in.config.Finalized.GetTimeMs()-in.config.Log.GetIdempotencyWindowMs()/2
+}
+
+// planRetrySearch blocks. It follows the lookup of the key, so that no entry leaves the store unseen in between.
+func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest, undecidedAtMs int64) (retrySearch, error) {
+	if in.isWithinWindow(undecidedAtMs) {
+		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
 	if view == nil {
-		return ErrCatchingUp
+		return retrySearch{}, ErrCatchingUp
 	}
+	query := search.BuildRetryQuery(in.config.Log, proposalID, undecidedAtMs)
 	index, isFound, err := in.config.Archive.NewReader().FindIndexed(query, view.GetLogSize())
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	switch {
+	case err != nil:
+		return retrySearch{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case isFound:
+		return retrySearch{decidedIndex: &index}, nil
+	default:
+		return retrySearch{client: getClient(attempt), query: query, endIndex: index}, nil
 	}
-	if isFound {
-		submission.decidedIndex = &index
-	} else {
-		submission.retrySearch = retrySearch{query: query, endIndex: index}
-	}
-	return nil
 }
 
-// Submit admits a prepared proposal, unless the archive has its decision.
-// The returned function, called on the loop, detaches the waiter.
-func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func()) {
-	remaining := submission.retrySearch
-	if remaining.nextIndex >= remaining.endIndex || submission.decidedIndex != nil {
-		return in.submit(submission, waiter)
+// runRetrySearch runs done, on the loop, once s is complete or has failed. It does not if s is canceled.
+func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
+	if s.isComplete() {
+		done(nil)
+		return
 	}
-	submission.Reservation.Release()
-	submission.Reservation = nil
-	if in.retrySearchCount == maxRetrySearches {
-		waiter.OnDone(0, fmt.Errorf("%w: %d submissions with old evidence await a search for an earlier decision; set undecided_at_ms to avoid it",
-			ErrOverloaded, maxRetrySearches))
-		return func() {}
+	if count := in.retrySearchesByClient[s.client]; count >= maxRetrySearches-in.retrySearchCount {
+		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; set undecided_at_ms to avoid it",
+			ErrOverloaded, count, s.client))
+		return
 	}
-	isCanceled := false
-	cancelCurrent := func() { isCanceled = true }
 	in.retrySearchCount++
+	in.retrySearchesByClient[s.client]++
+	remaining := *s
 	archive.Read(in.config.Archive, func(reader *archive.Reader) (archive.SearchResult, error) {
 		if remaining.isLocal {
 			return reader.SearchLocally(remaining.query, remaining.nextIndex, remaining.endIndex, 1)
 		}
 		return reader.Search(remaining.query, remaining.nextIndex, remaining.endIndex, 1)
 	}, func(result archive.SearchResult, err error) {
-		if in.retrySearchCount--; isCanceled {
-			return
+		in.retrySearchCount--
+		if in.retrySearchesByClient[s.client]--; in.retrySearchesByClient[s.client] == 0 {
+			delete(in.retrySearchesByClient, s.client)
 		}
 		switch {
-		case errors.Is(err, archive.ErrUnavailable) && !remaining.isLocal:
-			submission.retrySearch.isLocal = true
+		case s.isCanceled:
+			return
+		case errors.Is(err, archive.ErrUnavailable) && !s.isLocal:
+			s.isLocal = true
 		case err != nil:
-			waiter.OnDone(0, fmt.Errorf("%w: search for an earlier decision: %s", ErrUnavailable, err.Error()))
+			done(fmt.Errorf("%w: search for an earlier decision: %s", ErrUnavailable, err.Error()))
 			return
 		case len(result.Indexes) > 0:
-			submission.decidedIndex = &result.Indexes[0]
+			s.decidedIndex = &result.Indexes[0]
 		default:
-			submission.retrySearch.nextIndex = result.NextIndex
+			s.nextIndex = result.NextIndex
 		}
-		cancelCurrent = in.Submit(submission, waiter)
+		in.runRetrySearch(s, done)
+	})
+}
+
+// Submit admits a prepared proposal, unless the archive has its decision.
+// The returned function, called on the loop, detaches the waiter.
+func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func()) {
+	if submission.isComplete() {
+		return in.submit(submission, waiter)
+	}
+	submission.Reservation.Release()
+	submission.Reservation = nil
+	cancelCurrent := func() { submission.isCanceled = true }
+	in.runRetrySearch(&submission.retrySearch, func(err error) {
+		if err != nil {
+			waiter.OnDone(0, err)
+		} else {
+			cancelCurrent = in.submit(submission, waiter)
+		}
 	})
 	return func() { cancelCurrent() }
+}
+
+// ConfirmUndecided repeats for a checker the search that a lying ingress may have skipped. It follows the lookup of the key.
+// attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the evidence is recent.
+func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool)) {
+	if in.isWithinWindow(attestedAtMs) {
+		done(true)
+		return
+	}
+	var planned retrySearch
+	var err error
+	in.config.Scheduler.RunJob(runloop.PoolDisk, func() {
+		var undecidedAtMs int64
+		if undecidedAtMs, err = in.findUndecidedTimeMs(attempt, proposalID, attestedAtMs); err == nil {
+			planned, err = in.planRetrySearch(attempt, proposalID, undecidedAtMs)
+		}
+	}, func() {
+		if err != nil {
+			done(false)
+			return
+		}
+		in.runRetrySearch(&planned, func(err error) { done(err == nil && planned.decidedIndex == nil) })
+	})
+}
+
+// findUndecidedTimeMs returns the later of attestedAtMs and the attempt's undecided_at_ms, whose signature it verifies.
+func (in *Ingress) findUndecidedTimeMs(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64) (int64, error) {
+	log, statedMs := in.config.Finalized.GetGovernance().Log, attempt.GetUndecidedAtMs()
+	if statedMs == 0 && len(attempt.GetUndecidedSignature()) == 0 {
+		return attestedAtMs, nil
+	}
+	message := signing.BuildUndecidedMessage(log.ID, proposalID, statedMs)
+	if err := verifyProposer(log, attempt.GetSignedProposal().GetProposal(), "undecided_signature", message, attempt.GetUndecidedSignature()); err != nil {
+		return 0, err
+	}
+	return search.RaiseUndecidedTimeMs(log, attestedAtMs, statedMs, in.config.Finalized.GetTimeMs()), nil
 }

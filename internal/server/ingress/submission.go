@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -25,9 +26,8 @@ type Submission struct {
 	// isKeyUnchecked means that the store lacked entries of the idempotency window. The attempt is still safe to order:
 	// it needs more than f checks, and a validator checks it only after a conclusive lookup of the key.
 	isKeyUnchecked bool
-	retrySearch    retrySearch
-	// decidedIndex is set, and the fields below are not, if the log already has the decision.
-	decidedIndex *uint64
+	// If decidedIndex is set, the fields below may not be.
+	retrySearch
 	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
 	attempt   *pb.Attempt
 	attemptID signing.Digest
@@ -46,7 +46,8 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	submission := &Submission{ProposalID: signing.HashProposal(proposal), keyID: signing.HashIdempotencyKey(proposal)}
-	if err := verifyProposer(log, signed, submission.ProposalID); err != nil {
+	message := signing.BuildProposalMessage(log.ID, submission.ProposalID, signed.GetExpiresAtMs())
+	if err := verifyProposer(log, proposal, "signature", message, signed.GetSignature()); err != nil {
 		return nil, err
 	}
 
@@ -73,17 +74,23 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
-	return submission, in.planRetrySearch(submission, request)
+	submission.attempt.UndecidedAtMs, submission.attempt.UndecidedSignature = request.GetUndecidedAtMs(), request.GetUndecidedSignature()
+	attestedAtMs := search.FindAttestedTimeMs(log, request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs())
+	undecidedAtMs, err := in.findUndecidedTimeMs(submission.attempt, submission.ProposalID, attestedAtMs)
+	if err != nil {
+		return nil, err
+	}
+	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, undecidedAtMs)
+	return submission, err
 }
 
-func verifyProposer(log *genesis.Log, signed *pb.SignedProposal, proposalID signing.Digest) error {
-	client, err := log.FindProposer(signed.GetProposal())
+func verifyProposer(log *genesis.Log, proposal *pb.Proposal, fieldName string, message signing.Digest, signature []byte) error {
+	client, err := log.FindProposer(proposal)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrPermission, err)
 	}
-	message := signing.BuildProposalMessage(log.ID, proposalID, signed.GetExpiresAtMs())
-	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()})[0] {
-		return fmt.Errorf("%w: the proposal's signature does not verify under the key of client %q", ErrPermission, client.Name)
+	if !log.Committee.Verifier.Verify(signing.Claim{Key: client.Key, Message: message, Signature: signature})[0] {
+		return fmt.Errorf("%w: the proposal's %s does not verify under the key of client %q", ErrPermission, fieldName, client.Name)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // restoreState builds the parts that hold the ledger and its snapshots, and returns the archive's saved progress.
@@ -57,6 +58,9 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	r.voter, r.evidence = voting.New(voting.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Outbox: r.outbox,
 		IsParticipating: r.IsParticipating, IsKeyUnused: keys.IsKeyUnused, RepairShards: r.shardRepair.AddRange,
+		ConfirmUndecided: func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(bool)) {
+			r.ingress.ConfirmUndecided(attempt, proposalID, attestedAtMs, done)
+		},
 		Judge: r.config.Judge, CancelJudge: r.config.CancelJudge, ObserveJudgment: r.prober.observeJudgment, GetJudgeConcurrency: r.getJudgeConcurrency,
 	})
 	r.panels = voting.NewPanelChooser(r.environment, r.speculative, r.evidence)

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // JudgeFunc starts judging a case. It is called on the loop, must not block, and runs done once, on the loop.
@@ -33,6 +34,8 @@ type Config struct {
 	IsParticipating func() bool
 	// IsKeyUnused reports whether the signature cannot lead to a second entry for its idempotency key. It blocks, and runs outside the loop.
 	IsKeyUnused func(*pb.SignedProposal) bool
+	// ConfirmUndecided extends IsKeyUnused beyond the idempotency window. It is called on the loop, and runs done there.
+	ConfirmUndecided func(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool))
 	// RepairShards receives the ranges of entries that were decided without a local shard.
 	RepairShards func(firstIndex, endIndex uint64)
 	Judge        JudgeFunc

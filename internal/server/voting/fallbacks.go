@@ -24,12 +24,12 @@ const (
 // queueFallback queues the pull or the extra check that an admitted attempt needs at this age, if any.
 func (v *Voter) queueFallback(t *task, age time.Duration) {
 	attempt := t.admitted
-	isReader := t.signed != nil || v.isAsked(t)
+	isReader := t.header != nil || v.isAsked(t)
 	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() &&
 		(isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
-	lacksEvidence := t.shardSyncNumber == 0 || t.signed == nil && isReader
+	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
 	for ingress := range attempt.GetIngresses().All() {
 		if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(ingress), maxPushLateness) || needsCheck && !lacksEvidence {
 			v.fallbacks.queueFallback(ingress, func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })

@@ -78,7 +78,7 @@ func (v *Voter) startJudging(t *task) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-	t.call.Client, t.call.Start = t.signed.GetProposal().GetClient(), func() { v.callJudge(t) }
+	t.call.Client, t.call.Start = t.header.GetSignedProposal().GetProposal().GetClient(), func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
 }
@@ -185,7 +185,7 @@ func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
 	switch {
 	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
-	case t.signed == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
+	case t.header == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
 	}
 }

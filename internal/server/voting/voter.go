@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -51,9 +52,10 @@ type task struct {
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
-	// signed and proposalID are set once the bundle has arrived.
-	signed     *pb.SignedProposal
-	proposalID signing.Digest
+	// header, attestedAtMs and proposalID are set once the bundle has arrived.
+	header       *pb.Attempt
+	attestedAtMs int64
+	proposalID   signing.Digest
 	// earlyBundle arrived before the ledger had the attempt's configuration.
 	earlyBundle *bundle.Bundle
 	// isEvidenceChecked and an unused idempotency key together make isChecked.
@@ -118,7 +120,8 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 // HandleBundle implements evidence.Handler.
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
-	t.signed, t.proposalID = attempt.GetSignedProposal(), proposalID
+	t.header, t.proposalID = attempt, proposalID
+	t.attestedAtMs = search.FindAttestedTimeMs(v.config.Log, received.Manifest, v.config.Finalized.GetTimeMs())
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}
@@ -157,14 +160,18 @@ func (v *Voter) HandleCheck(attemptID signing.Digest) {
 // completeCheck vouches for an attempt unless its idempotency key is decided. The ledger's duplicate window is
 // short, so without this lookup a faulty ingress could have a client's late retry decided a second time.
 func (v *Voter) completeCheck(t *task) {
-	if !t.isEvidenceChecked || t.isChecked || t.isLookingUpKey || t.signed == nil {
+	if !t.isEvidenceChecked || t.isChecked || t.isLookingUpKey || t.header == nil {
 		return
 	}
 	t.isLookingUpKey = true
-	signed, isUnused := t.signed, false
+	signed, isUnused := t.header.GetSignedProposal(), false
 	v.keyLookups.RunJob(func() { isUnused = v.config.IsKeyUnused(signed) }, func() {
-		t.isLookingUpKey, t.isChecked = false, isUnused
-		v.markUnsent(t)
+		if t.isLookingUpKey = isUnused; isUnused {
+			v.config.ConfirmUndecided(t.header, t.proposalID, t.attestedAtMs, func(isUndecided bool) {
+				t.isLookingUpKey, t.isChecked = false, isUndecided
+				v.markUnsent(t)
+			})
+		}
 	})
 }
 
@@ -302,7 +309,7 @@ func (v *Voter) Reconcile() {
 			v.completeCheck(t)
 			v.startJudging(t)
 			v.checkJudgeTimeout(t, now)
-		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.signed == nil:
+		case t.admitted == nil && now-t.createdAt > evidenceTimeout && t.shardSyncNumber == 0 && t.header == nil:
 			// With evidence, the task ends through HandleExpiry.
 			v.removeTask(t.id)
 		case t.admitted == nil && t.isJudgeStarted && now-t.judgeStartedAt > v.config.GetOrderingTimeout():

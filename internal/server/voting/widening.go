@@ -10,7 +10,7 @@ func (v *Voter) handleWidened(attemptID signing.Digest) {
 	if t == nil || !v.isAsked(t) || !v.config.IsParticipating() {
 		return
 	}
-	if t.signed == nil {
+	if t.header == nil {
 		v.evidence.Require(t.id, t.admitted.Header, t.admitted.StoredBy, false)
 	}
 	v.startJudging(t)

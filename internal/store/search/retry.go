@@ -6,21 +6,21 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// FindUndecidedTimeMs returns a time before which a proposal with this manifest was not decided:
-// the latest of genesis, the attestations and claimedMs, which is the client's statement or 0.
-func FindUndecidedTimeMs(log *genesis.Log, manifest *pb.Manifest, claimedMs, nowMs int64) int64 {
-	undecidedAtMs := log.Genesis.GetCreatedAtMs()
-	addLowerBound := func(timeMs int64) {
-		// A time far ahead cannot be the time of signing or of creation.
-		if timeMs <= nowMs+log.GetIdempotencyWindowMs()/2 {
-			undecidedAtMs = max(undecidedAtMs, timeMs)
-		}
-	}
-	addLowerBound(claimedMs)
+// FindAttestedTimeMs returns a time before which a proposal with this manifest was not decided: the latest of genesis and the attestations.
+func FindAttestedTimeMs(log *genesis.Log, manifest *pb.Manifest, nowMs int64) int64 {
+	attestedAtMs := log.Genesis.GetCreatedAtMs()
 	for _, item := range manifest.GetItems() {
-		addLowerBound(item.GetAttestation().GetIssuedAtMs())
+		attestedAtMs = RaiseUndecidedTimeMs(log, attestedAtMs, item.GetAttestation().GetIssuedAtMs(), nowMs)
 	}
-	return undecidedAtMs
+	return attestedAtMs
+}
+
+// RaiseUndecidedTimeMs returns the later of undecidedAtMs and timeMs, unless timeMs is too far ahead to be a time of signing or of creation.
+func RaiseUndecidedTimeMs(log *genesis.Log, undecidedAtMs, timeMs, nowMs int64) int64 {
+	if timeMs > nowMs+log.GetIdempotencyWindowMs()/2 {
+		return undecidedAtMs
+	}
+	return max(undecidedAtMs, timeMs)
 }
 
 // BuildRetryQuery selects a decision since undecidedAtMs. It allows half of the idempotency window for clock skew.

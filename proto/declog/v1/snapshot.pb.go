@@ -975,11 +975,13 @@ type SnapshotAttempt struct {
 	StoredBy  []byte `protobuf:"bytes,8,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
 	CheckedBy []byte `protobuf:"bytes,9,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
 	// Set if the ledger itself has verified the client's signature and the domain.
-	Verified      bool   `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
-	Panel         uint32 `protobuf:"varint,11,opt,name=panel,proto3" json:"panel,omitempty"`
-	StageIndex    uint32 `protobuf:"varint,12,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verified           bool   `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
+	Panel              uint32 `protobuf:"varint,11,opt,name=panel,proto3" json:"panel,omitempty"`
+	StageIndex         uint32 `protobuf:"varint,12,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	UndecidedAtMs      int64  `protobuf:"varint,13,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
+	UndecidedSignature []byte `protobuf:"bytes,14,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotAttempt) Reset() {
@@ -1096,6 +1098,20 @@ func (x *SnapshotAttempt) GetStageIndex() uint32 {
 	return 0
 }
 
+func (x *SnapshotAttempt) GetUndecidedAtMs() int64 {
+	if x != nil {
+		return x.UndecidedAtMs
+	}
+	return 0
+}
+
+func (x *SnapshotAttempt) GetUndecidedSignature() []byte {
+	if x != nil {
+		return x.UndecidedSignature
+	}
+	return nil
+}
+
 var File_declog_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_declog_v1_snapshot_proto_rawDesc = "" +
@@ -1189,7 +1205,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x05panel\x18\x10 \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\x11 \x01(\rR\n" +
 	"stageIndex\x12\"\n" +
-	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\x87\x03\n" +
+	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\xe0\x03\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1205,7 +1221,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\bR\bverified\x12\x14\n" +
 	"\x05panel\x18\v \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\f \x01(\rR\n" +
-	"stageIndexB\x9d\x01\n" +
+	"stageIndex\x12&\n" +
+	"\x0fundecided_at_ms\x18\r \x01(\x03R\rundecidedAtMs\x12/\n" +
+	"\x13undecided_signature\x18\x0e \x01(\fR\x12undecidedSignatureB\x9d\x01\n" +
 	"\rcom.declog.v1B\rSnapshotProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
