@@ -187,3 +187,33 @@ func TestRateLimitPausesTheJudgeQueue(t *testing.T) {
 		t.Errorf("%d calls started after the pause, expected only the repeated one", len(h.started)-2)
 	}
 }
+
+func TestFalseStorageDelaysCannotExcludeTheHonestIngresses(t *testing.T) {
+	const validatorCount, preferredCount = 64, 8
+	leaders := slices.Collect(validatorset.NewRange(validatorCount).All())
+	slices.Reverse(leaders)
+	for name, test := range map[string]struct {
+		liars validatorset.Set
+		// maxIndex bounds the preferred validators, and so the number of exclusions.
+		maxIndex uint32
+	}{
+		"other liars":     {validatorset.New(50, 51, 52, 53, 54), preferredCount - 1},
+		"preferred liars": {validatorset.NewRange(5), preferredCount - 1 + validatorCount/2},
+	} {
+		steering := NewSteering(leaders, 8)
+		var preferred []uint32
+		for range 1000 {
+			reports := NewReports(0, validatorCount)
+			for _, active := range preferred[max(len(preferred)-minPreferredCount, 0):] {
+				reports.RecordReport(int(active), &pb.LoadReport{StorageDelayMs: 60}, 0)
+			}
+			for liar := range test.liars.All() {
+				reports.RecordReport(liar, &pb.LoadReport{StorageDelayMs: 1}, 0)
+			}
+			if preferred, _ = steering.SelectIngresses(Sample{Interval: tick}, reports, validatorset.Set{}, preferredCount); slices.Max(preferred) > test.maxIndex {
+				t.Errorf("%s: the preferred ingresses are %d, expected none above %d", name, preferred, test.maxIndex)
+				break
+			}
+		}
+	}
+}

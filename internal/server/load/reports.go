@@ -16,6 +16,8 @@ const (
 	minUrgentDelayMs                     = 100
 	// minPendingLimit keeps the log usable if the validators lack memory even when idle.
 	minPendingLimit = 8
+	// maxUnconfirmedDelay lets a client leave a silent ingress after about 1 s.
+	maxUnconfirmedDelay = 300 * time.Millisecond
 )
 
 // Reports holds the latest pb.LoadReport of each validator.
@@ -82,8 +84,12 @@ func (r *Reports) CountOverloaded() (count int) {
 }
 
 // ListStorageDelays returns the delays of the active ingresses in ascending order.
-func (r *Reports) ListStorageDelays() (delays []time.Duration) {
-	for validator := range r.reports {
+func (r *Reports) ListStorageDelays() []time.Duration {
+	return r.listDelaysOf(validatorset.NewRange(len(r.reports)))
+}
+
+func (r *Reports) listDelaysOf(validators validatorset.Set) (delays []time.Duration) {
+	for validator := range validators.All() {
 		if delay := r.getStorageDelay(validator); delay > 0 {
 			delays = append(delays, delay)
 		}
@@ -96,10 +102,21 @@ func (r *Reports) getStorageDelay(validator int) time.Duration {
 	return time.Duration(r.reports[validator].GetStorageDelayMs()) * time.Millisecond
 }
 
-// GetMedianStorageDelay returns 0 if no ingress is active.
-func (r *Reports) GetMedianStorageDelay() time.Duration {
-	if delays := r.ListStorageDelays(); len(delays) > 0 {
-		return delays[len(delays)/2]
+// GetMedianStorageDelay returns 0 if no ingress is active. Liars can outnumber the active ingresses, and then choose it.
+func (r *Reports) GetMedianStorageDelay() time.Duration { return getMedian(r.ListStorageDelays()) }
+
+// GetConfirmedStorageDelay limits the median to maxUnconfirmedDelay, or to the delay that more than faultyCount validators report.
+func (r *Reports) GetConfirmedStorageDelay(faultyCount int) time.Duration {
+	delays, limit := r.ListStorageDelays(), maxUnconfirmedDelay
+	if len(delays) > faultyCount {
+		limit = max(limit, delays[len(delays)-1-faultyCount])
 	}
-	return 0
+	return min(getMedian(delays), limit)
+}
+
+func getMedian(sortedDelays []time.Duration) time.Duration {
+	if len(sortedDelays) == 0 {
+		return 0
+	}
+	return sortedDelays[len(sortedDelays)/2]
 }

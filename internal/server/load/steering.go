@@ -28,6 +28,8 @@ type Steering struct {
 	order                       []int
 	preferredCount              int
 	rate, byteRate, ingressRate float64
+	// preferred holds the last selection.
+	preferred validatorset.Set
 	// slowTimes holds by validator for how long it has been slow, and exclusionTimes what remains of its exclusionTime.
 	slowTimes, exclusionTimes [validatorset.MaxValidators]time.Duration
 }
@@ -61,21 +63,28 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	}
 	usable = append(usable, others[:min(max(minPreferredCount-len(usable), 0), len(others))]...)
 	preferredCount := min(s.preferredCount, len(usable))
+	s.preferred = validatorset.Set{}
+	for _, validator := range usable[:preferredCount] {
+		s.preferred.Add(int(validator))
+	}
 	return usable[:preferredCount], usable[preferredCount:min(preferredCount+spareCount, len(usable))]
 }
 
 // findSlowIngresses adds none during an overload, in which the delays follow the clients.
+// Only the preferred ingresses set the median. Liars can be most of those, so it excludes at most half of the validators.
 func (s *Steering) findSlowIngresses(sample Sample, reports *Reports) (slow validatorset.Set) {
-	median := reports.GetMedianStorageDelay()
 	for _, validator := range s.order {
-		s.exclusionTimes[validator] -= sample.Interval
-		if s.slowTimes[validator] += sample.Interval; sample.IsClusterOverloaded || reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
+		if s.exclusionTimes[validator] -= sample.Interval; s.exclusionTimes[validator] > 0 {
+			slow.Add(validator)
+		}
+	}
+	median := getMedian(reports.listDelaysOf(s.preferred))
+	for _, validator := range s.order {
+		if s.slowTimes[validator] += sample.Interval; sample.IsClusterOverloaded || median == 0 || reports.getStorageDelay(validator) <= median+max(median/2, minExcessDelay) {
 			s.slowTimes[validator] = 0
 		}
-		if s.slowTimes[validator] >= minSlowTime {
+		if s.slowTimes[validator] >= minSlowTime && slow.Count() < len(s.order)/2 {
 			s.exclusionTimes[validator] = exclusionTime
-		}
-		if s.exclusionTimes[validator] > 0 {
 			slow.Add(validator)
 		}
 	}
