@@ -50,8 +50,8 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 		stopLoad := s.startSteadyLoad(archiveLoadInterval)
 		s.runUntil(settlingTimeout, pollInterval, func() error {
 			for _, n := range s.nodes {
-				if index := retried.receipt.GetEntry().GetIndex(); n.process.store.GetLowWatermark().Index <= index {
-					return fmt.Errorf("%v has not evicted entry %d", n, index)
+				if index, err := n.process.store.FindKey(signing.HashIdempotencyKey(retried.proposal)); err == nil {
+					return fmt.Errorf("%v still has the key of entry %d", n, index)
 				}
 			}
 			return nil

@@ -57,11 +57,14 @@ func TestClusterWithoutItsLatestDisksRefusesToStart(t *testing.T) {
 					}
 				}
 				objects := s.nodes[0].readObjects()
-				s.startNodes()
-				s.runFor(20 * time.Second)
-				for _, n := range s.nodes {
-					if n.process != nil && n.process.replica.GetView() != nil {
-						s.failf("%v serves a history without its end", n)
+				for range 2 { // The first start must not lower a watermark.
+					s.startNodes()
+					s.runFor(20 * time.Second)
+					for _, n := range s.nodes {
+						if n.process != nil && n.process.replica.GetView() != nil {
+							s.failf("%v serves a history without its end", n)
+						}
+						n.kill()
 					}
 				}
 				if refusalCount == 0 || !maps.Equal(objects, s.nodes[0].readObjects()) {
