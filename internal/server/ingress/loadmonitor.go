@@ -106,7 +106,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	now, sample, log := m.config.GetElapsed(), m.sample, m.config.Log
 	sample.Interval = max(now-m.sampledAt, time.Millisecond)
 	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
-	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay()
+	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay(log.ByzantineCount)
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
 	if len(unstored) > outlierCount {
 		sample.WaitingTime = now - unstored[outlierCount].startedAt
@@ -126,7 +126,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
-	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, m.reports.GetConfirmedStorageDelay(log.ByzantineCount)).Milliseconds())}
+	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
 	// An eighth of the validators absorbs a sudden peak until the hints follow it.
 	minCount := max(len(log.Validators)/8, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)

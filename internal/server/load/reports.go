@@ -102,11 +102,9 @@ func (r *Reports) getStorageDelay(validator int) time.Duration {
 	return time.Duration(r.reports[validator].GetStorageDelayMs()) * time.Millisecond
 }
 
-// GetMedianStorageDelay returns 0 if no ingress is active. Liars can outnumber the active ingresses, and then choose it.
-func (r *Reports) GetMedianStorageDelay() time.Duration { return getMedian(r.ListStorageDelays()) }
-
-// GetConfirmedStorageDelay limits the median to maxUnconfirmedDelay, or to the delay that more than faultyCount validators report.
-func (r *Reports) GetConfirmedStorageDelay(faultyCount int) time.Duration {
+// GetMedianStorageDelay returns 0 if no ingress is active. Liars can outnumber the active ingresses,
+// so the result exceeds maxUnconfirmedDelay only as far as more than faultyCount reports do.
+func (r *Reports) GetMedianStorageDelay(faultyCount int) time.Duration {
 	delays, limit := r.ListStorageDelays(), maxUnconfirmedDelay
 	if len(delays) > faultyCount {
 		limit = max(limit, delays[len(delays)-1-faultyCount])
