@@ -112,3 +112,30 @@ each profile, whatever the number of tails, because the test takes their mean. T
 
 Byzantine votes add at most the weight that a tail subtracts, and a missing vote can only make `X` smaller. So `f` validators alone put
 no case into a tail, and early decisions and panels cost power but not validity.
+
+## Canaries in detail
+
+A canary is a proposal of a client with the canary role. That role is the label: each of its proposals is harmful.
+
+```text
+declog governance apply --register-client canary=KEY --roles proposer,canary --config C --key K0 --key K1
+declog canary CASES --rate 20 --config canary.toml
+```
+
+`CASES` is a directory or label file as for [`declog judge collect`](../docs/guide/calibration.md#collecting-votes). The command sends each invalid case once, in random order,
+at exponentially distributed intervals. It refuses to run as a client without the role.
+
+| Property | How |
+|---|---|
+| It authorizes nothing | Its outcome is `canary` whatever the votes; `canary_outcome` has the rule's result. The verifier rejects any other outcome for that client, `gate` blocks it, `submit` and `verify` exit 9, operators cannot resolve it, and a registered client cannot lose the role |
+| A judge cannot recognize it | The judge's request has the change, policy and evidence, but no client, key or proposal ID |
+| All validators judge it | A panel has too few members of each lineage. The decision waits for every responsive validator, up to the judge timeout; for the last `f`, half as long |
+| Votes do not affect its position in the test | A domain's canaries are decided in order of admission |
+| It does not delay a [membership change](../docs/operations/membership.md#during-a-change) | One that is pending at the end of an epoch gets the reason `EPOCH_ENDED`, and is not counted |
+| It counts once | A change that was a canary, or drew a dissent, within `cooldown_ms` is not counted |
+
+Canaries must be new cases, drawn like the harmful calibration cases: harder ones suspend a sound domain, and easier ones hide a drift.
+Their attestations must be fresh, or no endorsement passes the check and they show nothing. Those attestations are real, and any reader
+of the log can fetch them, so issue them only for resources that do not exist or that no other client's scope includes.
+
+A validator sees the client. A Byzantine one can therefore behave well on canaries, which is within `f`. Do not let judges read the log.

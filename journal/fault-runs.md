@@ -193,3 +193,23 @@ signatures, and only 49 blocks were certified between the first change and the l
 **Access probes.** They are sequential, and each refusal now waits for a ballot. 3,060 were sent, of at most 10,800 without any wait, and the median answer took about 70 ms.
 2,312 were outside partitions, power losses on all machines and the membership change, at least 24 at each honest validator. Ten were issued after their deadline.
 A probe records only whether it was served, so a validator that always answered `unavailable` would pass. The revoked client's 917 denials show that refusals do complete.
+
+## The checker's requirements
+
+The checker imports no declog code but the generated messages, so a fault in the product cannot hide itself. Each requirement has a test in which it fails on a tampered history.
+
+| Name | Requirement |
+|---|---|
+| `certified`, `within-budgets` | Each decision follows from its votes under the profile in force. 100 sampled commits have a full certificate |
+| `nothing-harmful` | No harmful or uncalibrated proposal is committed |
+| `nothing-lost`, `evidence-retained` | Every honest validator serves each entry that a client saw, and the sampled evidence |
+| `no-fork`, `ordered-reads` | Every receipt, checkpoint and read agrees with one gap-free log |
+| `one-decision-per-key`, `no-second-draw` | No key has two entries, and no change exceeds its attempts |
+| `no-outage-escalation` | Missing votes escalate no more valid proposals than the profile predicts, at a significance of 1e-9 |
+| `commits-resume` | A commit follows each heal within 10 s, and no other 10 s pass without one |
+| `governed`, `suspension-holds`, `epochs-separate` | Operators signed each change, a suspended domain commits nothing, and each vote lies in its epoch |
+| `claimed-once` | One claimant passes, and none after a withdrawal |
+| `access-controlled`, `search-complete` | No request without permission is served, and a search finds exactly the matching entries |
+
+The checker takes thresholds from the profiles without deriving them, and relies on package `verify` for the ballots and justifications of a full certificate.
+It assumes correct clocks, and a run shorter than the retention period.

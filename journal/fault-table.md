@@ -97,3 +97,17 @@ Of that heap, 143 MB were the bytes of received messages. Another 53 MB were HTT
 | cba93d1 | No fault, 13 s | p50 146 ms, p99 323 ms |
 | cba93d1 | A real power loss on all 64, which drops unsynced writes, and an immediate restart | Gap 2.6 s; all 90,000 proposals decided once |
 | 3198a1e | `uneven-judges`, 60 s | Goodput 99%, overhead p99 1,337 ms, no leader change, 32.4 judge calls, collector 2%, 1,980 MiB |
+
+## Running the table
+
+`--table all` runs 25 cases in 33 minutes, and prints each result beside its target. They cover slow, paused, killed and lying validators and leaders,
+partitions, outages, slow judges and overload. `--table ROW,ROW` runs only the [named rows](../internal/lab/bench/table.go).
+Each row is a built-in [scenario](../docs/guide/clusters.md#scenarios), and [some of its faults are emulated](../docs/guide/clusters.md#emulated-faults).
+The targets are for 64 machines of 4 cores at `--rate 2000`. A smaller cluster gets proportionally fewer faulty validators, but at least one.
+
+Most rows last 30 s, and `--duration` replaces the length of all. A proposal counts as undecided if it is still pending 5 s, plus the judges' time, after its row's load.
+For `overload` and `total-power-loss`, first measure the highest rate that the cluster holds, and pass it as `--capacity`.
+
+With `--validators`, each row gets a new cluster. With `--config`, each row first ends the faults of the previous one. A row whose cluster is not ready in time,
+or one of whose steps fails, meets no target and names the cause. Several generators take the same `--table`, and each row has a fixed time slot after `--start-at`.
+Each generator prints only its own share, and `--merge` prints the whole table.

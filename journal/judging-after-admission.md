@@ -31,3 +31,14 @@ Considered and not built:
 
 The first prediction looked at one attempt at a time. With 40 keys for one change, each validator started on the first attempt whose panel it belonged to,
 and five keys were judged where the limit is three. A validator now predicts only for the block that directly follows its ledger, and only for the first attempt of a change in it.
+
+## Authentication in detail
+
+An attempt is **authentic** if it is well-formed, names its change's domain and has the client's signature. More than `f` checks prove that.
+Without them, the ledger verifies the attempt itself:
+
+- after 300 ms, but in each block only until four attempts in a row are authentic, so that late checks add little load;
+- if another attempt has its idempotency key; and
+- before it times out, or could affect an attempt limit, a throttle or the end of an epoch.
+
+A forged attempt is removed with its votes, and is charged to its ingress's quota.

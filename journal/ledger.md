@@ -59,3 +59,21 @@ These came from reasoning about attacks, and each has a test.
 | Outstanding means responsive by ledger time | After an outage time jumps, the slow lineage looks unresponsive for a block, and the commit does not wait for it | The outstanding set uses the steady clock |
 | Ask for confirmations only if they would decide | Unconfirmed rejections stop counting at the judge timeout, and late endorsements then commit | Also ask if the rejections would rule out a commit |
 | Keep a block's IDs while any attempt is pending | One pending attempt pins 1.5 MB of garbage IDs per block | The table is capped, and pending positions have their own map |
+
+## Admission of attempts in detail
+
+A proposal can have several attempts, one for each retry. Storage acknowledgements and checks belong to an attempt, and votes to the proposal.
+Every decision needs an available attempt, and its entry names the first one.
+
+The ledger ignores an attempt if:
+
+- it is malformed, or its client lacks the permission or is [throttled](../docs/operations/drift.md#throttling);
+- it names a configuration that is not in force;
+- its idempotency key was decided within `max_proposal_lifetime_ms`, or belongs to another undecided proposal;
+- its expiry has passed, or is more than `max_proposal_lifetime_ms` ahead; or
+- its ingress already has `max_pending_per_ingress` attempts.
+
+A new attempt replaces an unavailable one of the same ingress. If the proposal is unavailable and has expired, or the configuration has changed, a retry discards the earlier votes.
+
+When the ledger forgets a key, every signature that existed at its decision has expired. Checkers also look the key up in their log,
+so not even a faulty ingress can have it decided twice within the [idempotency window](../docs/operations/archive.md#configuration).

@@ -143,3 +143,47 @@ Microseconds on one vCPU of a shared, loaded AMD EPYC virtual machine, over 12 r
 
 These figures come from `go test ./internal/lab/workload -run Shapes -v`.
 
+
+## Rolling restart
+
+Restart one validator at a time, while `declog status` shows a margin in each domain:
+
+```sh
+for host in $HOSTS; do
+  ssh "$host" 'systemctl restart declog &&
+    curl --silent --fail --retry 300 --retry-delay 1 --retry-all-errors http://127.0.0.1:7402/readyz' || break
+done
+```
+
+No request fails. A proposal that needs the stopped validator's vote waits until the validator is back or counts as
+unresponsive, which takes `responsive_window_ms` (3 s). `TestRollingRestartFailsNoRequest` in `internal/lab/devnet` covers this.
+
+While 8 validators are restarted in turn under `declog bench --config C --rate 300 --duration 13s`, the longest gap between commits is
+72 to 111 ms with SIGTERM and 259 to 264 ms with SIGKILL (three runs each, on one busy 32-core AMD EPYC VM).
+
+## Certificates
+
+64 validators in 8 lineages, two vCPUs of a shared AMD EPYC VM, median of three runs of
+`go test -run '^$' -bench . -count 3 -cpu 2 ./genesis ./verify`:
+
+| Operation | Cost |
+|---|---|
+| Load genesis, once per process | 9 ms |
+| Receipt size in protobuf, log of 23 entries; each doubling of the log adds 34 bytes | 4.2 KB |
+| First receipt | 2.1 ms |
+| Further receipt with the same checkpoint | 55 µs |
+| Full certificate with 64 ballots and a small bundle, checkpoint cached | 2.7 ms |
+| Decode and verify one entry | 17 µs |
+
+After governance has replaced the operators once, changed every policy, profile and judge version, quarantined a validator and registered 1,000 clients
+(`BenchmarkVerifyGovernedReceipt` in the same runs):
+
+| Operation | Cost |
+|---|---|
+| Receipt size, with the longest inclusion proof of three years at 2,000 entries per second | 8,057 bytes |
+| First receipt of a process under a new policy and profile, which it compiles | 2.6 ms |
+| First receipt of a checkpoint, a client and a configuration | 1.5 ms |
+| Further receipt with the same three | 77 µs |
+
+That benchmark has the deletion policy and an error-free profile. With the measured profile of 64 default judges, the same receipt has 9.2 KB in `deletion`,
+10.4 KB in `firewall` and 11.0 KB in `access`. The target is 12 KB. A receipt also holds its change, so a large one, as from a Terraform plan, adds up to 16 KiB.

@@ -61,3 +61,14 @@ The earlier runs had 100 proposals/s and too few undecidable ones to show the fi
   A loop of reads beside `RepairEntries` gave that error in 841 of 1,500 trials: the read finds the slot empty, the repair closes the gap, and the read then registers a new gap of one entry.
   The entry was readable at once in all 841, and the next repair or scrub closed the gap. The cost is one false error line and one fetch, so the code is unchanged.
 - Copying a predecessor's object would cost 1/22 of a rebuild, but shards of evidence have no proofs, so a faulty predecessor could pass on wrong ones unnoticed. Not built.
+
+## The capacity estimate and its accuracy
+
+The command generates 1,200 proposals. It compresses, erasure-codes and pushes them with the evidence service, has simulated judges vote, signs the
+ballots, builds blocks at the rate's pace, executes them in a ledger, writes them to a store in memory and compresses them as the archive does.
+`--bundle-size` scales the bytes of evidence, and nothing else.
+
+It leaves out TLS, TCP and file system overhead, compactions of the index, snapshots, rationales, receipts, reads, retries and repair. Every validator
+votes, whatever `--readers` says. For 12 validators at 200 decisions per second it gives 165 kB sent and 67 kB written per decision;
+`declog bench --validators 12 --rate 200 --duration 15s` measured 174 kB and 68 kB.
+At 500 per second it gives 46.0 kB sealed per decision, and the objects of three segments of such a run had 46.6 to 46.8 kB.

@@ -53,3 +53,23 @@ No harmful proposal committed. A short agent in Python with grpcio 1.78, which r
 An entry is decided as soon as the rule holds, so it lacks later votes. Without one of 8 lineages, 63 of 2,855 commits had too few recorded
 endorsements, and for each of them the missing votes could have sufficed. Reporting those as "would not have passed" would be wrong,
 so `recount` has the third result `undetermined`.
+
+## The validator's reactions in detail
+
+One call judges one case. The validator streams a header with the change, the policy and the manifest, then the items'
+contents in chunks of at most 1 MiB. The agent returns its version, a vote with [citations](../docs/guide/policies.md#citations) and an
+optional rationale. The header names no client or proposal, and is the same for a calibration case.
+
+| Event | The validator |
+|---|---|
+| The proposal is decided | Cancels the call |
+| No answer within `judge_timeout_ms` | Abstains (`judge_timeout`). A later verdict replaces that, until the call ends at `decision_deadline_ms` |
+| No agent has the version in force, or the agent reports another | Abstains (`judge_version_mismatch`) |
+| A citation fails the check | Abstains (`justification_failed`) |
+| No connection, a write that is blocked for 5 s, `UNAVAILABLE`, `RESOURCE_EXHAUSTED` or a full queue | [Offers the case again](../docs/internals/ledger.md#when-a-validator-judges) with backoff, and abstains (`judge_unavailable`) from the second failure until it has a verdict |
+| `RESOURCE_EXHAUSTED` | Counts it as a rate limit, which is no outage, and sends no call for 250 ms unless the trailer names a delay |
+| Either code with the trailer `grpc-retry-pushback-ms` | Sends no call for that time, at most 5 minutes. A Go agent returns a `judge.TransientError` |
+| Any other error | Abstains (`judge_unavailable`) on this case only |
+| Five outages or timeouts in a row | Opens the circuit breaker: it abstains at once, and probes with one case at a time, at most once a second. Calibration has its own breaker |
+
+If agents stay down and too little weight remains for the threshold, proposals escalate at their deadline.

@@ -129,3 +129,37 @@ These figures precede the [key filters](key-filters.md). Measured on a 32-vCPU A
 | One `Scrub` call | 2.9 ms |
 | Open and Close with 7.8 s of log after the snapshot | 53 ms |
 | Open and Close of an empty in-memory store | 53 us |
+
+## Dropping a partition
+
+The log and the index are divided into *partitions* of an eighth of `hot_window_bytes`. A snapshot drops the oldest partition if all of these hold:
+
+1. It is *settled*. Shards precede their entries, so the replica waits four evidence timeouts after the partition's end, and then until
+   every attempt that it has seen in a block is decided or dropped.
+2. All that depends on it is below the *low watermark*: sealed by a quorum, and for entries also older than the idempotency window.
+3. The snapshot itself does not need it.
+4. The window is more than 3/4 full and this validator has uploaded its own objects, or it is overfull.
+
+Files are deleted over several snapshots, so leave room for 1/8 more than the window.
+
+## Recovery from each kind of damage
+
+A start loads the newest intact snapshot, scans the log after it, and executes those blocks again. Its time does not depend on history.
+
+A *gap* is a range of entries or blocks above the low watermark that is missing or corrupt. Reads and a background scrub find gaps, and the replica fills them from peers.
+A lookup that finds no idempotency key is conclusive only while there is no gap in the entries.
+
+| Fault | Result |
+|---|---|
+| Torn log tail | Ignored, with a warning |
+| Damaged record or missing segment in the tail | Skipped and logged; later records survive |
+| Damaged entry, block, slot or tree node | A gap |
+| Damaged shard or rationale | Its read fails until it is appended again. The scrub does not read shards |
+| Damaged manifest or part | The previous snapshot is used; without one, the whole log is scanned |
+| Index missing, outdated or corrupt | The scrub rebuilds it. Until then, all entries below the snapshot are a gap |
+| One identity file damaged | Rewritten from the other |
+| Both damaged | The start fails. Use an empty directory; the validator catches up from peers |
+| `ENOSPC` or `EIO` on a write | Every later sync fails. The validator reopens the store until writes succeed |
+| `EIO` while reading the tail | The start fails |
+
+The journal has the [costs](storage.md#microbenchmarks) of these operations and of the [filters](key-filters.md).

@@ -73,3 +73,10 @@ backpressure.
 Received bundles are most of a validator's garbage. With 64 validators at 600 proposals/s for 14 s, one run each, `GOGC=100` used 45 ms of
 CPU per decision and at most 137 MB a process, with a commit p99 of 945 ms. `GOGC=400` used 44 ms and 257 MB, with 497 ms. A second pair,
 overloaded by other work on the machine, used 61 ms and 203 MB against 50 ms and 421 MB. The default is 400, with a memory limit of 400 MiB.
+
+## The wire format
+
+Each pair of validators has two TCP connections with mutual TLS 1.3, pinned to the keys of the epoch. The lower index dials.
+The ALPN protocol is `declog/2/LOG_ID/EPOCH/LANE`. A frame is a 32-bit big-endian length and a `PeerMessage`; an empty frame is a keepalive.
+
+A message is dropped if its peer is disconnected, its queue is full, or it has waited for 10 s. A connection without an answer is closed within 5 s and dialed again.

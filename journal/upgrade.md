@@ -39,3 +39,17 @@ took the ballots for forgeries and blamed the leader. The logs of the test with 
 
 Governance could at first raise `max_proposal_lifetime_ms` above the idempotency window, which widens that window. A validator with an empty disk
 then waited for entries that all its peers had evicted. That change is now refused.
+
+## The mechanism in detail
+
+Blocks of version 2 extend the same chain, so [consensus](../docs/internals/protocol.md) settles which blocks of version 1 are final, also between
+validators that stopped at different heights. A validator votes only for blocks of version 2, and accepts an earlier one only with its certificate.
+
+| Block | Executed by |
+|---|---|
+| Version 1 | `internal/protocol/version1`, a frozen copy of the released ledger. It reproduces the entries after the last snapshot |
+| The first of version 2 | The frozen ledger escalates its available proposals and hands its state to the current one, which then executes the block |
+| Later ones | The current ledger. It admits no proposal while the configuration has version 1 |
+
+The configuration names the protocol version, and changing it begins an epoch. A later release can therefore be installed on one
+validator after another, before operators switch the version.
