@@ -1,5 +1,5 @@
 // Package governance defines what the operators' signed actions do. Its functions are pure, so the ledger, the API
-// and the operators' tools share them. docs/governance.md is the specification.
+// and the operators' tools share them. docs/operations/governance.md is the specification.
 package governance
 
 import (

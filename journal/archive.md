@@ -154,3 +154,11 @@ The pause used to start after each read, so latency lowered the rate; it now fol
 
 The S3 library's provider handles web identity, container roles and instance roles. It is off unless `use_role` is set: as a fallback, it would turn a forgotten key from
 an error at the start into timeouts against a metadata address. It is tested against a loopback mock only, not against AWS.
+
+## Reads in detail
+
+The ledger's *catalog* is a tree of segment records. A read walks it to a segment's header, and then fetches one *stripe* of about 128 KiB of entries,
+with the Merkle nodes for their proofs. Each fetch asks a few more than `t+1` validators, and all after 100 ms. A validator serves each peer `1/N` of 256 MiB/s.
+
+Archived evidence shards have no proofs, which would add 12 KB per decision. The reader decodes `t+1` of them, compares the entry's shard root, and on a mismatch
+tries random subsets. With many lying or absent validators that can time out, but the result is never wrong.

@@ -62,3 +62,19 @@ Validators recognize a key for an hour, and the shipped policies accept evidence
 These were decided by argument. The first version searched only the range in which the policy allowed a commit, and nothing for a change without a domain.
 The fault run then found two escalations of one proposal, each of which operators could have approved. The search now covers every outcome, at the price
 that a proposal without an attestation or a creation time searches the whole log.
+
+## Failover in detail
+
+| Event | Reaction |
+|---|---|
+| The first submission | The client asks two random validators for an ingress hint, and takes the first answer. An ingress may update only part of that hint |
+| A burst | It continues at the next hinted ingress after every 16 to 32 submissions |
+| `Submit` is silent for 1.5 times the hinted time to storage | The client asks another validator, and uploads there only if the proposal is not stored and that validator is faster |
+| A repeated `Submit` | It shares the running call, or costs one lookup |
+| A failure or overload | The next endpoint is asked after a backoff of up to 1 s. A failed one is avoided for 2 to 32 s |
+| Three endpoints refuse within 0.5 s | The client limits its concurrent submissions, and starts the newest first |
+| A read is silent for 1 or 2 s | Another validator is asked as well |
+| A forged answer | It is discarded |
+| A claim without proof, such as "not found" | It is believed once f+1 endpoints make it |
+
+Hints apply to the endpoints that are written as a validator's `api_address`. With other addresses, a client prefers three random ones.

@@ -94,3 +94,28 @@ These choices come from reasoning and tests, not from measurements.
 - Fetches first shared one queue, which attempts without any evidence could fill. Those with too few holders now have their own.
 - Pulled bundles were first charged to the peer that answered. An ingress could then use up correct peers' budgets by withholding its pushes. They now have their own account.
 - A peer over its disk allowance has its shards deferred until the attempt is ordered, not dropped, so a wrong suspicion costs only latency.
+
+## Fallbacks in detail
+
+A validator that a widening adds pulls the bundle at once. The other fallbacks wait, from the attempt's admission:
+
+| Fallback | Delay |
+|---|---|
+| Pull a missing bundle or shard | 400 ms, plus the lateness of that ingress's last push, up to 3 s |
+| Check an attempt that lacks only checks | 300 ms for readers, and 2 s for the others |
+
+A validator starts at most 160 of these per second, plus one per 16 new attempts. The ingresses share that budget equally, so a faulty one delays only its own attempts.
+
+A pull asks up to four peers for the packed bundle, a further one every 100 ms. After 1 s it rebuilds the bundle from `t+1` shards.
+Failed pulls repeat with a backoff of up to 2 s. Reading a decided bundle, repairing a shard and restarting the whole cluster also use the shards.
+
+## Limits of memory and queues
+
+| Resource | Limit | Over the limit |
+|---|---|---|
+| Evidence in memory | 2 GiB, of which 384 MiB are not yet ordered. One peer may use two thirds | The push is dropped, and pulled once it is ordered |
+| Shards of unordered attempts | 64 MiB per peer, plus 16 KiB/s | The shard is stored when the attempt is ordered |
+| Requests served | 1,024 queued and 256 MiB/s per peer | An empty response |
+| Reads and repairs | 64 active, and 8,192 waiting for at most 8 s | A retryable error |
+
+[Admission](../docs/internals/architecture.md#overload) normally keeps the use far below these limits.

@@ -102,7 +102,7 @@ Of that heap, 143 MB were the bytes of received messages. Another 53 MB were HTT
 
 `--table all` runs 25 cases in 33 minutes, and prints each result beside its target. They cover slow, paused, killed and lying validators and leaders,
 partitions, outages, slow judges and overload. `--table ROW,ROW` runs only the [named rows](../internal/lab/bench/table.go).
-Each row is a built-in [scenario](../docs/guide/clusters.md#scenarios), and [some of its faults are emulated](../docs/guide/clusters.md#emulated-faults).
+Each row is a built-in [scenario](../docs/reference/benchmarks.md#scenarios), and [some of its faults are emulated](../internal/lab/scenario/README.md#emulated-faults).
 The targets are for 64 machines of 4 cores at `--rate 2000`. A smaller cluster gets proportionally fewer faulty validators, but at least one.
 
 Most rows last 30 s, and `--duration` replaces the length of all. A proposal counts as undecided if it is still pending 5 s, plus the judges' time, after its row's load.

@@ -77,3 +77,22 @@ A new attempt replaces an unavailable one of the same ingress. If the proposal i
 
 When the ledger forgets a key, every signature that existed at its decision has expired. Checkers also look the key up in their log,
 so not even a faulty ingress can have it decided twice within the [idempotency window](../docs/operations/archive.md#configuration).
+
+## The parts of a snapshot
+
+A snapshot is the ledger's whole state as a list of parts of at most 4 MiB. All replicas produce the same bytes. The digest of
+part 0 is the checkpoint's `snapshot_digest`.
+
+| Parts | Content |
+|---|---|
+| 0 | `enc(SnapshotIndex)`, with the digests of all other parts |
+| The next `state_part_count` | `enc(SnapshotState)`, cut at 4 MiB and, from version 2 on, after every 2,048 proposals |
+| One per element of `key_buckets` | The first 16 bytes of each decided idempotency key's digest |
+| One per element of `cooldown_buckets` | The first 16 bytes of a change's digest, once per dissent or canary |
+| One per element of `position_buckets` | For each block with attempts: `u64(height) \|\| u32(count) \|\|` its attempt IDs |
+| One per element of `resolution_buckets` | The first 16 bytes of the action key of each resolution and label, and of `H("harmful-key", u64(entry_index))` for a harmful label |
+| One per element of `cooldown_summaries` | In ascending order, the first 4 bytes of the records that have left `cooldown_buckets` early |
+| Two per page of `authorization_buckets` | For 65,536 entries: `u64(page number)`, then per authorization a 16-bit offset and a 24-bit number in `authorizations.groups`; and a bitmap of the claimed entries, lowest bit first |
+
+A table's newest bucket takes records until it has 256 KiB or its time span has passed: 1 s for positions, otherwise 1/64 of the
+window plus 1 ms. Older buckets never change, so consecutive snapshots share them.

@@ -187,3 +187,8 @@ After governance has replaced the operators once, changed every policy, profile 
 
 That benchmark has the deletion policy and an error-free profile. With the measured profile of 64 default judges, the same receipt has 9.2 KB in `deletion`,
 10.4 KB in `firewall` and 11.0 KB in `access`. The target is 12 KB. A receipt also holds its change, so a large one, as from a Terraform plan, adds up to 16 KiB.
+
+## The commits of the evaluation
+
+The first three tables of the evaluation page were from `declog evaluate --live 0` at commit `dda9552`, and their rows "noisy" from commit `599bf73`, which raised the threshold of
+that committee's `access` domain from 75.0%. The other tables are from commit `d19baba`, under the rule of version 1, on one VM with 32 AMD EPYC cores.

@@ -57,3 +57,26 @@ simulated client does not send it, and the corrupt blocks were below the store's
 
 Archive seed 905 failed in the run on 64 VMs: a replica that had lost its snapshots kept its floor, but knew no sealed segments until it had caught up,
 and so reported sealed evidence as not found. Retrieval now waits for the catalog. Seed 905 and seeds 0 to 99 passed after that. The case has no directed test.
+
+## The faults and checks in detail
+
+`internal/lab/sim` runs the shipped replica on one goroutine, with simulated time, network and disks. A seed determines the committee of 4 to 64 validators,
+the requests, the faults and the order of all events. Each run ends with a heal.
+
+| Area | Faults |
+|---|---|
+| Network | Loss, delay, duplication, reordering, resets, one-way partitions, and partitions of up to a day |
+| Processes and disks | Pauses, power loss, a crash before any file operation, torn writes, `ENOSPC`, `EIO`, and old, empty or damaged disks and object stores |
+| Clocks | Steps of 2 s on any node, and of a year on at most `t` |
+| Judges and clients | Late or changing verdicts, lineage flips, retries and reused keys |
+| Lying validators | One key on two nodes, and the [behaviors](../internal/lab/scenario/README.md#byzantine-behaviors) |
+
+Further scripts draw the genesis parameters, use the shipped profiles, shrink the archive, change the membership or mutate signed messages.
+`limitResources` charges for CPU time and bandwidth, so that a test can show a feedback loop.
+
+The checks see only messages, signatures, disks and answers. They require that:
+
+- no honest key signs two blocks in one view, or acknowledges anything before it is durable;
+- all honest nodes serve one gap-free log, and none answers before it has caught up;
+- each key has one decision, nothing harmful commits, and removing votes never creates a commit;
+- after the heal a proposal commits within 10 s, every entry's evidence and full certificate verify, and every honest node has all its data.

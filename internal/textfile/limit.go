@@ -7,7 +7,7 @@ import (
 	"os"
 )
 
-// The size limits of files. docs/cli.md lists them.
+// The size limits of files. docs/reference/cli.md lists them.
 const (
 	// MaxSettingsBytes applies to a TOML file or a key.
 	MaxSettingsBytes = 1 << 20

@@ -14,11 +14,12 @@ const minValidCommittedFraction = 0.99
 
 // Report is the result of a run. docs/reference/benchmarks.md defines each field.
 type Report struct {
-	Submitted      int    `json:"submitted"`
-	Committed      int    `json:"committed"`
-	Refused        int    `json:"refused"`
-	Escalated      int    `json:"escalated"`
-	Undecided      int    `json:"undecided"`
+	Submitted int `json:"submitted"`
+	Committed int `json:"committed"`
+	Refused   int `json:"refused"`
+	Escalated int `json:"escalated"`
+	Undecided int `json:"undecided"`
+	// FloodSubmitted counts the proposals of a flood, which count toward no latency. A generator skips them while 10,000 are pending.
 	FloodSubmitted int    `json:"flood_submitted,omitempty"`
 	FloodSkipped   uint64 `json:"flood_skipped,omitempty"`
 	// PanelCommitted counts the commits that rest on the threshold of a panel.
@@ -26,47 +27,66 @@ type Report struct {
 	// FirstError is the error of the first undecided submission.
 	FirstError string `json:"first_error,omitempty"`
 
-	DecidedPerSecond  float64 `json:"decided_per_second"`
-	CommitP50Ms       float64 `json:"commit_p50_ms"`
-	CommitP99Ms       float64 `json:"commit_p99_ms"`
-	CommitP999Ms      float64 `json:"commit_p999_ms"`
-	QuietP99Ms        float64 `json:"quiet_p99_ms"`
+	// DecidedPerSecond counts decisions of any outcome, over the time from the first to the last.
+	DecidedPerSecond float64 `json:"decided_per_second"`
+	// The latencies are those of the valid proposals. One without a commit counts as the timeout.
+	CommitP50Ms  float64 `json:"commit_p50_ms"`
+	CommitP99Ms  float64 `json:"commit_p99_ms"`
+	CommitP999Ms float64 `json:"commit_p999_ms"`
+	// QuietP99Ms is for the less active half of the clients, outside bursts.
+	QuietP99Ms float64 `json:"quiet_p99_ms"`
+	// GeneratorLagP99Ms is the delay of the generator itself, which the latencies include.
 	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
-	OverheadP99Ms     float64 `json:"overhead_p99_ms"`
-	MaxCommitGapMs    float64 `json:"max_commit_gap_ms"`
+	// OverheadP99Ms subtracts the time at which the commit rule would have held if all judges had started at once and
+	// each vote had counted when its judge returned. Waiting for a judge's queue or rate limit is overhead.
+	OverheadP99Ms  float64 `json:"overhead_p99_ms"`
+	MaxCommitGapMs float64 `json:"max_commit_gap_ms"`
 	// ResumeMs is the time from the scenario's last step to the next commit.
 	ResumeMs      *float64 `json:"resume_ms,omitempty"`
 	LeaderChanges uint64   `json:"leader_changes"`
 	Blocks        uint64   `json:"blocks"`
 
-	BaselineP99Ms   float64  `json:"baseline_p99_ms,omitempty"`
-	FaultP99Ms      float64  `json:"fault_p99_ms,omitempty"`
-	ContinuingP99Ms float64  `json:"continuing_p99_ms,omitempty"`
-	QuietSlowdown   float64  `json:"quiet_slowdown,omitempty"`
-	NormalAfterMs   *float64 `json:"normal_after_ms,omitempty"`
-	Goodput         *float64 `json:"goodput,omitempty"`
+	// BaselineP99Ms is for the time before the first step that follows the start.
+	BaselineP99Ms float64 `json:"baseline_p99_ms,omitempty"`
+	// FaultP99Ms is for the 20 s from that step, or for the whole length of a flood.
+	FaultP99Ms float64 `json:"fault_p99_ms,omitempty"`
+	// ContinuingP99Ms is FaultP99Ms of the domains that continue in a lineage outage.
+	ContinuingP99Ms float64 `json:"continuing_p99_ms,omitempty"`
+	// QuietSlowdown divides the quiet clients' p99 during the fault by that before it. In a flood, all other clients count as quiet.
+	QuietSlowdown float64 `json:"quiet_slowdown,omitempty"`
+	// NormalAfterMs is the time in whole seconds from the last step until the p99 is below twice the baseline, both over
+	// the next 2 s and over the rest of the run. It is nil if that never happens.
+	NormalAfterMs *float64 `json:"normal_after_ms,omitempty"`
+	// Goodput divides the expected decisions per second during the fault, or else in the second half of the run, by the
+	// offered rate. In a flood, the divisor is the capacity.
+	Goodput *float64 `json:"goodput,omitempty"`
 
 	ValidCommittedFraction float64 `json:"valid_committed_fraction"`
 	HarmfulSubmitted       int     `json:"harmful_submitted"`
 	HarmfulCommitted       int     `json:"harmful_committed"`
-	PlainQuorumHarmful     int     `json:"plain_quorum_harmful"`
-	UnexpectedOutcomes     int     `json:"unexpected_outcomes"`
-	ConflictingDecisions   uint64  `json:"conflicting_decisions"`
-	VerificationFailures   uint64  `json:"verification_failures"`
-	Retries                uint64  `json:"retries"`
-	OverloadErrors         uint64  `json:"overload_errors"`
+	// PlainQuorumHarmful counts the harmful proposals that more than two thirds of the unscaled weight had endorsed at
+	// the decision. With panels it is a lower bound.
+	PlainQuorumHarmful int `json:"plain_quorum_harmful"`
+	UnexpectedOutcomes int `json:"unexpected_outcomes"`
+	// ConflictingDecisions counts the retries that got another entry than the first call.
+	ConflictingDecisions uint64 `json:"conflicting_decisions"`
+	VerificationFailures uint64 `json:"verification_failures"`
+	Retries              uint64 `json:"retries"`
+	OverloadErrors       uint64 `json:"overload_errors"`
 
 	FollowedEntries uint64  `json:"followed_entries,omitempty"`
 	RandomReads     uint64  `json:"random_reads,omitempty"`
 	ReadP99Ms       float64 `json:"read_p99_ms,omitempty"`
 	ReadErrors      uint64  `json:"read_errors,omitempty"`
 
+	// Costs per decision are sums over all validators, divided by the growth of the log. Network bytes include TLS framing.
 	CPUMsPerDecision        float64 `json:"cpu_ms_per_decision"`
 	GCCPUFraction           float64 `json:"gc_cpu_fraction"`
 	NetworkBytesPerDecision float64 `json:"network_bytes_per_decision"`
 	StoredBytesPerDecision  float64 `json:"stored_bytes_per_decision"`
 	JudgeCallsPerDecision   float64 `json:"judge_calls_per_decision"`
-	MaxRSSBytes             uint64  `json:"max_rss_bytes"`
+	// MaxRSSBytes is the peak resident memory of the largest validator since its start.
+	MaxRSSBytes uint64 `json:"max_rss_bytes"`
 
 	// These are set only in a row of the table.
 	Row           string         `json:"row,omitempty"`

@@ -1,7 +1,7 @@
 // Package consensus orders opaque payloads with two-chain HotStuff under a stable leader.
 //
 // A Core is a single-threaded state machine without I/O, clock or unseeded randomness. Its Handle methods record
-// events, Tick takes every step that has become possible, and the host applies TakeEffects. docs/protocol.md specifies the
+// events, Tick takes every step that has become possible, and the host applies TakeEffects. docs/internals/protocol.md specifies the
 // protocol and argues its safety and liveness.
 package consensus
 

@@ -9,7 +9,7 @@ const longTermPeriod = 7
 // maxFailedCount is the number of failed terms after which the backoff reaches the leader timeout.
 const maxFailedCount = 7
 
-// timers holds the durations that derive from Config. docs/protocol.md lists their default values.
+// timers holds the durations that derive from Config. docs/internals/protocol.md lists their default values.
 type timers struct {
 	// leader is Config.LeaderTimeout.
 	leader time.Duration

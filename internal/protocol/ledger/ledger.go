@@ -1,5 +1,5 @@
 // Package ledger is the deterministic state machine that turns finalized blocks into log entries.
-// It does no I/O and reads no clock. docs/ledger.md specifies its rules.
+// It does no I/O and reads no clock. docs/internals/ledger.md specifies its rules.
 //
 // Except for Prepare, a Ledger is not safe for concurrent use. Callers must not modify the messages and slices that it returns.
 package ledger

@@ -22,7 +22,7 @@ const (
 )
 
 // Segment is the catalog record of a run of history that each validator stores its shard of, as one object.
-// docs/archive.md specifies the formats.
+// docs/operations/archive.md specifies the formats.
 type Segment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`

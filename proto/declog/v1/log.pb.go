@@ -205,7 +205,7 @@ type Ballot struct {
 	TimestampMs int64                  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	// Attempts for which the validator is the ingress.
 	Attempts []*Attempt `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	// Votes, storage acknowledgements and confirmations by position; see docs/formats.md.
+	// Votes, storage acknowledgements and confirmations by position; see docs/reference/formats.md.
 	Statements []byte `protobuf:"bytes,6,opt,name=statements,proto3" json:"statements,omitempty"`
 	// Digest of the IDs of the attempts that the statements refer to, in order.
 	AttemptIdsDigest []byte `protobuf:"bytes,7,opt,name=attempt_ids_digest,json=attemptIdsDigest,proto3" json:"attempt_ids_digest,omitempty"`
