@@ -134,7 +134,7 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 	return false
 }
 
-// fetchReference gives up silently, because a submission needs no hint and reports its own failures.
+// fetchReference ignores errors, because a submission needs no hint and reports its own failures.
 func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, isRaced bool) (isKnown bool) {
 	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
 	defer cancel()

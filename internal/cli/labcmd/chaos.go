@@ -69,7 +69,7 @@ func NewChaosCommand(app *console.Application) *cobra.Command {
 	set.DurationVar(&flags.options.Duration, "duration", time.Minute, "length of the load")
 	set.Uint64Var(&flags.options.Seed, "seed", 0, "seed of the faults and proposals (default: random)")
 	set.StringVar(&flags.shapeName, "workload", "typical", "typical, incompressible or small")
-	set.DurationVar(&flags.options.Timeout, "timeout", console.DefaultDecisionTimeout, "time after which a client gives up a submission")
+	set.DurationVar(&flags.options.Timeout, "timeout", console.DefaultDecisionTimeout, "time after which a client cancels a submission")
 	set.IntVar(&flags.options.EvidenceSampleSize, "evidence-sample", 20_000, "largest number of committed entries whose evidence is retrieved")
 	set.IntSliceVar(&flags.options.Byzantine, "byzantine", nil, "indexes of the validators to make Byzantine (default with --validators: the first f leaders)")
 	set.StringSliceVar(&flags.options.Behaviors, "behaviors", nil, "what the Byzantine validators do (default: drawn anew every 5 s)")

@@ -77,7 +77,7 @@ func newPushFlood(a *Adversary) strategy {
 		proposal := &pb.Proposal{Version: signing.FormatVersion, ManifestDigest: a.generateBytes(len(signing.Digest{}))}
 		attempt := signing.Marshal(&pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: proposal}, Encoding: encoding})
 		for _, peer := range a.listPeers() {
-			// Without a bundle, nothing shows the receiver that the shard is useless.
+			// Without a bundle, nothing shows the receiver that the shard belongs to no proposal.
 			push := &pb.Push{Attempt: attempt, ShardData: shards[peer].GetData(), ShardProof: shards[peer].GetProof()}
 			if a.random.IntN(2) == 0 {
 				push.Packed = packed

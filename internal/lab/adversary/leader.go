@@ -29,21 +29,21 @@ func (a *Adversary) selectMinority() validatorset.Set {
 	return a.selectPeers(a.config.Log.Committee.GetSize() - a.config.Log.Committee.GetQuorumSize())
 }
 
-// newEquivocatingLeader mostly deceives a minority, so that the chain grows past the conflicting blocks.
+// newEquivocatingLeader mostly sends its conflicting block to a minority, so that the chain grows past it.
 func newEquivocatingLeader(a *Adversary) strategy {
 	var original, conflicting *pb.PeerMessage
-	var deceived validatorset.Set
+	var conflictRecipients validatorset.Set
 	return strategy{rewriteSent: func(peer int, _ runloop.Lane, message *pb.PeerMessage) *pb.PeerMessage {
 		if getProposedBlock(message) == nil {
 			return message
 		}
 		if message != original {
-			original, conflicting, deceived = message, a.buildConflictingProposal(message.GetConsensus().GetProposal()), a.selectMinority()
+			original, conflicting, conflictRecipients = message, a.buildConflictingProposal(message.GetConsensus().GetProposal()), a.selectMinority()
 			if a.random.IntN(evenSplitPeriod) == 0 {
-				deceived = a.selectPeers(a.config.Log.Committee.GetSize() / 2)
+				conflictRecipients = a.selectPeers(a.config.Log.Committee.GetSize() / 2)
 			}
 		}
-		if deceived.Contains(peer) {
+		if conflictRecipients.Contains(peer) {
 			return conflicting
 		}
 		return message

@@ -44,7 +44,7 @@ type Options struct {
 	Duration  time.Duration
 	Shape     workload.Shape
 	Seed      uint64
-	// Timeout is the time after which a client gives up a submission.
+	// Timeout is the time after which a client cancels a submission.
 	Timeout            time.Duration
 	EvidenceSampleSize int
 	Logger             *slog.Logger

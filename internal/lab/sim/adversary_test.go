@@ -121,7 +121,7 @@ func TestBallotFloodDoesNotFillBlocks(t *testing.T) {
 }
 
 // TestCensoringLeadersInARow leaves the 10 s deadline to the final checks. Each leader certifies blocks, so only the
-// watchers replace it.
+// leader monitors replace it.
 func TestCensoringLeadersInARow(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 64, byzantineCount: 5})

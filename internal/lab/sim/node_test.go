@@ -43,7 +43,7 @@ type node struct {
 	disk             disk
 	// process is nil while the node is down.
 	process *process
-	// standby takes the place of process while the node runs outside the committee.
+	// standby replaces process while the node runs outside the committee.
 	standby *process
 	// isByzantine nodes are exempt from all checks.
 	isByzantine bool

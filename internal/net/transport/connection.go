@@ -15,7 +15,7 @@ import (
 
 const (
 	// tickInterval is the period of the liveness check. Timeouts count ticks, not time,
-	// so that a paused or starved process does not blame its peers.
+	// so that a paused or starved process does not disconnect its peers.
 	tickInterval = 250 * time.Millisecond
 	// keepaliveTicks is the number of ticks without a write after which a keepalive answers a received message.
 	// An unused connection is left to the keepalives of TCP, which wake no process.

@@ -138,7 +138,7 @@ func summarizeProbes(probes []probe, isAnswerExpected bool) []Result {
 	return append(results, newResult("peers", StatusPass, "%d of %d answered with their keys", len(answered), len(probes)), checkClock(answered))
 }
 
-// checkClock blames this host if it disagrees with most peers.
+// checkClock fails if the local clock disagrees with most peers.
 func checkClock(answered []probe) Result {
 	const name = "clock"
 	var skewed []string

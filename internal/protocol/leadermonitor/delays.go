@@ -2,7 +2,7 @@ package leadermonitor
 
 import "time"
 
-// referenceLifetime is the part of a term in which earlier terms can excuse late ballots.
+// referenceLifetime is the part of a term in which earlier terms can raise the age limit of ballots.
 const referenceLifetime = 10 * time.Minute
 
 // delayTracker detects a leader that finalizes this validator's ballots persistently late.

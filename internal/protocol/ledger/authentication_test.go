@@ -23,7 +23,7 @@ func isForged(attempt *pb.Attempt) bool {
 	return bytes.Equal(attempt.GetSignedProposal().GetSignature(), forgedSignature)
 }
 
-// requireInvalid requires that the ledger blames the ingress at once or after authenticationDelayMs.
+// requireInvalid requires that the ledger charges the ingress at once or after authenticationDelayMs.
 func (h *harness) requireInvalid(attempt *pb.Attempt) {
 	h.t.Helper()
 	id := h.queueAttempt(3, attempt)

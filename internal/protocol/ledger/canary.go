@@ -17,7 +17,7 @@ func (l *Ledger) decideCanaries() {
 	}
 }
 
-// hasEnoughVotes gives up on the last f validators after half the judge timeout, because they may never vote.
+// hasEnoughVotes stops waiting for the last f validators after half the judge timeout, because they may never vote.
 func (l *Ledger) hasEnoughVotes(p *proposal) bool {
 	missingCount, waitedMs := l.awaited.Subtract(p.votes.getAnswered()).Count(), p.domain.voteMs-p.availableAtMs
 	return missingCount == 0 || l.isPastJudgeTimeout(p) || missingCount <= l.log.ByzantineCount && 2*waitedMs >= l.log.Parameters.GetJudgeTimeoutMs()

@@ -1,7 +1,7 @@
 package evidence
 
 // budget shares a capacity in bytes among accounts by dynamic thresholds: an account may use up to twice the free bytes.
-// One account alone gets two thirds of the capacity, and k greedy accounts leave 1/(2k+1) of it free for the others.
+// One account alone gets two thirds of the capacity, and k accounts at their limit leave 1/(2k+1) of it free for the others.
 // Nothing is ever evicted.
 type budget struct {
 	capacity     uint64

@@ -20,7 +20,7 @@ const (
 // Disk space for the shards of attempts that are not in the ledger, per peer.
 const (
 	maxUnorderedShardBytes = 64 << 20
-	// unorderedShardRefill is forgiven at each sweep, which allows a peer to waste 16 KiB/s.
+	// unorderedShardRefill is subtracted from the usage at each sweep, which allows a peer to waste 16 KiB/s.
 	unorderedShardRefill = 4 << 10
 	// shardOverhead approximates the stored size of a shard's proof, framing and index entry.
 	shardOverhead = 512

@@ -123,7 +123,7 @@ func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
 	}
 }
 
-// Reconcile gives up the actions that were not ordered in time, so that their clients turn to another validator.
+// Reconcile abandons the actions that were not ordered in time, so that their clients turn to another validator.
 func (s *ActionSubmitter) Reconcile() {
 	if len(s.queue) > 0 {
 		timeout := 4 * s.config.GetOrderingTimeout()

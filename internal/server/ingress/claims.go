@@ -168,7 +168,7 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 	}
 }
 
-// Reconcile gives up the claims that were not ordered in time, so that their clients turn to another validator.
+// Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.
 func (s *ClaimSubmitter) Reconcile() {
 	oldest := s.config.GetElapsed() - 4*s.config.GetOrderingTimeout()
 	for len(s.claims) > 0 && s.claims[0].queuedAt < oldest {

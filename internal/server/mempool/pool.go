@@ -128,7 +128,7 @@ func (p *ballotPool) dropIneligibleBallots(allowed *quotas, state *execution.Spe
 	}
 }
 
-// takeBallots removes one block's ballots: one per author in turn, so that no author can crowd out another.
+// takeBallots removes one block's ballots: one per author in turn, so that no author can starve another.
 // Authors also take turns, across blocks, at exceeding their share. Otherwise a few could make a block so large
 // that its round outlasts the leader timeout, before any quota applies.
 func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedBallot {

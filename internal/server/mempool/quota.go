@@ -20,9 +20,9 @@ const (
 	maxStaleUsageBytes      = 1 << 20
 	// forgedClaimCostBytes is charged per claim, because every ledger has verified its signature in vain.
 	forgedClaimCostBytes = 2 << 10
-	// blameDelayBlocks exceeds the blocks that are proposed but not yet executed. After it, no ballot that an
+	// violationDelayBlocks exceeds the blocks that are proposed but not yet executed. After it, no ballot that an
 	// honest leader accepted before it saw an exceeded quota can still be in a block.
-	blameDelayBlocks = 8
+	violationDelayBlocks = 8
 	// payloadFramingBytes bounds what compression adds to a payload, beyond the slack in ballotFramingBytes.
 	payloadFramingBytes = 64
 )
@@ -66,7 +66,7 @@ func (u *quotaUsage) subtractBytes(creditBytes, limitBytes int, height uint64) {
 
 // wasExceededBefore reports whether the leader knew of the excess when it proposed the block with header.
 func (u *quotaUsage) wasExceededBefore(header *pb.BlockHeader) bool {
-	return u.exceededAt != 0 && u.exceededAt+blameDelayBlocks <= header.GetCheckpoint().GetHeight()
+	return u.exceededAt != 0 && u.exceededAt+violationDelayBlocks <= header.GetCheckpoint().GetHeight()
 }
 
 func (q *quotas) enterTerm(term uint64) {

@@ -42,7 +42,7 @@ func newQuotaChain() *quotaChain {
 	return &quotaChain{Fixture: fixture, quotas: quotas{accounts: make([]account, 4)}, state: &execution.SpeculativeLedger{Ledger: ledger.New(fixture.Log)}}
 }
 
-func TestOnlyALeaderThatIgnoresAQuotaIsBlamed(t *testing.T) {
+func TestOnlyALeaderThatIgnoresAQuotaIsReported(t *testing.T) {
 	for name, buildBallot := range map[string]func(*quotaChain) *pb.SignedBallot{
 		"large ballots": func(c *quotaChain) *pb.SignedBallot { return c.signBallot(c.height+1, 100<<10) },
 		"replays":       func(c *quotaChain) *pb.SignedBallot { return c.signBallot(1, 100<<10) },
@@ -51,7 +51,7 @@ func TestOnlyALeaderThatIgnoresAQuotaIsBlamed(t *testing.T) {
 		},
 	} {
 		for _, ignoresQuota := range []bool{false, true} {
-			c, isBlamed, orderedCount := newQuotaChain(), false, 0
+			c, isViolation, orderedCount := newQuotaChain(), false, 0
 			// permissions holds what the leader knew when it proposed each block that is not yet executed.
 			permissions := make([]bool, pipelineDepth)
 			for range 300 {
@@ -59,39 +59,39 @@ func TestOnlyALeaderThatIgnoresAQuotaIsBlamed(t *testing.T) {
 				if permissions[0] || ignoresQuota {
 					ballots, orderedCount = append(ballots, buildBallot(c)), orderedCount+1
 				}
-				isBlamed = c.executeBlock(ballot.EncodePayload(ballots)) || isBlamed
+				isViolation = c.executeBlock(ballot.EncodePayload(ballots)) || isViolation
 				permissions = append(permissions[1:], c.allowsUnverified(author))
 			}
-			if isBlamed != ignoresQuota || (!ignoresQuota && orderedCount > 60) {
-				t.Errorf("%s: a leader with ignoresQuota = %t orders %d ballots, and blamed = %t", name, ignoresQuota, orderedCount, isBlamed)
+			if isViolation != ignoresQuota || (!ignoresQuota && orderedCount > 60) {
+				t.Errorf("%s: a leader with ignoresQuota = %t orders %d ballots, and isViolation = %t", name, ignoresQuota, orderedCount, isViolation)
 			}
 		}
 	}
 }
 
-func TestPayloadThatIsNotBallotsIsBlamedAtOnce(t *testing.T) {
+func TestPayloadThatIsNotBallotsIsReportedAtOnce(t *testing.T) {
 	if !newQuotaChain().executeBlock(make([]byte, 1024)) {
-		t.Error("the leader is not blamed for 1024 bytes that hold no ballot")
+		t.Error("the leader is not reported for 1024 bytes that hold no ballot")
 	}
 }
 
 func TestSmallBallotsInEveryBlockStayWithinTheQuota(t *testing.T) {
 	c := newQuotaChain()
 	for range 5000 {
-		isBlamed := c.executeBlock(ballot.EncodePayload([]*pb.SignedBallot{c.signBallot(c.height+1, 1024)}))
-		if isBlamed || !c.allowsUnverified(author) || !c.allowsAttempts(author) {
-			t.Fatalf("at height %d, blamed = %t and the account is %+v", c.height, isBlamed, c.accounts[author])
+		isViolation := c.executeBlock(ballot.EncodePayload([]*pb.SignedBallot{c.signBallot(c.height+1, 1024)}))
+		if isViolation || !c.allowsUnverified(author) || !c.allowsAttempts(author) {
+			t.Fatalf("at height %d, isViolation = %t and the account is %+v", c.height, isViolation, c.accounts[author])
 		}
 	}
 }
 
-func TestInvalidSignaturesOfMoreThanTAuthorsAreBlamedOnTheLeader(t *testing.T) {
+func TestInvalidSignaturesOfMoreThanTAuthorsAreAttributedToTheLeader(t *testing.T) {
 	c := newQuotaChain()
-	for validator, isBlameExpected := range []bool{false, true} {
+	for validator, isViolationExpected := range []bool{false, true} {
 		body := signing.Marshal(&pb.Ballot{Version: signing.FormatVersion, Validator: uint32(validator), Sequence: 1})
 		payload := ballot.EncodePayload([]*pb.SignedBallot{{Body: body, Signature: make([]byte, signing.SignatureSize)}})
-		if isBlamed := c.executeBlock(payload); isBlamed != isBlameExpected {
-			t.Errorf("after invalid signatures of %d of 4 validators, blamed = %t, expected %t", validator+1, isBlamed, isBlameExpected)
+		if isViolation := c.executeBlock(payload); isViolation != isViolationExpected {
+			t.Errorf("after invalid signatures of %d of 4 validators, isViolation = %t, expected %t", validator+1, isViolation, isViolationExpected)
 		}
 	}
 }

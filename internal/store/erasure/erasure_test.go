@@ -70,7 +70,7 @@ func TestDecodeNeedsEnoughShards(t *testing.T) {
 	coder := newTestCoder(t, 7)
 	encoding, shards := coder.Encode(generateData(100))
 	if _, _, err := coder.Decode(encoding, shards[:2], 0); err == nil || errors.Is(err, ErrRootMismatch) {
-		t.Fatalf("error is %v, expected one that does not blame the root", err)
+		t.Fatalf("error is %v, expected one that does not report a root mismatch", err)
 	}
 }
 

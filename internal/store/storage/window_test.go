@@ -96,16 +96,16 @@ func TestEvictionBoundsTheDirectory(t *testing.T) {
 	}
 }
 
-func TestNothingAboveTheFloorIsEvicted(t *testing.T) {
-	const floorHeight = 50
+func TestNothingAboveTheLowWatermarkIsEvicted(t *testing.T) {
+	const lowWatermarkHeight = 50
 	h := newHistory(windowTestHeight)
 	store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
 	h.runWithLowWatermark(t, store, 1, func(position Position) {
-		if position.Height <= floorHeight {
+		if position.Height <= lowWatermarkHeight {
 			store.SetLowWatermark(position, position)
 		}
 	})
-	h.checkSuffix(t, store, floorHeight)
+	h.checkSuffix(t, store, lowWatermarkHeight)
 	if usage := store.GetWindowUsage(); !usage.IsFull {
 		t.Errorf("usage is %+v, expected a full window", usage)
 	}

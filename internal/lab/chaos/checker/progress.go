@@ -79,14 +79,14 @@ func (c *checker) checkProgress() {
 			c.assertTrue(CommitsResume, lengthMs <= resumeDeadlineMs, "%d ms without a fault or a commit after %d", lengthMs, gap.StartMs)
 		}
 	}
-	unexcusedGaps := slices.DeleteFunc(slices.Clone(gaps), func(gap Gap) bool { return findLongestFaultFreeMs(gap, outages) < gap.LengthMs })
+	gapsOutsideFaults := slices.DeleteFunc(slices.Clone(gaps), func(gap Gap) bool { return findLongestFaultFreeMs(gap, outages) < gap.LengthMs })
 	for position, fault := range faults {
 		nextFaultMs := endMs
 		if offset := slices.IndexFunc(faults[position+1:], func(next *history.Fault) bool { return !next.IsTolerated }); offset >= 0 {
 			nextFaultMs = faults[position+1+offset].StartMs
 		}
-		if fault.IsTolerated { // It excuses no gap, and may end during an outage.
-			c.report.Faults = append(c.report.Faults, c.summarizeFault(fault, min(nextFaultMs, fault.HealMs), commits, unexcusedGaps))
+		if fault.IsTolerated { // It permits no gap, and may end during an outage.
+			c.report.Faults = append(c.report.Faults, c.summarizeFault(fault, min(nextFaultMs, fault.HealMs), commits, gapsOutsideFaults))
 			continue
 		}
 		summary := c.summarizeFault(fault, nextFaultMs, commits, gaps)
