@@ -1,5 +1,5 @@
 // Package leadermonitor judges a leader by how soon it orders ballots. It does no I/O and reads no clock, and safety
-// does not depend on it. docs/protocol.md specifies the rules.
+// does not depend on it. docs/internals/protocol.md specifies the rules.
 package leadermonitor
 
 import (
@@ -35,7 +35,7 @@ type OwnBallot struct {
 type Actions struct {
 	// ShouldComplain asks for a complaint about the leader.
 	ShouldComplain bool
-	// ShouldPublish asks the host to give up its ballots in flight, and to broadcast one overdue ballot instead.
+	// ShouldPublish asks the host to abandon its ballots in flight, and to broadcast one overdue ballot instead.
 	ShouldPublish bool
 	// Offers holds the authors whose overdue ballots the host must verify and offer to the leader.
 	Offers validatorset.Set
@@ -59,7 +59,7 @@ type Monitor struct {
 type overdueTimer struct {
 	offerAt   time.Duration
 	isOffered bool
-	// startedAt is the time of the first offer to this leader, which is not to blame for any earlier delay.
+	// startedAt is the time of the first offer to this leader; an earlier delay is not attributed to it.
 	startedAt Timestamp
 }
 

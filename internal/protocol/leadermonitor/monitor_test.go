@@ -80,7 +80,7 @@ func TestFaultyLeadersCannotRaiseTheAgeLimit(t *testing.T) {
 	}
 }
 
-func TestLocalSlownessExcusesTheLeader(t *testing.T) {
+func TestLocalSlownessCausesNoComplaint(t *testing.T) {
 	for name, record := range map[string]func(*harness){
 		"sync":      func(h *harness) { h.RecordSync(30 * time.Millisecond) },
 		"execution": func(h *harness) { h.RecordBlock(60*time.Millisecond, false) },

@@ -170,10 +170,10 @@ func (o *Outbox) handleFinalized(batch *ledger.Batch) {
 	}
 }
 
-// settleBallots gives up all ballots in flight.
+// settleBallots abandons all ballots in flight.
 func (o *Outbox) settleBallots() { o.inFlight, o.overdue = nil, nil }
 
-// requeueContent gives up all ballots in flight and queues again whatever the ledger lacks.
+// requeueContent abandons all ballots in flight and queues again whatever the ledger lacks.
 func (o *Outbox) requeueContent() {
 	o.settleBallots()
 	o.sentAt, o.isUrgent = 0, true
