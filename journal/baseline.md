@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit 01277a1, the first that did the whole main job with all built-in scenarios. It has no panels,
+Commit 01277a1 is the first that did the whole main job with all built-in scenarios. It has no panels,
 batching, governance or archive. Later versions are measured against it.
 
 All figures are for 64 validator processes on one 32-core VM.
