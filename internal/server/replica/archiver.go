@@ -65,6 +65,7 @@ func newArchiver(config archiverConfig, service *archive.Service) *archiver {
 func (a *archiver) publishCatalog() {
 	catalog := archive.Catalog(a.config.Speculative.GetCatalog())
 	a.service.SetCatalog(catalog)
+	a.service.CheckSeal()
 	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
 	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()
 }

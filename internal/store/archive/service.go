@@ -97,9 +97,11 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 	}
 }
 
-// SetCatalog publishes the ledger's catalog, which the caller must not modify.
-func (s *Service) SetCatalog(catalog Catalog) {
-	s.env.catalog.Store(&catalog)
+// SetCatalog publishes the ledger's catalog, which the caller must not modify. It is safe for concurrent use.
+func (s *Service) SetCatalog(catalog Catalog) { s.env.catalog.Store(&catalog) }
+
+// CheckSeal starts the next segment at once if the catalog has sealed the uploaded one.
+func (s *Service) CheckSeal() {
 	if s.sealer.isUploaded {
 		s.sealer.runStep()
 	}
