@@ -1,5 +1,5 @@
 // Agent is an example judge for a declog validator. It asks a model behind an OpenAI-compatible
-// chat completions endpoint. docs/guide/judges.md describes its use.
+// chat completions endpoint. examples/agent/README.md describes its use.
 package main
 
 import (

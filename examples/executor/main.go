@@ -3,7 +3,7 @@
 //	executor -config client.toml -cursor cursor.json COMMAND [ARGUMENT...]
 //
 // The command reads the change as JSON from standard input. After a crash it can run again for the same change,
-// so it must be idempotent in the member proposal_id. docs/guide/gate.md has the details.
+// so it must be idempotent in the member proposal_id. examples/executor/README.md has the details.
 package main
 
 import (

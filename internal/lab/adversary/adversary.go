@@ -2,7 +2,7 @@
 //
 // The replica itself stays honest. An Adversary stands between it and its network and judge, where it drops, delays,
 // alters and forges messages with the validator's own key. It runs on the replica's loop and is deterministic for a
-// seed, so the simulator and real processes use the same behaviors. docs/reference/promises.md describes each behavior.
+// seed, so the simulator and real processes use the same behaviors. internal/lab/scenario/README.md lists them.
 package adversary
 
 import (

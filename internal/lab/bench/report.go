@@ -12,7 +12,7 @@ import (
 // minValidCommittedFraction is the share of valid proposals that must commit for a run to count.
 const minValidCommittedFraction = 0.99
 
-// Report is the result of a run. docs/reference/benchmarks.md defines each field.
+// Report is the result of a run.
 type Report struct {
 	Submitted int `json:"submitted"`
 	Committed int `json:"committed"`

@@ -1,5 +1,5 @@
 // Package scenario describes experiments on a simulation cluster: its shape, its judges, the load's harmful cases
-// and a schedule of faults. docs/guide/clusters.md documents the file format.
+// and a schedule of faults. README.md in this directory documents the file format.
 package scenario
 
 import (

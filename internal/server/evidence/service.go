@@ -3,7 +3,7 @@
 // An ingress packs a bundle once and pushes it to the validators that judge it, and a Reed-Solomon shard to all.
 // A validator stores the shard, verifies the bundle for its judge and, if it is a checker, confirms that the
 // shard root commits to that bundle. What a push did not deliver is pulled from peers or rebuilt from shards.
-// docs/internals/evidence.md has the formats and limits.
+// docs/internals/evidence.md has the formats.
 //
 // A Service runs on the replica's loop and computes in jobs. It trusts nothing that a peer sends, and charges
 // memory, jobs and disk space to the sender, so that a faulty peer can neither block nor evict another's evidence.

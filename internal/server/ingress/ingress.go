@@ -220,7 +220,7 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 	in.UpdateCapacity()
 }
 
-// Reconcile gives up attempts that could not be ordered while peers still hold their evidence.
+// Reconcile abandons attempts that could not be ordered while peers still hold their evidence.
 func (in *Ingress) Reconcile() {
 	timeout := time.Duration(in.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond / 2
 	for _, entered := range in.unstored {

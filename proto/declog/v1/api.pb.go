@@ -1961,7 +1961,7 @@ func (x *Faults) GetInterruption() *Interruption {
 	return nil
 }
 
-// JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/judges.md describes them.
+// JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/guide/judges.md describes them.
 type JudgeTiming struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	MinLatencyMs        int64                  `protobuf:"varint,1,opt,name=min_latency_ms,json=minLatencyMs,proto3" json:"min_latency_ms,omitempty"`

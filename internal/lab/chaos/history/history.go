@@ -1,5 +1,5 @@
 // Package history defines the record of a fault run: what clients sent and received, which faults were injected,
-// and what the validators held at the end. docs/internals/chaos.md describes the file format.
+// and what the validators held at the end. The file format is JSON Lines.
 package history
 
 import (
