@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -98,6 +99,39 @@ func describeFailure(target *endpoint, err error) error {
 		err = claim
 	}
 	return fmt.Errorf("%s: %w", target.address, err)
+}
+
+// failureRecord holds the failure that a call reports when it gives up. A validator that is down says nothing about
+// the request, so a connection error does not replace an error that another validator answered with.
+type failureRecord struct {
+	mutex    sync.Mutex
+	last     error
+	isAnswer bool
+}
+
+func (r *failureRecord) addFailure(target *endpoint, err error) {
+	_, hasCode := errors.AsType[*connect.Error](err)
+	isAnswer := !hasCode || connect.IsWireError(err) || findClaim(err) != nil || errors.Is(err, ErrVerification)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isAnswer || !r.isAnswer {
+		r.last, r.isAnswer = describeFailure(target, err), isAnswer
+	}
+}
+
+func (r *failureRecord) getLast() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.last
+}
+
+// wrapError adds the failure to cause as text, so that no unconfirmed claim matches in errors.Is.
+func (r *failureRecord) wrapError(cause error) error {
+	last := r.getLast()
+	if last == nil {
+		return cause
+	}
+	return fmt.Errorf("%w; last failure: %s", cause, last.Error())
 }
 
 // requireExistence makes a claim of ErrNotFound retryable. It is for an entry whose certificate the client holds,

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,8 @@ type operation[T any] struct {
 	confirmsInParallel bool
 	// window, if not nil, learns of overload errors and repeated failures. While it is exceeded, one ends the operation with errYield.
 	window *window
+	// failures, if not nil, is shared with the other operations of the same call.
+	failures *failureRecord
 }
 
 type request struct {
@@ -94,9 +97,8 @@ type execution[T any] struct {
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
 	verdicts map[*endpoint]error
 	// deferring lists the endpoints that said that the domain waits.
-	deferring   []*endpoint
-	backoff     time.Duration
-	lastFailure error
+	deferring []*endpoint
+	backoff   time.Duration
 	// isInProgress is set once a hedged request has ended with errKeepWaiting, or requests run in parallel on purpose.
 	isInProgress bool
 }
@@ -107,6 +109,7 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 	if op.claimQuorum == 0 {
 		op.claimQuorum = pool.getClaimQuorum()
 	}
+	op.failures = cmp.Or(op.failures, &failureRecord{})
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
 		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{},
@@ -165,10 +168,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			timer.Reset(delay)
 		}
 	}
-	if e.lastFailure != nil {
-		return zero, fmt.Errorf("%w; last failure: %s", ctx.Err(), e.lastFailure.Error())
-	}
-	return zero, ctx.Err()
+	return zero, e.failures.wrapError(ctx.Err())
 }
 
 func (e *execution[T]) extendProgressDelay() time.Duration {
@@ -252,7 +252,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	if proven, isProven := errors.AsType[*provenError](err); isProven {
 		return 0, proven.error
 	}
-	e.lastFailure = describeFailure(target, err)
+	e.failures.addFailure(target, err)
 	floor := minBackoff
 	switch claim := findClaim(err); {
 	case claim != nil:
@@ -261,7 +261,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	case errors.Is(err, ErrVerification):
 		e.pool.verificationFailureCount.Add(1)
 		e.pool.markSuspect(target)
-		e.verdicts[target] = e.lastFailure
+		e.verdicts[target] = describeFailure(target, err)
 		return 0, e.findFinalError()
 	case isDomainWaiting(err):
 		e.pool.retryCount.Add(1)
@@ -280,7 +280,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
 	if e.window != nil && e.backoff >= minOverloadBackoff {
 		if e.window.signalCongestion(target, time.Now()); len(e.inFlight) == 0 && e.window.isExceeded() {
-			return 0, fmt.Errorf("%w; last failure: %s", errYield, e.lastFailure.Error())
+			return 0, e.failures.wrapError(errYield)
 		}
 	}
 	return e.drawBackoff(), nil
@@ -307,6 +307,6 @@ func (e *execution[T]) findFinalError() error {
 	case verificationFailure != nil:
 		return verificationFailure
 	default:
-		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.claimQuorum, e.lastFailure.Error())
+		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.claimQuorum, e.failures.getLast().Error())
 	}
 }

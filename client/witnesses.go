@@ -23,8 +23,9 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoin
 		value, err := request(ctx, target)
 		return sourcedAnswer{target, value}, err
 	}
+	failures := &failureRecord{}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		op := operation[sourcedAnswer]{send: send, hedgeDelay: hedgeDelay, avoided: slices.Collect(maps.Keys(answers))}
+		op := operation[sourcedAnswer]{send: send, hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers))}
 		received := make([]sourcedAnswer, max(getCount()-len(answers), 0))
 		group, groupCtx := errgroup.WithContext(ctx)
 		for index := range received {
@@ -42,7 +43,7 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoin
 		if count := getCount(); len(answers) >= count {
 			return nil
 		} else if !clock.Sleep(ctx, backoff) {
-			return fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers), count)
+			return failures.wrapError(fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers), count))
 		}
 	}
 }
