@@ -18,7 +18,11 @@ These were decided by argument; only the chosen options were built.
 | Provider defaults | Listing each default and computed attribute | In a creation, a scalar or unknown value counts only if the configuration sets it |
 
 Wrong guesses: claim entries were assumed to name their configuration. They did not, and the proof would have named genesis for ever. The first version also counted
-only known lists as possible `dynamic` blocks, but a block can be a single object. A `dynamic` block over an unknown collection still cannot be told from a computed attribute.
+only known lists as possible `dynamic` blocks, but a block can be a single object.
+
+A `dynamic` block over an unknown collection cannot be told from a computed attribute: with OpenTofu, a private bucket and one with a public `dynamic "grant"` over
+`timestamp()` had the same unknown attributes, and both were exempt. An unknown list or object now counts as set, unless the configuration files in `--saved-plan` rule out such a block.
+The measurement below predates that rule, so it is an upper bound.
 
 ## Measurement
 

@@ -88,7 +88,8 @@ func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names 
 		_, isScalar := formatScalar(after[name])
 		switch {
 		case configured == nil && after[name] == false:
-		case configured == nil || configured.Expressions[name] != nil || !isScalar && after[name] != unknownValue:
+		case configured == nil || configured.Expressions[name] != nil || !isScalar && after[name] != unknownValue,
+			after[name] == unknownValue && p.mayBeDynamicBlock(r, name):
 			names = append(names, name)
 		case after[name] == unknownValue:
 			delete(values, name)

@@ -1,7 +1,11 @@
 package terraform_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,7 +19,7 @@ import (
 func addMembers(plan, members string) string { return "{" + members + "," + plan[1:] }
 
 func formatCreation(resourceType, after, unknown string) string {
-	return formatPlan(resourceType, `"actions":["create"],"after":{`+after+`},"after_unknown":{`+unknown+`}`)
+	return formatPlan(resourceType, `"actions":["create"],"after_sensitive":{},"after":{`+after+`},"after_unknown":{`+unknown+`}`)
 }
 
 func formatUpdate(resourceType, before, after string) string {
@@ -78,6 +82,26 @@ func TestExampleExemptionsCoverOnlyHarmlessChanges(t *testing.T) {
 		strings.Replace(formatCreation("aws_sqs_queue", "", ""), "registry.opentofu.org", "example.com", 1),
 	} {
 		checkExempt(t, list, text, false)
+	}
+}
+
+func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
+	text := addMembers(formatPlan("aws_s3_bucket", `"actions":["create"],"after":{},"after_unknown":{"id":true,"grant":true},"after_sensitive":{"grant":[]}`),
+		`"configuration":{"root_module":{"resources":[{"address":"aws_s3_bucket.a"}]}}`)
+	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
+	checkExempt(t, list, text, false)
+	for source, expectedCount := range map[string]int{`bucket = "a"`: 1, `dynamic "versioning" {}`: 1, `dynamic "grant" {}`: 0, `dynamic "gr\u0061nt" {}`: 0} {
+		var buffer bytes.Buffer
+		archive, path := zip.NewWriter(&buffer), filepath.Join(t.TempDir(), "tfplan")
+		require.Value(require.Value(archive.Create("tfconfig/m-/main.tf")).Write([]byte(source)))
+		require.NoError(t, archive.Close())
+		require.NoError(t, os.WriteFile(path, buffer.Bytes(), 0o600))
+		plan := require.Value(terraform.ParsePlan(strings.NewReader(text)))
+		plan.Exemptions = list
+		require.NoError(t, plan.ReadSavedPlan(path))
+		if count := len(plan.ListExemptResources()); count != expectedCount {
+			t.Errorf("%s gives %d exempt resources, expected %d", source, count, expectedCount)
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type Plan struct {
 	hasConfiguration bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
+	// sources are the configuration files. They are nil until ReadSavedPlan.
+	sources []string
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
 	unplanned                     []resourceChange
 	callerAccounts, stateAccounts []string

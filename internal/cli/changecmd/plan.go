@@ -16,12 +16,14 @@ import (
 
 // planFlags name a Terraform plan and its workspace.
 type planFlags struct {
+	savedPlanPath            string
 	path, directory, account string
 }
 
 func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "workspace", "", "`DIRECTORY` of the plan's evidence and certificates (default NAME.declog for NAME.json)")
 	command.Flags().StringVar(&f.account, "account", "", "bind the plan's changes to the account `ID` of the credentials in use; pass it to plan, submit and gate")
+	command.Flags().StringVar(&f.savedPlanPath, "saved-plan", "", "`FILE` of 'terraform plan -out', which exemptions need to rule out dynamic blocks; pass it to plan, submit and gate")
 }
 
 // addFlags is for a command that takes either one argument or a plan.
@@ -50,6 +52,11 @@ func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform
 		return nil, err
 	}
 	plan.Account = f.account
+	if f.savedPlanPath != "" {
+		if err := plan.ReadSavedPlan(f.savedPlanPath); err != nil {
+			return nil, err
+		}
+	}
 	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
 }
 
