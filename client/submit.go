@@ -167,11 +167,12 @@ func (s *submission) deliverGuarded(ctx context.Context, isRepeated bool) (*veri
 func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, error) {
 	pool := s.client.pool
 	pool.earnHedgeCredit()
+	failures := &failureRecord{}
 	for cause := errYield; ; {
 		if err := pool.window.acquire(ctx); err != nil {
 			return nil, fmt.Errorf("%w; %s", err, cause.Error())
 		}
-		op := operation[*verify.Decision]{send: s.send, window: pool.window, rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency()}
+		op := operation[*verify.Decision]{send: s.send, window: pool.window, failures: failures, rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency()}
 		op.first, op.hedgeDelay = pool.acquireIngress(s.bundle.GetSize())
 		s.ingress.Store(op.first)
 		s.sentAt.Store(new(time.Now()))

@@ -121,7 +121,8 @@ func unescapeText(text []byte) []byte {
 	unescaped := make([]byte, 0, len(text))
 	for index := 0; index < len(text); index++ {
 		character := text[index]
-		if character == '\\' && index+1 < len(text) {
+		switch {
+		case character == '\\' && index+1 < len(text):
 			switch next := text[index+1]; next {
 			case '"', '\\', '/':
 				character, index = next, index+1
@@ -134,11 +135,11 @@ func unescapeText(text []byte) []byte {
 					character, index = byte(code), index+5
 				}
 			}
-		} else if character == '%' {
+		case character == '%':
 			if code, err := strconv.ParseUint(string(text[index+1:min(index+3, len(text))]), 16, 7); err == nil {
 				character, index = byte(code), index+2
 			}
-		} else if character == '&' {
+		case character == '&':
 			length := bytes.IndexByte(text[index:min(index+len("&#x0022;"), len(text))], ';') + 1
 			if entity := html.UnescapeString(string(text[index : index+length])); len(entity) == 1 {
 				character, index = entity[0], index+length-1
