@@ -145,6 +145,8 @@ func (o *Outbox) signBallot(maxBytes int) *pb.SignedBallot {
 	if isEmpty && o.config.GetElapsed()-o.sentAt < o.config.GetLeaderTimeout()/2 {
 		return nil
 	}
+	// A seal needs a number of blocks, and a full hot window admits no proposal that would cause them.
+	body.Urgent = body.Urgent || body.RequestsSeal
 	o.sequence, o.sentAt = sequence, o.config.GetElapsed()
 	body.Validator, body.Sequence, body.TimestampMs = uint32(o.config.Self), sequence, o.config.Scheduler.GetWallClockMs()
 	body.ClockBehind = o.config.Speculative.IsClockBehind(body.TimestampMs)
