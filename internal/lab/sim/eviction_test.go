@@ -48,6 +48,7 @@ func TestFullWindowEndsTheOpenSegment(t *testing.T) {
 		stopLoad, n := s.startSteadyLoad(10*time.Millisecond), s.nodes[0]
 		n.runUntilWindowIsFull()
 		stopLoad()
-		s.runUntil(30*time.Second, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
+		s.runFor(time.Second) // The ingress may not have noticed the full window yet.
+		s.runUntil(29*time.Second, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }
