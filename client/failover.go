@@ -278,7 +278,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	}
 	e.pool.retryCount.Add(1)
 	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
-	if e.window != nil && e.backoff >= minOverloadBackoff {
+	if e.window != nil && e.backoff > minOverloadBackoff { // One refusal may only mean that the load is uneven.
 		if e.window.signalCongestion(target, time.Now()); len(e.inFlight) == 0 && e.window.isExceeded() {
 			return 0, e.failures.wrapError(errYield)
 		}

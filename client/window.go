@@ -13,7 +13,7 @@ const (
 	// congestionInterval is the time within which congestion signals count together.
 	congestionInterval = 500 * time.Millisecond
 	// windowIncrease per decision is also the number of refused uploads per decision under lasting overload.
-	windowIncrease = 0.125
+	windowIncrease = 0.25
 	// recoveryIncrease per decision doubles the window in each round trip, once recoveryDelay has passed since the last quorum of signals.
 	recoveryIncrease = 1
 	recoveryDelay    = 2 * congestionInterval

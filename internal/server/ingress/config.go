@@ -44,7 +44,6 @@ type Config struct {
 	Outbox      Outbox
 	Panels      PanelChooser
 	Voter       Voter
-	CoreCount   int
 	// GetUnusablePeers returns the peers that do not answer probes.
 	GetUnusablePeers func() validatorset.Set
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.

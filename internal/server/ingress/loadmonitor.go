@@ -39,7 +39,7 @@ type loadMonitor struct {
 func newLoadMonitor(config Config) *loadMonitor {
 	return &loadMonitor{
 		config: config, gate: load.NewGate(), reports: load.NewReports(config.Self, len(config.Log.Validators)),
-		steering: load.NewSteering(config.Log.Leaders, config.CoreCount), pending: map[signing.Digest]*pb.Attempt{}, sampledAt: config.GetElapsed(),
+		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]*pb.Attempt{}, sampledAt: config.GetElapsed(),
 	}
 }
 
@@ -127,8 +127,8 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
 	avoided.Add(log.Leaders[m.config.Speculative.GetHeader().GetTerm()%uint64(len(log.Leaders))])
 	hint := &pb.IngressHint{Epoch: log.GetEpoch(), StorageDelayMs: uint32(cmp.Or(delay, sample.MedianDelay).Milliseconds())}
-	// An eighth of the validators absorbs a sudden peak until the hints follow it.
-	minCount := max(len(log.Validators)/8, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
+	// A quarter of the validators absorbs a sudden peak until the hints follow it.
+	minCount := max(len(log.Validators)/4, 3*len(m.pending)/int(log.Parameters.GetMaxPendingPerIngress()))
 	hint.Preferred, hint.Spare = m.steering.SelectIngresses(sample, m.reports, avoided, minCount)
 	m.hint.Store(hint)
 }

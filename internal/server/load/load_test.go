@@ -120,7 +120,7 @@ func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
 }
 
 func TestSteeringFollowsLoadAndHealth(t *testing.T) {
-	steering, reports := NewSteering([]int{7, 6, 5, 4, 3, 2, 1, 0}, 8), NewReports(0, 8)
+	steering, reports := NewSteering([]int{7, 6, 5, 4, 3, 2, 1, 0}), NewReports(0, 8)
 	requirePreferred := func(rate int, avoided validatorset.Set, expected ...uint32) {
 		t.Helper()
 		var preferred []uint32
@@ -131,7 +131,7 @@ func TestSteeringFollowsLoadAndHealth(t *testing.T) {
 			t.Errorf("the preferred ingresses are %d, expected %d", preferred, expected)
 		}
 	}
-	requirePreferred(1900, validatorset.Set{}, 0, 1, 2, 3, 4)
+	requirePreferred(380, validatorset.Set{}, 0, 1, 2, 3, 4)
 	requirePreferred(100, validatorset.NewRange(1), 1, 2, 3)
 	requirePreferred(100, validatorset.NewRange(7), 7, 0, 1)
 	for validator, delayMs := range []uint32{1, 200, 50} {
@@ -200,7 +200,7 @@ func TestFalseStorageDelaysCannotExcludeTheHonestIngresses(t *testing.T) {
 		"other liars":     {validatorset.New(50, 51, 52, 53, 54), preferredCount - 1},
 		"preferred liars": {validatorset.NewRange(5), preferredCount - 1 + validatorCount/2},
 	} {
-		steering := NewSteering(leaders, 8)
+		steering := NewSteering(leaders)
 		var preferred []uint32
 		for range 1000 {
 			reports := NewReports(0, validatorCount)

@@ -11,10 +11,10 @@ import (
 const (
 	minPreferredCount = 3
 	spareCount        = 12
-	// An ingress should get ratePerCore proposals per second for each core, which takes about an eighth of it,
-	// and at most maxIngressRate. It sends each packed byte about 35 times, so maxIngressByteRate fills half of a 400 MB/s link.
-	ratePerCore, maxIngressRate = 80, 400
-	maxIngressByteRate          = 5.5e6
+	// An ingress should get ingressRate proposals per second; more would save little CPU time and lengthen the tail.
+	// It sends each packed byte about 35 times, so maxIngressByteRate fills half of a 400 MB/s link.
+	ingressRate        = 80
+	maxIngressByteRate = 5.5e6
 	// An ingress is slow once its storage delay has exceeded the median by half and by minExcessDelay for minSlowTime.
 	// It then gets no load, so only exclusionTime ends that state.
 	minExcessDelay = 20 * time.Millisecond
@@ -25,9 +25,9 @@ const (
 // Steering selects the ingresses that a validator recommends. All validators start from the same order,
 // and see about the same load and faults, so their hints mostly agree. See journal/steering.md.
 type Steering struct {
-	order                       []int
-	preferredCount              int
-	rate, byteRate, ingressRate float64
+	order          []int
+	preferredCount int
+	rate, byteRate float64
 	// preferred holds the last selection.
 	preferred validatorset.Set
 	// slowTimes holds by validator for how long it has been slow, and exclusionTimes what remains of its exclusionTime.
@@ -35,8 +35,8 @@ type Steering struct {
 }
 
 // NewSteering prefers the validators that come last in the rotation of leaders.
-func NewSteering(leaders []int, coreCount int) *Steering {
-	steering := &Steering{ingressRate: float64(min(max(coreCount, 1)*ratePerCore, maxIngressRate))}
+func NewSteering(leaders []int) *Steering {
+	steering := &Steering{}
 	for _, validator := range slices.Backward(leaders) {
 		if !slices.Contains(steering.order, validator) {
 			steering.order = append(steering.order, validator)
@@ -49,7 +49,7 @@ func NewSteering(leaders []int, coreCount int) *Steering {
 func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided validatorset.Set, minCount int) (preferred, spare []uint32) {
 	sample.updateAverage(&s.rate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
 	sample.updateAverage(&s.byteRate, float64(sample.ClusterPackedBytes)/sample.Interval.Seconds(), time.Second)
-	neededCount := max(int(math.Ceil(max(s.rate/s.ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
+	neededCount := max(int(math.Ceil(max(s.rate/ingressRate, s.byteRate/maxIngressByteRate))), minCount, minPreferredCount)
 	s.preferredCount = min(max(s.preferredCount, neededCount), neededCount+neededCount/4, len(s.order)) // With hysteresis.
 
 	avoided = avoided.Union(s.findSlowIngresses(sample, reports))

@@ -8,13 +8,13 @@ import (
 const (
 	// The active ingresses share clusterBurstSize, within these bounds for each.
 	clusterBurstSize           = 960
-	minBurstSize, maxBurstSize = 32, 384
-	minWindowSize              = 4
+	minBurstSize, maxBurstSize = 64, 384
+	minWindowSize              = 16
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
 	maxTargetDelay  = 2 * time.Second
-	// minQueueDelay is the least time by which the target exceeds the delay without overload.
-	minQueueDelay                    = 40 * time.Millisecond
+	// baseTargetDelay leaves room for the long rounds of the highest throughput, and is below the delay at which peers pull evidence.
+	baseTargetDelay                  = 250 * time.Millisecond
 	minAssumedDelay, maxAssumedDelay = 100 * time.Millisecond, time.Second
 	// overloadTimeout is the time without a refusal after which an overload has ended.
 	overloadTimeout = 2 * time.Second
@@ -90,14 +90,14 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 		// Admissions refill that budget, so only bursts and growth are refused.
 		return minBurstSize + int(w.normalRate*min(w.delay, maxStorageDelay.Seconds())), delay
 	}
-	minTargetDelay := w.normalDelay + max(w.normalDelay, minQueueDelay.Seconds())
+	minTargetDelay := max(1.5*w.normalDelay, baseTargetDelay.Seconds())
 	if !w.isOverloaded {
 		w.targetDelay = minTargetDelay
 		if w.isSurging && sample.WaitingTime.Seconds() > minTargetDelay {
 			return minBurstSize + int(2*w.normalRate*sample.WaitingTime.Seconds()), delay
 		}
 		// Clients may shift load here from other ingresses.
-		rate := 1.5*w.normalRate + w.normalOrderedRate/minPreferredCount
+		rate := 1.5*w.normalRate + w.normalOrderedRate/float64(max(sample.ActiveIngressCount/2, minPreferredCount))
 		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
 		return burstSize + int(rate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
 	}
@@ -109,7 +109,7 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 	}
 	w.targetDelay = min(w.targetDelay, maxTargetDelay.Seconds())
 	rate := max(w.rate, w.clusterRate/float64(max(sample.ActiveIngressCount, minPreferredCount)))
-	return minWindowSize + int(math.Ceil(rate*w.targetDelay)), delay
+	return max(int(math.Ceil(rate*w.targetDelay))+1, minWindowSize), delay
 }
 
 // HasRefusedRecently reports whether this ingress is overloaded.

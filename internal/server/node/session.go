@@ -113,7 +113,6 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 		config.Judge, config.CancelJudge = n.selectJudge(ctx, loop)
 		config.ProbeJudge, config.GetJudgeConcurrency = n.selectProbeJudge(ctx, loop), n.agents.GetMaxConcurrency
 	}
-	config.CoreCount = runtime.GOMAXPROCS(0)
 	if n.config.OwnsProcess {
 		config.GetFreeMemoryBytes = n.getFreeMemoryBytes
 	}

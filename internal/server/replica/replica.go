@@ -47,8 +47,6 @@ type Config struct {
 	CancelJudge func(judged *justification.Case)
 	// GetJudgeConcurrency, if not nil, returns the limit on the calls of Judge in progress for a judge version, or 0.
 	GetJudgeConcurrency func(judgeVersion string) int
-	// CoreCount determines how much load the ingress hints give each validator.
-	CoreCount int
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
 	// ProbeJudge, if not nil, is Judge for the probe case. It must not wait for the calls of Judge.

@@ -78,7 +78,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	ingressConfig := ingress.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, CheckReadiness: r.checkReadiness,
-		CoreCount: r.config.CoreCount, GetUnusablePeers: r.prober.getReport, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes,
+		GetUnusablePeers: r.prober.getReport, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes,
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{
