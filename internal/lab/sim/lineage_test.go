@@ -55,7 +55,7 @@ func TestLineageThatCatchesUpDoesNotDelayCommits(t *testing.T) {
 		unblockOutgoing() // The lineage reaches the leader before it learns that it is behind.
 		s.runFor(1500 * time.Millisecond)
 		unblockIncoming()
-		probe := s.submit(requestOptions{ingress: ingress})
+		probe := s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}, ingress: ingress})
 		if s.runFor(maxLatency); !probe.isAnswered() {
 			s.failf("%v has no answer after %v", probe, maxLatency)
 		}

@@ -32,16 +32,16 @@ func (s *Service) inspectAttempts(verifications []*verification) {
 			continue
 		}
 		change, clientClaim, err := v.log.ParseAttempt(v.attempt)
-		extended := append(claims, clientClaim)
-		if err == nil && isCheck {
-			extended, err = bundle.AppendAttestationClaims(extended, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
+		firstClaim := len(claims)
+		if claims = append(claims, clientClaim); err == nil && isCheck {
+			claims, err = bundle.AppendAttestationClaims(claims, outcome.verified.manifest, v.log.ID, v.log.FindAttestorKey)
 			err = errors.Join(err, v.log.CheckItemKinds(outcome.verified.manifest))
 		}
 		if err != nil {
-			outcome.err, outcome.isInvalid = err, true
+			claims, outcome.err, outcome.isInvalid = claims[:firstClaim], err, true
 			continue
 		}
-		inspections, claims = append(inspections, inspection{outcome: outcome, change: change, isCheck: isCheck, firstClaim: len(claims)}), extended
+		inspections = append(inspections, inspection{outcome: outcome, change: change, isCheck: isCheck, firstClaim: firstClaim})
 	}
 	results := s.verifier.Verify(claims...)
 	for _, inspected := range inspections {
