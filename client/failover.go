@@ -103,7 +103,7 @@ type execution[T any] struct {
 	isInProgress bool
 }
 
-// execute returns the first verified answer to op. It gives up when ctx ends, when enough endpoints claim the same
+// execute returns the first verified answer to op. It fails when ctx ends, when enough endpoints claim the same
 // final error, or when every endpoint has made such a claim or failed verification.
 func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error) {
 	if op.claimQuorum == 0 {
@@ -253,7 +253,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		return 0, proven.error
 	}
 	e.failures.addFailure(target, err)
-	floor := minBackoff
+	lowerBound := minBackoff
 	switch claim := findClaim(err); {
 	case claim != nil:
 		e.verdicts[target] = claim
@@ -270,14 +270,14 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		return e.drawBackoff(), nil
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
-		if floor = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
-			floor = max(floor, 2*rpc.GetRetryDelay(err, maxBackoff))
+		if lowerBound = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
+			lowerBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff))
 		}
 	default:
 		e.pool.markSuspect(target)
 	}
 	e.pool.retryCount.Add(1)
-	e.backoff = min(max(2*e.backoff, floor), maxBackoff)
+	e.backoff = min(max(2*e.backoff, lowerBound), maxBackoff)
 	if e.window != nil && e.backoff > minOverloadBackoff { // One refusal may only mean that the load is uneven.
 		if e.window.signalCongestion(target, time.Now()); len(e.inFlight) == 0 && e.window.isExceeded() {
 			return 0, e.failures.wrapError(errYield)

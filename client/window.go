@@ -112,7 +112,7 @@ func (w *window) isLimited() bool {
 	return !math.IsInf(w.size, 1)
 }
 
-// isExceeded reports whether a submission that has failed for now should give up its slot.
+// isExceeded reports whether a submission that has failed for now should release its slot.
 func (w *window) isExceeded() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -1,6 +1,6 @@
 // Package terraform maps the output of `terraform show -json` and `tofu show -json` to changes of the shipped
 // domains. Whatever it cannot express becomes a change with ActionUnmapped, which no shipped policy commits.
-// docs/terraform.md lists the mapping.
+// docs/guide/terraform.md lists the mapping.
 package terraform
 
 import (
