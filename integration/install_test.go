@@ -4,10 +4,7 @@ package integration
 
 import (
 	"debug/elf"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -26,26 +23,6 @@ func checkInstalledProgram(t *testing.T, s *shell) {
 		t.Errorf("version is %q, expected %s", version, releaseTag)
 	}
 	s.runScript("declog demo --validators 8")
-}
-
-// checkLinks requires that the target of each relative link in the archive's pages exists.
-func checkLinks(t *testing.T, directory string) {
-	linkCount := 0
-	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".md" {
-			return err
-		}
-		for _, match := range regexp.MustCompile(`\]\(([^):#\s]+)[)#]`).FindAllStringSubmatch(string(require.Value(os.ReadFile(path))), -1) {
-			linkCount++
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
-				t.Errorf("%s has a dead link: %v", path, err)
-			}
-		}
-		return nil
-	}))
-	if linkCount == 0 {
-		t.Error("the archive has no relative link")
-	}
 }
 
 func TestInstallFromArchive(t *testing.T) {
