@@ -107,7 +107,7 @@ var mutants = []mutant{
 	},
 	{
 		"checkers verify the client's signature",
-		[]patch{{"internal/server/evidence/inspect.go", "errInvalidClientSignature; results[inspected.firstClaim] {", "errInvalidClientSignature; true {"}},
+		[]patch{{"internal/server/evidence/inspect.go", "if !results[inspected.firstClaim] {", "if false {"}},
 		"./internal/server/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "bundle check shard",
 	},
 	{

@@ -1,6 +1,6 @@
 //go:build integration
 
-package cli
+package main
 
 import (
 	"encoding/json"
@@ -10,7 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/evaluation"
 )
 
-// TestEvaluateOnClusters takes over a minute, because one scenario waits for the decision deadline.
+// TestEvaluateOnClusters takes over two minutes, because one scenario waits for the decision deadline.
 func TestEvaluateOnClusters(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "declog", "evaluate", "--json",
 		"--validators", "8", "--harmful", "10", "--drift-trials", "1", "--live", "200", "--rate", "100").Output()
