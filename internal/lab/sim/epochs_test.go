@@ -13,7 +13,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// epochPollInterval is that of package node.
+// epochPollInterval is the minimum interval of package node.
 const epochPollInterval = 200 * time.Millisecond
 
 // getMemberNumber returns the node.validator of the nodes that act as validator.

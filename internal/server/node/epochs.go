@@ -22,9 +22,6 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// epochPollInterval is how often a node whose replica makes no progress asks another node for later epochs.
-const epochPollInterval = 200 * time.Millisecond
-
 // loadEpochs returns the start of the latest epoch whose proof is in the data directory, or genesis.
 func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis.Log, error) {
 	log, err := genesis.ReadFile(config.Genesis)
@@ -111,8 +108,9 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 	defer polls.Wait()
 	defer cancel()
 	addresses := n.listEpochSources()
-	ticker := time.NewTicker(epochPollInterval)
+	ticker := time.NewTicker(minEpochPollInterval)
 	defer ticker.Stop()
+	var backoff epochPollBackoff
 	for pollCount := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -126,6 +124,11 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			time.AfterFunc(reopenInterval, func() { n.offerEpoch(next) })
 		case <-ticker.C:
 			if backend := n.backend.Load(); len(addresses) == 0 || backend != nil && !errors.Is(backend.Replica.GetIngress().CheckCapacity(), ingress.ErrUnavailable) {
+				backoff.resetInterval()
+				continue
+			}
+			// A node that waits to join does not back off, because the next epoch may need it for a quorum.
+			if n.isPeer() && !backoff.advanceTick() {
 				continue
 			}
 			address := addresses[pollCount%len(addresses)]
@@ -133,6 +136,7 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			polls.Go(func() {
 				latest, err := discovery.FetchEpochs(ctx, n.key, address, n.log)
 				if err != nil {
+					backoff.recordFailure(err)
 					n.logger.Debug("asking for epochs failed", "address", address, "error", err)
 				}
 				n.offerEpoch(latest)
