@@ -22,8 +22,8 @@ import (
 
 const (
 	liveClientCount = 63
-	// submitTimeout exceeds the judge timeout of a panel plus the decision deadline.
-	submitTimeout = 90 * time.Second
+	// submitTimeoutMargin is added to the sum of the judge timeout of a panel and the decision deadline.
+	submitTimeoutMargin = 50 * time.Second
 	// maxLiveDrift is the time after which a drift counts as undetected.
 	maxLiveDrift = 60 * time.Second
 )
@@ -121,6 +121,7 @@ func (r *liveRun) sendProposals(ctx context.Context, describe func(number int, i
 			}
 		}
 	}
+	submitTimeout := submitTimeoutMargin + time.Duration(r.log.Parameters.GetJudgeTimeoutMs()+r.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	return bench.Drive(ctx, time.Now(), arrivals, func(ctx context.Context, arrival bench.Arrival, proposal bench.Proposal) {
 		ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 		defer cancel()
