@@ -25,7 +25,7 @@ The 5 bytes are an offset and the number of a group, which holds the client, the
 groups, so it costs time in proportion to the active clients, not to the commits. Pages of 65,536 entries are snapshot parts that are searched in place, and copied on
 the first write after a snapshot. The claim bits are a separate part, so claims that are spread over the whole hour rehash 2.7 MB instead of 39.
 
-The ledger does not store the holder, which would add 58 MB. A retry gets a fresh entry that says "already claimed, and not withdrawn", and
+The ledger uses the holder only to check results, as the [review](promise-review.md) describes. A retry gets a fresh entry that says "already claimed, and not withdrawn", and
 the client then fetches the receipt of its own grant by an ID that omits the nonce. Returning that receipt alone would be cheaper,
 but a lying validator could return it after a withdrawal.
 

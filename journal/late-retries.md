@@ -11,7 +11,7 @@ A client that used the API directly got a second decision, because only the Go c
 | Checkers search the archive | Eight searches for each proposal with old evidence, which an unsigned hint cannot waive |
 | The ingress searches, from the newest attestation on | Chosen. It needs nothing of the client, and costs nothing with recent evidence |
 
-Only the last was built. The Go client keeps its search, which asks `f+1` validators, because a lying ingress can skip its own.
+At first only the last was built. A lying ingress can skip its search, so the [review](promise-review.md) added the third option, with a signed hint.
 
 The first version searched only the object stores. The simulator's clients have old evidence, so a test with unreadable stores stopped committing.
 The search now falls back to the disk, and a client can state `undecided_at_ms`.
