@@ -205,8 +205,18 @@ var mutants = []mutant{
 	},
 	{
 		"the ingress searches before a late retry",
-		[]patch{{"internal/server/ingress/submission.go", "in.planRetrySearch(submission, request)", "nil"}},
-		simPackage, "TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision", "two decisions|is decided at index",
+		[]patch{{"internal/server/ingress/submission.go", "submission.retrySearch, err = in.planRetrySearch(", "_, err = in.planRetrySearch("}},
+		simPackage, "TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision", "a quorum did not store the evidence",
+	},
+	{
+		"checkers search before a late retry",
+		[]patch{{"internal/server/ingress/lateretry.go", "if in.isWithinWindow(attestedAtMs) {", "if true {"}},
+		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
+	},
+	{
+		"undecided_at_ms needs the client's signature",
+		[]patch{{"internal/server/ingress/lateretry.go", "attempt.GetUndecidedSignature()); err != nil {", "attempt.GetUndecidedSignature()); false {"}},
+		simPackage, "TestLyingIngressCannotHaveALateRetryDecidedAgain", "two decisions",
 	},
 }
 
