@@ -174,18 +174,28 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 		s.startCluster(committee{validatorCount: 4})
 		first := s.requests[0]
 		s.runLongOutage(6*time.Minute, 2)
-		s.runFor(50 * time.Second) // The erased node then needs a snapshot, and repairs the entries afterwards.
+		// The key must also expire on the steady clock, which skips the outage. The erased node then needs a snapshot.
+		s.runFor(time.Duration(s.log.Parameters.GetMaxProposalLifetimeMs())*time.Millisecond + 10*time.Second)
 		target := s.nodes[0]
-		// The delay shifts the end of the catch-up against the period of the repair.
-		for target.blockDelay = 200 * time.Millisecond; target.blockDelay < 400*time.Millisecond; target.blockDelay += 50 * time.Millisecond {
-			target.eraseDisk()
-			target.start()
-			for range 40 {
-				first.sendAttempt()
-				s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: target})
-				s.runFor(30 * time.Millisecond)
+		target.eraseDisk()
+		target.start()
+		target.blockDelay = 400 * time.Millisecond
+		withholdsEntries := true
+		target.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
+			if withholdsEntries && message.GetSyncResponse().GetEntries() != nil {
+				return nil
 			}
+			return message
+		})
+		for range 160 {
+			first.sendAttempt()
+			s.submit(requestOptions{reusedKey: first.proposal.GetIdempotencyKey(), ingress: target})
+			s.runFor(30 * time.Millisecond)
 		}
+		if _, hasGap := target.process.store.GetEntryGap(); !hasGap || !target.process.replica.IsParticipating() {
+			s.failf("%v has the status {%v}, expected it to participate with a gap in its entries", target, target.process.replica.GetStatus())
+		}
+		withholdsEntries = false
 		s.runUntilAnswered()
 		if index := slices.IndexFunc(s.requests[1:], func(r *request) bool { return !r.hasKeyConflict }); index >= 0 {
 			s.failf("%v did not get a key conflict", s.requests[1+index])
