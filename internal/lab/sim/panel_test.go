@@ -79,7 +79,15 @@ func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
 		for _, n := range s.nodes[4:6] {
 			n.setBehaviors(adversary.BadJustifications)
 		}
-		undetected, _ := measureLoad()
+		// Three commits reveal the validators, so only a burst is certain to meet a panel that needs them.
+		submittedAt, undetected := s.now, time.Duration(0)
+		for range 40 {
+			s.submit(requestOptions{})
+		}
+		s.runUntilAnswered()
+		for _, r := range s.requests {
+			undetected = max(undetected, r.decidedAt-submittedAt)
+		}
 		if detected, _ := measureLoad(); detected > undetected-200*time.Millisecond {
 			s.failf("the slowest commit takes %v before the detection and %v after it", undetected, detected)
 		}
