@@ -40,7 +40,19 @@ func (c *testCluster) submitUntilEvicted(t *testing.T, evicted *verify.Decision)
 			if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), "Search covers earlier entries") {
 				break
 			}
-			decisions = append(decisions, require.Value(c.client.Submit(c.ctx, c.newRequest(uint64(100+len(decisions)), workload.Valid))))
+			// Eviction takes about 60 proposals. Concurrent ones share their blocks.
+			var group errgroup.Group
+			batch := make([]*verify.Decision, 8)
+			for offset := range batch {
+				request := c.newRequest(uint64(100+len(decisions)+offset), workload.Valid)
+				request.CreatedAt = time.Now()
+				group.Go(func() (err error) {
+					batch[offset], err = c.client.Submit(c.ctx, request)
+					return err
+				})
+			}
+			require.NoError(t, group.Wait())
+			decisions = append(decisions, batch...)
 		}
 	}
 	return decisions

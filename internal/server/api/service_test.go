@@ -207,8 +207,10 @@ func TestValidatorBehindTheReaderClaimsNoAbsence(t *testing.T) {
 
 func TestOverloadIsRetryable(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 4)
-	c.setJudgeLatency(t, 9000)
+	c := startClusterWith(t, newFixture(true, func(source *pb.Genesis) {
+		source.Configuration.Parameters.JudgeTimeoutMs, source.Configuration.Parameters.DecisionDeadlineMs = 90_000, 120_000
+	}), 4, 0)
+	c.setJudgeLatency(t, 60_000) // No proposal is decided before c.ctx expires.
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
 	for index := range uint64(maxPendingPerIngress) {
 		require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(c.newRequest(index, workload.Valid), true))))

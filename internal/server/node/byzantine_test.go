@@ -72,9 +72,9 @@ func checkEvidence(ctx context.Context, c *client.Client, request client.Request
 func TestLyingServerNeitherMisleadsNorFailsAClient(t *testing.T) {
 	t.Parallel()
 	const proposalCount = 48
+	deployment := createDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	deployment := createDeployment(t)
 	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
 	for validator := range deployment.Log.Validators {
 		waitForStatus(ctx, t, c, validator, (*pb.GetStatusResponse).GetReady)
@@ -159,9 +159,9 @@ func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHand
 func TestSlowPeerDoesNotStopDecisions(t *testing.T) {
 	t.Parallel()
 	const proposalCount, bundleBytes = 96, 512 << 10
+	deployment, handler := createDeployment(t), slowHandler{new(atomic.Int64)}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	deployment, handler := createDeployment(t), slowHandler{new(atomic.Int64)}
 	startSlowPeer(t, deployment, handler)
 	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
 	submitConcurrently(ctx, t, deployment, c, proposalCount, bundleBytes, func(request client.Request, decision *verify.Decision) error {

@@ -58,9 +58,9 @@ func waitForResponse(t *testing.T, url string, code int, expected ...string) str
 
 // scrapeAfterExamples starts a cluster, submits the examples and returns them with the metrics of validator 0.
 func scrapeAfterExamples(t *testing.T) (requests []client.Request, metrics string) {
+	deployment := createDeployment(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	deployment := createDeployment(t)
 	url := enableMonitoring(t, deployment)
 	config, err := client.ReadConfig(deployment.GetClientConfigPath())
 	require.NoError(t, err)

@@ -26,6 +26,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+// testTimeout starts after createDeployment, whose calibration takes seconds of CPU time.
 const testTimeout = time.Minute
 
 func createDeployment(t *testing.T) *devnet.Deployment {
@@ -69,8 +70,6 @@ func waitForStatus(ctx context.Context, t *testing.T, c *client.Client, validato
 
 func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
 	fullDisk := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
@@ -78,6 +77,8 @@ func TestFullDisksAcknowledgeNothingAndServiceResumesWithSpace(t *testing.T) {
 		return nil
 	})}
 	deployment := createDeployment(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
 	fileSystem := errorfs.Wrap(vfs.NewMem(), fullDisk)
 	fullDisk.On()
 	c := startNodes(t, deployment, fileSystem, fileSystem, fileSystem, fileSystem)
