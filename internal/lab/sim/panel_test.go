@@ -67,36 +67,36 @@ func TestDissentInThePanelReachesTheWholeLineage(t *testing.T) {
 func TestIngressBypassesPanelsOfValidatorsThatNeverEndorse(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 16, byzantineCount: 2, hasPanels: true})
-		measureLoad := func() (maxLatency time.Duration, maxJudgeCount int) {
+		faulty := s.nodes[4:6]
+		// dependentCount counts the chosen panels that contain both faulty validators. Such a panel cannot commit without them.
+		measureLoad := func() (maxLatency time.Duration, maxJudgeCount, dependentCount int) {
 			for range 20 {
 				submittedAt := s.now
 				r, judgeCount := s.submitAndCountJudges(requestOptions{})
 				r.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, 0)
 				maxLatency, maxJudgeCount = max(maxLatency, r.decidedAt-submittedAt), max(maxJudgeCount, judgeCount)
+				members := s.log.FindDomain(r.source.Domain).FindPanel(r.receipt.GetEntry().GetDecision().GetPanel()).Members
+				if members.Contains(faulty[0].validator) && members.Contains(faulty[1].validator) {
+					dependentCount++
+				}
 			}
-			return maxLatency, maxJudgeCount
+			return maxLatency, maxJudgeCount, dependentCount
 		}
-		for _, n := range s.nodes[4:6] {
+		healthyLatency, panelSize, _ := measureLoad()
+		for _, n := range faulty {
 			n.setBehaviors(adversary.BadJustifications)
 		}
-		// Three commits reveal the validators, so only a burst is certain to meet a panel that needs them.
-		submittedAt, undetected := s.now, time.Duration(0)
-		for range 40 {
-			s.submit(requestOptions{})
+		measureLoad()
+		if latency, judgeCount, dependentCount := measureLoad(); latency > healthyLatency+20*time.Millisecond || judgeCount > panelSize || dependentCount > 0 {
+			s.failf("after the detection, the slowest commit takes %v, up to %d validators judge, and dependentCount is %d; expected %v, %d and 0",
+				latency, judgeCount, dependentCount, healthyLatency, panelSize)
 		}
-		s.runUntilAnswered()
-		for _, r := range s.requests {
-			undetected = max(undetected, r.decidedAt-submittedAt)
-		}
-		if detected, _ := measureLoad(); detected > undetected-200*time.Millisecond {
-			s.failf("the slowest commit takes %v before the detection and %v after it", undetected, detected)
-		}
-		for _, n := range s.nodes[4:6] {
+		for _, n := range faulty {
 			n.setBehaviors()
 		}
 		measureLoad()
-		if _, judgeCount := measureLoad(); judgeCount == 16 {
-			s.failf("all validators still judge after the faulty ones have recovered")
+		if _, judgeCount, dependentCount := measureLoad(); judgeCount > panelSize || dependentCount == 0 {
+			s.failf("after the recovery, up to %d validators judge and dependentCount is %d, expected %d and at least 1", judgeCount, dependentCount, panelSize)
 		}
 	})
 }
