@@ -3,6 +3,7 @@ package mutation
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -113,7 +114,7 @@ var mutants = []mutant{
 	{
 		"an attempt needs more than f checks",
 		[]patch{{"internal/protocol/ledger/statements.go", "checkedBy.Count() > l.log.ByzantineCount", "checkedBy.Count() >= l.log.ByzantineCount"}},
-		simPackage, "TestForgedAttemptsGetNoEntry", "invalid entry",
+		"./internal/protocol/ledger", "TestDecisionNeedsStorageQuorumAndChecks", "and 5 checked it",
 	},
 	{
 		"a forged attempt reserves no key",
@@ -176,7 +177,7 @@ var mutants = []mutant{
 	{
 		"lineage rejection budget of a panel",
 		[]patch{{"policy/tally.go", "> part.RejectionBudget", "> part.RejectionBudget && stage == r.committee.Stage"}},
-		simPackage, "TestDissentInThePanelReachesAllValidators", "expected all 16|exceeds the budget of lineage-3",
+		simPackage, "TestDissentInThePanelReachesTheWholeLineage", "expected both members|exceeds the budget of lineage",
 	},
 	{
 		"the origin has no certificate",
@@ -243,5 +244,16 @@ func applyPatches(t *testing.T, patches []patch) map[string]string {
 func TestPatchesApply(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) { applyPatches(t, m.patches) })
+	}
+}
+
+func TestMutantsNameExistingTests(t *testing.T) {
+	for _, m := range mutants {
+		declaresTest := func(path string) bool {
+			return strings.Contains(string(require.Value(os.ReadFile(path))), "func "+m.testName+"(")
+		}
+		if paths := require.Value(filepath.Glob(filepath.Join(moduleDirectory, m.testPackage, "*_test.go"))); !slices.ContainsFunc(paths, declaresTest) {
+			t.Errorf("mutant %q: package %s has no test %s", m.name, m.testPackage, m.testName)
+		}
 	}
 }

@@ -232,6 +232,9 @@ func (c *checker) checkFinalizedChain(p *process) {
 		c.finalizedIDs = append(c.finalizedIDs, make([]signing.Digest, height-knownCount)...)
 	}
 	id := signing.HashBlockHeader(last.GetHeader())
+	if c.blocks[id] == nil {
+		c.failf("%v holds a wrong block at height %d: no leader proposed %s", p, height, id)
+	}
 	for ; height > knownCount; height-- {
 		c.finalizedIDs[height-1], id = id, signing.Digest(c.blocks[id].GetHeader().GetParentId())
 	}
