@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -25,5 +26,18 @@ func TestFalseLoadReportNeitherDelaysHedgesNorStopsAdmission(t *testing.T) {
 			}
 		}
 		s.checkCommitResumes()
+	})
+}
+
+func TestLiarAndOneValidatorWithoutMemoryDoNotThrottleTheCluster(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 12, byzantineCount: 1, lineageCount: 4})
+		liar, exhausted := s.nodes[10], s.nodes[11]
+		for _, n := range []*node{liar, exhausted} {
+			n.editConfig = func(_ *process, config *replica.Config) { config.GetFreeMemoryBytes = func() int64 { return 0 } }
+		}
+		s.startNodes()
+		s.runFor(time.Second)
+		s.submitPending(30, requestOptions{ingress: s.nodes[1]})
 	})
 }

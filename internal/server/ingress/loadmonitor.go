@@ -121,7 +121,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	if m.reports.UpdateOwn(report, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	m.gate.SetLimits(load.Limits{MaxUnstored: maxUnstored, MaxPending: m.reports.GetMaxPending(log.ByzantineCount, m.findUnneededVoters()), StorageDelay: delay})
+	m.gate.SetLimits(load.Limits{MaxUnstored: maxUnstored, MaxPending: m.reports.GetMaxPending(log.Validators, log.ByzantineCount, m.findUnneededVoters()), StorageDelay: delay})
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())

@@ -102,19 +102,19 @@ func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
 }
 
 func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
-	reports := NewReports(0, 6)
+	reports, validators := NewReports(0, 6), slices.Repeat([]*pb.Validator{{Lineage: "lineage"}}, 6)
 	for validator, limit := range []uint32{5000, 0, 0, 100, 200, 5000} {
 		reports.RecordReport(validator, &pb.LoadReport{MaxPending: limit}, 0)
 	}
 	var waived validatorset.Set
 	waived.Add(3)
-	if limit, waivedLimit := reports.GetMaxPending(2, validatorset.Set{}), reports.GetMaxPending(2, waived); limit != 100 || waivedLimit != 200 {
+	if limit, waivedLimit := reports.GetMaxPending(validators, 2, validatorset.Set{}), reports.GetMaxPending(validators, 2, waived); limit != 100 || waivedLimit != 200 {
 		t.Errorf("the limit is %d, and %d without validator 3; expected 100 and 200", limit, waivedLimit)
 	}
 	if reports.UpdateOwn(&pb.LoadReport{MaxPending: 4900}, minReportInterval) || !reports.UpdateOwn(&pb.LoadReport{MaxPending: 3000}, minReportInterval) {
 		t.Error("expected a broadcast for the large change only")
 	}
-	if reports.UpdateOwn(&pb.LoadReport{}, 2*reportLifetime); reports.GetMaxPending(2, validatorset.Set{}) != math.MaxInt32 {
+	if reports.UpdateOwn(&pb.LoadReport{}, 2*reportLifetime); reports.GetMaxPending(validators, 2, validatorset.Set{}) != math.MaxInt32 {
 		t.Error("expired reports still set a limit")
 	}
 }

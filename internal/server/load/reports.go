@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -57,20 +58,28 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
 
 func differsByQuarter(a, b uint32) bool { return max(a, b)-min(a, b) > min(a, b)/4 }
 
-// GetMaxPending returns the lowest limit that more than faultyCount validators report, so that liars cannot lower it.
+// GetMaxPending returns the lowest limit of a set of validators that commits depend on: more than twice faultyCount, or more than
+// faultyCount with as many of one lineage, or with all of it. Liars and a few slow validators of other lineages thus cannot lower it.
 // It ignores the validators in excluded.
-func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set) int {
-	limits := make([]uint32, 0, len(r.reports))
+func (r *Reports) GetMaxPending(validators []*pb.Validator, faultyCount int, excluded validatorset.Set) int {
+	reporters, lineageSizes, limitedCounts := make([]int, 0, len(r.reports)), map[string]int{}, map[string]int{}
 	for validator, report := range r.reports {
 		if report != nil && !excluded.Contains(validator) {
-			limits = append(limits, report.GetMaxPending())
+			reporters = append(reporters, validator)
+			lineageSizes[validators[validator].GetLineage()]++
 		}
 	}
-	if len(limits) <= faultyCount {
-		return math.MaxInt32
+	slices.SortFunc(reporters, func(a, b int) int { return cmp.Compare(r.reports[a].GetMaxPending(), r.reports[b].GetMaxPending()) })
+	isLineageLimited := false
+	for rank, validator := range reporters {
+		lineage := validators[validator].GetLineage()
+		limitedCounts[lineage]++
+		isLineageLimited = isLineageLimited || limitedCounts[lineage] >= min(faultyCount+1, lineageSizes[lineage])
+		if rank >= 2*faultyCount || rank >= faultyCount && isLineageLimited {
+			return max(int(r.reports[validator].GetMaxPending()), minPendingLimit)
+		}
 	}
-	slices.Sort(limits)
-	return max(int(limits[faultyCount]), minPendingLimit)
+	return math.MaxInt32
 }
 
 // CountOverloaded returns the number of validators that report an overload.
