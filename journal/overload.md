@@ -66,8 +66,21 @@ Single runs. Those marked * were on a 32-core machine that other work also used.
 | Reports and the fair judge queue* | `judge-overload`, 16 validators, 70 s | Goodput 6% at three times the capacity | 103% at five times; quiet p99 1.24 times the baseline |
 | Storage window* | `slow-evidence`, 16 validators, 600/s | p99 14 s (64 validators, 800/s) | Goodput 96%, p99 3.8 s |
 
+All changes together, on 64 VMs of 4 cores at commit 8baf81b:
+
+| Row | Result |
+|---|---|
+| `slow-evidence` | p99 1,734 ms at the full rate |
+| `overload`, 40 s, capacity 5,000/s | Goodput 104%, normal after 1 s. The quiet clients' p99 grows 6.6 times, and misses the target of 2 |
+| `long-partition` | First commit after 215 ms. Latency is normal after 19 s, and misses the target of 15 s |
+| `lineage-killed` | p99 1,237 ms in the domains that continue |
+
 ## What failed
 
+- A delay target of 500 ms let 6,000/s saturate the VMs. Traffic per decision rose from 455 to 560 KB, and only 3,533/s were decided. The target is now 250 ms.
+  Subtracting the delay of late votes from the target gave 2,240 to 4,374/s, and was dropped.
+- After a partition, the throughput stays below the offered rate for about 8 s. Keeping the window's measured rates through the stall did not help (normal after 21 s).
+  The cause is not known; the lookups of the waiting calls are a suspect.
 - A flood at five times the validators' capacity* kept the throughput near that capacity, but quiet clients waited 11 to 19 times longer.
   Before the first refusal, the ingresses together admitted about 5 s of work. Ingresses that were first used by the flood took its delay for normal.
   And 16 clients that flood 16 ingresses look quiet to each. So validators now share the overload state, and tell quiet clients by their share of the whole log.

@@ -25,8 +25,19 @@ The first any-ingress run on a fresh VM collapsed in both series. It was also th
 
 The first guess, a rate that suits the ingress's link, was wrong for its CPU: three ingresses with half a core each were the bottleneck.
 With the rate per core, steering saves 1.3 CPU-ms, far less than the prototype's 5.4. The leader spent part of the saving on a fifth more rounds.
-The p99 is worse because of the first 5 s, in which the hints grew from three ingresses. On 64 VMs that start cost a p99 of 1.3 s,
-so the minimum is now an eighth of the validators.
+The p99 is worse because of the first 5 s, in which the hints grew from three ingresses. On 64 VMs that start cost a p99 of 1.3 s.
+
+Single runs of 12 s on 64 VMs of 4 cores:
+
+| Offered per second | Ingresses | CPU-ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 2,000 | 400/s each | 36.1 | 146 | 393 |
+| 2,000 | At least 48 | 38.7 | 125 | 466 |
+| 2,000 | 80/s each and at least 16, with larger windows | 39.1 | 128 | 264 |
+| 4,500 | 62 | 26.0 | 295 | 528 |
+| 4,500 | 24 | 24.6 | 296 | 600 |
+
+Concentration saves 5 to 7% of the CPU time, and a sudden peak overruns few ingresses. Each now gets 80/s whatever its cores, and at least a quarter of the validators are preferred.
 
 ## Hedging
 
