@@ -112,8 +112,11 @@ func (e *Executor) takeBatch(id signing.Digest, block *pb.Block) *ledger.Batch {
 }
 
 func (e *Executor) recordContent(height uint64, batch *ledger.Batch) {
-	if slices.ContainsFunc(batch.Ballots, func(included ledger.BatchBallot) bool { return ballot.HasContent(included.Ballot) }) {
-		e.contentHeight = max(e.contentHeight, height)
+	for index := range batch.Ballots { // A copy of the element would race with VerifySignatures, which sets IsValid.
+		if ballot.HasContent(batch.Ballots[index].Ballot) {
+			e.contentHeight = max(e.contentHeight, height)
+			return
+		}
 	}
 }
 
