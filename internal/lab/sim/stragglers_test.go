@@ -48,7 +48,7 @@ var stragglerCases = []stragglerCase{
 	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
-	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, time.Hour, 46, 2}},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2}},
 	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1}},
 	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2}},
 }
@@ -61,7 +61,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		judges.MinMedianLatencyMs, judges.MaxMedianLatencyMs, judges.LatencySigma = 600, 5000, 0.5
 	}
 	s.createCluster(members)
-	judgeTimes := map[*request]time.Duration{}
+	judgeTimes, answerCounts := map[*request]time.Duration{}, map[*request]int{}
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
@@ -72,6 +72,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 				p.RunAfter(latency, func() {
 					if r.receipt == nil {
 						judgeTimes[r] = max(judgeTimes[r], latency)
+						answerCounts[r]++
 					}
 					done(judgment, nil)
 				})
@@ -109,12 +110,18 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	latencies = append(latencies, runLoad(duration)...)
 	s.runUntilAnswered()
 	result := stragglerResult{judgeCallCount: float64(countJudgeCalls(s.nodes)-earlierCallCount) / float64(len(latencies))}
+	var settled []time.Duration
 	for index, r := range s.requests[firstIndex:] {
 		if latencies[index] = r.decidedAt - latencies[index] - judgeTimes[r]; latencies[index] > 250*time.Millisecond {
 			result.slowTraffic += interval
 		}
+		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
+		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && r.receipt.GetEntry().GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_DEADLINE
+		if index >= settlingCount && !isUndecidable {
+			settled = append(settled, latencies[index])
+		}
 	}
-	settled := slices.Sorted(slices.Values(latencies[settlingCount:]))
+	slices.Sort(settled)
 	result.p99, result.pullCount = settled[len(settled)*99/100], float64(pullCount)/float64(len(settled))
 	return result
 }
