@@ -281,7 +281,7 @@ func (n *node) expectShard(s submission) {
 func (n *node) expectIdle() {
 	n.cluster.t.Helper()
 	heldBytes, jobCount := n.memory.held.usedBytes, n.computeJobs.countJobs()
-	activeCount := n.fetches.activeCount + n.speculativeFetches.activeCount + n.retrievals.activeCount
+	activeCount := n.fetches.activeCount + n.speculativeFetches.activeCount + n.retrievals.activeCount + n.repairs.activeCount
 	if heldBytes+n.memory.unordered.usedBytes != 0 || jobCount+activeCount+len(n.records)+n.pulls.CountActive()+n.unretained.Len() != 0 {
 		n.cluster.t.Fatalf("node %d holds %d bytes, %d jobs, %d operations, %d records and %d pulls, expected none",
 			n.index, heldBytes, jobCount, activeCount, len(n.records), n.pulls.CountActive())

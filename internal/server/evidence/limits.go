@@ -59,6 +59,7 @@ const (
 const (
 	maxActiveFetches    = 256
 	maxActiveRetrievals = 64
+	maxActiveRepairs    = 128
 	// maxActivePullBytes bounds the packed sizes of the active operations of each limiter.
 	maxActivePullBytes = 64 << 20
 	// maxWaitingPulls bounds the operations that wait in each limiter.

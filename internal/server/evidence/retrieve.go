@@ -21,7 +21,7 @@ var (
 func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []byte, done func(*bundle.Bundle, error)) {
 	encoding := s.getStoredEncoding(epoch, stored)
 	fail := func(err error) { done(nil, err) }
-	s.startRetrieval(encoding, fail, func(ownShard *pb.Shard, finish func()) {
+	s.startRetrieval(&s.retrievals, encoding, fail, func(ownShard *pb.Shard, finish func()) {
 		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
 			if err != nil {
 				finish()
@@ -45,7 +45,7 @@ func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []b
 // It calls done once, in a later turn of the loop.
 func (s *Service) RepairShard(epoch uint64, stored *pb.Encoding, done func(error)) {
 	encoding := s.getStoredEncoding(epoch, stored)
-	s.startRetrieval(encoding, done, func(ownShard *pb.Shard, finish func()) {
+	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()
 			done(nil)
@@ -68,9 +68,9 @@ func (s *Service) RepairShard(epoch uint64, stored *pb.Encoding, done func(error
 	})
 }
 
-// startRetrieval waits for a retrieval slot, reads the own shard and calls either run or fail.
+// startRetrieval waits for one of slots, reads the own shard and calls either run or fail.
 // run must lead to exactly one call of finish, which frees the slot.
-func (s *Service) startRetrieval(encoding codedBundle, fail func(error), run func(ownShard *pb.Shard, finish func())) {
+func (s *Service) startRetrieval(slots *limiter, encoding codedBundle, fail func(error), run func(ownShard *pb.Shard, finish func())) {
 	scheduler := s.config.Scheduler
 	failLater := func(err error) { scheduler.RunAfter(0, func() { fail(err) }) }
 	if err := s.validateEncoding(encoding.Encoding); err != nil {
@@ -78,7 +78,7 @@ func (s *Service) startRetrieval(encoding codedBundle, fail func(error), run fun
 		return
 	}
 	deadline := scheduler.GetElapsed() + shardPullTimeout
-	isAccepted := s.retrievals.submitOperation(encoding.GetPackedSize(), func(finish func()) {
+	isAccepted := slots.submitOperation(encoding.GetPackedSize(), func(finish func()) {
 		if scheduler.GetElapsed() >= deadline {
 			finish()
 			failLater(fmt.Errorf("%w: no slot was free for %s", ErrOverloaded, shardPullTimeout))

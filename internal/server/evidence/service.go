@@ -90,7 +90,7 @@ type Service struct {
 	computeJobs, diskJobs *jobQueue
 	// A fetch is speculative if too few validators hold a shard to guarantee its success. It has its own limiter,
 	// so that attempts whose evidence does not exist cannot delay the others.
-	fetches, speculativeFetches, retrievals limiter
+	fetches, speculativeFetches, retrievals, repairs limiter
 
 	pulls         *hedge.Table[*pb.PullResponse]
 	lastRequestID uint64
@@ -138,6 +138,7 @@ func NewService(config Config) *Service {
 		fetches:            limiter{maxActiveCount: maxActiveFetches},
 		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
 		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
+		repairs:            limiter{maxActiveCount: maxActiveRepairs},
 		pulls:              hedge.NewTable[*pb.PullResponse](config.Scheduler),
 	}
 	for peer := peerCount; peer < accountCount-1; peer++ {

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,21 +16,27 @@ const (
 	// shardRepairDelay lets a late push, or a peer that is restarting, arrive before a repair starts.
 	shardRepairDelay = time.Second
 	shardRepairBatch = 32
+	// maxOutstandingRepairs bounds the entries in progress. Batches overlap up to it, so a slow entry or a short range delays no other.
+	maxOutstandingRepairs = 128
 	// shardScrubBatch shards are verified per maintenance interval while no repair is queued.
 	shardScrubBatch = 8
 	// maxRepairRanges bounds the queue. Beyond it ranges merge, which only adds reads of intact shards.
 	maxRepairRanges = 4096
 )
 
+// errEntryUnread means that an entry is in a gap that HistoryRepair has yet to fill, or beyond the size limit of one read.
+var errEntryUnread = errors.New("entry was not read")
+
 // ShardRepair rebuilds this validator's shards of decided bundles, until the archive has sealed them.
 // It works through the entries that were decided without a local shard, and otherwise scrubs all others in a cycle.
 type ShardRepair struct {
 	config Config
 	queue  []indexRange
-	// active is the batch in progress, or empty.
-	active      indexRange
-	isScrubbing bool
-	scrubIndex  uint64
+	// active lists the repair batches in progress, which have outstandingCount unfinished entries.
+	active           []indexRange
+	outstandingCount int
+	isScrubbing      bool
+	scrubIndex       uint64
 }
 
 type indexRange struct {
@@ -42,15 +49,12 @@ func NewShardRepair(config Config) *ShardRepair { return &ShardRepair{config: co
 
 // IsComplete reports whether no entry awaits a repair.
 func (s *ShardRepair) IsComplete() bool {
-	return len(s.queue) == 0 && (s.active.first == s.active.end || s.isScrubbing)
+	return len(s.queue) == 0 && len(s.active) == 0
 }
 
 // CountQueued returns the number of entries that await a repair. It counts overlapping ranges twice.
 func (s *ShardRepair) CountQueued() (count uint64) {
-	if !s.isScrubbing {
-		count = s.active.end - s.active.first
-	}
-	for _, queued := range s.queue {
+	for _, queued := range slices.Concat(s.active, s.queue) {
 		count += queued.end - queued.first
 	}
 	return count
@@ -58,8 +62,8 @@ func (s *ShardRepair) CountQueued() (count uint64) {
 
 // GetMissingRange returns a range that contains the entries whose shard is overdue, or nil.
 func (s *ShardRepair) GetMissingRange() (missing *pb.IndexRange) {
-	for _, queued := range append([]indexRange{s.active}, s.queue...) {
-		if queued.first == queued.end || s.isScrubbing && queued == s.active || s.config.GetElapsed()-queued.queuedAt < shardRepairDelay {
+	for _, queued := range slices.Concat(s.active, s.queue) {
+		if s.config.GetElapsed()-queued.queuedAt < shardRepairDelay {
 			continue
 		}
 		missing = cmp.Or(missing, &pb.IndexRange{First: queued.first})
@@ -86,7 +90,7 @@ func (s *ShardRepair) AddRange(first, end uint64) {
 
 func (s *ShardRepair) encodeQueue() []byte {
 	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self), Archive: s.config.GetArchiveProgress()}
-	for _, queued := range append([]indexRange{s.active}, s.queue...) {
+	for _, queued := range slices.Concat(s.active, s.queue) {
 		queue.Ranges = append(queue.Ranges, &pb.IndexRange{First: queued.first, End: queued.end})
 	}
 	return signing.Marshal(queue)
@@ -107,13 +111,13 @@ func (s *ShardRepair) decodeQueue(encoded []byte, logSize uint64) (*pb.ArchivePr
 	return progress, err
 }
 
-// RunMaintenance starts the next batch from sealedSize on. Repairs follow each other without a pause; scrubbing takes one batch per call.
+// RunMaintenance starts the next batches from sealedSize on. Repairs follow each other without a pause; scrubbing takes one batch per call.
 func (s *ShardRepair) RunMaintenance(sealedSize uint64) {
 	s.queue = slices.DeleteFunc(s.queue, func(queued indexRange) bool { return queued.end <= sealedSize })
 	for index := range s.queue {
 		s.queue[index].first = max(s.queue[index].first, sealedSize)
 	}
-	if s.startRepair() || s.active.first != s.active.end || !s.config.IsParticipating() {
+	if s.startRepairs(); len(s.active) > 0 || s.isScrubbing || !s.config.IsParticipating() {
 		return
 	}
 	logSize := s.config.Finalized.GetView().GetLogSize()
@@ -122,53 +126,60 @@ func (s *ShardRepair) RunMaintenance(sealedSize uint64) {
 	}
 	if batch := (indexRange{first: s.scrubIndex, end: min(s.scrubIndex+shardScrubBatch, logSize)}); batch.first < batch.end {
 		s.scrubIndex, s.isScrubbing = batch.end, true
-		s.repairBatch(batch)
+		s.repairEntries(batch, func(index uint64, err error) {
+			if err != nil && !errors.Is(err, errEntryUnread) && len(s.queue) == 0 {
+				s.AddRange(index, index+1)
+			}
+		}, func() { s.isScrubbing = false })
 	}
 }
 
-func (s *ShardRepair) startRepair() bool {
-	if s.active.first != s.active.end || len(s.queue) == 0 || !s.config.IsParticipating() || s.config.GetElapsed()-s.queue[0].queuedAt < shardRepairDelay {
-		return false
+// startRepairs starts queued batches up to maxOutstandingRepairs, and queues again the entries that fail.
+func (s *ShardRepair) startRepairs() {
+	for s.outstandingCount+shardRepairBatch <= maxOutstandingRepairs && len(s.queue) > 0 &&
+		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
+		next := &s.queue[0]
+		batch := indexRange{first: next.first, end: min(next.first+shardRepairBatch, next.end)}
+		if next.first = batch.end; next.first == next.end {
+			s.queue = slices.Delete(s.queue, 0, 1)
+		}
+		s.active = append(s.active, batch)
+		s.outstandingCount += int(batch.end - batch.first)
+		s.repairEntries(batch, func(index uint64, err error) {
+			if s.outstandingCount--; err != nil {
+				s.AddRange(index, index+1)
+			} else {
+				s.startRepairs()
+			}
+		}, func() {
+			position := slices.Index(s.active, batch)
+			s.active = slices.Delete(s.active, position, position+1)
+		})
 	}
-	next := &s.queue[0]
-	batch := indexRange{first: next.first, end: min(next.first+shardRepairBatch, next.end)}
-	if next.first = batch.end; next.first == next.end {
-		s.queue = slices.Delete(s.queue, 0, 1)
-	}
-	s.isScrubbing = false
-	s.repairBatch(batch)
-	return true
 }
 
-// repairBatch verifies or rebuilds the shard of each entry, and queues again the entries for which that fails.
-func (s *ShardRepair) repairBatch(batch indexRange) {
-	s.active = batch
+// repairEntries verifies or rebuilds the shard of each entry. In later turns of the loop, it calls reportResult for each index, then done.
+func (s *ShardRepair) repairEntries(batch indexRange, reportResult func(index uint64, err error), done func()) {
+	remainingCount := batch.end - batch.first
+	finishEntry := func(index uint64, err error) {
+		reportResult(index, err)
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
 	var entries []*pb.Entry
 	s.config.Scheduler.RunJob(runloop.PoolDisk, func() {
-		// An entry that cannot be read is in a gap, and is retried after HistoryRepair has filled it.
-		entries, _ = execution.ReadEntries(s.config.Store, batch.first, batch.end-batch.first)
+		entries, _ = execution.ReadEntries(s.config.Store, batch.first, batch.end-batch.first) // See errEntryUnread.
 	}, func() {
-		if !s.isScrubbing {
-			s.AddRange(batch.first+uint64(len(entries)), batch.end)
-		}
-		hasRead := len(entries) > 0
-		if entries = slices.DeleteFunc(entries, func(entry *pb.Entry) bool { return entry.GetDecision() == nil }); len(entries) == 0 {
-			if s.active = (indexRange{}); hasRead {
-				s.startRepair()
+		for index := batch.first; index < batch.end; index++ {
+			switch offset := int(index - batch.first); {
+			case offset >= len(entries):
+				finishEntry(index, errEntryUnread)
+			case entries[offset].GetDecision() == nil:
+				finishEntry(index, nil)
+			default:
+				s.config.RepairShard(entries[offset], func(err error) { finishEntry(index, err) })
 			}
-			return
-		}
-		outstandingCount := len(entries)
-		for _, entry := range entries {
-			s.config.RepairShard(entry, func(err error) {
-				if err != nil && (!s.isScrubbing || len(s.queue) == 0) {
-					s.AddRange(entry.GetIndex(), entry.GetIndex()+1)
-				}
-				if outstandingCount--; outstandingCount == 0 {
-					s.active = indexRange{}
-					s.startRepair()
-				}
-			})
 		}
 	})
 }
