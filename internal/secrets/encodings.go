@@ -155,20 +155,24 @@ func unescapeText(text []byte) []byte {
 
 // decodeBase64Runs yields the offset and content of each run of base64 that encodes text or an archive.
 // A run continues on the next line, after any indentation, as in the output of the base64 command and in YAML.
-func decodeBase64Runs(text []byte) iter.Seq2[int, []byte] {
+func decodeBase64Runs(text []byte, isURLSafe bool) iter.Seq2[int, []byte] {
+	encoding, lastSymbols := base64.RawStdEncoding, "+/"
+	if isURLSafe {
+		encoding, lastSymbols = base64.RawURLEncoding, "-_"
+	}
 	return func(yield func(int, []byte) bool) {
 		for start, end := 0, 0; start < len(text); start = end + 1 {
 			isWrapped := false
 			for end = start; end < len(text); end++ {
 				isWrapped = end-start >= minBase64Length && (text[end] == '\n' || text[end] == '\r' || isWrapped && text[end] == ' ')
-				if !isBase64Character(text[end]) && !isWrapped {
+				if !isAlphanumericByte(text[end]) && text[end] != lastSymbols[0] && text[end] != lastSymbols[1] && !isWrapped {
 					break
 				}
 			}
-			if end-start < minBase64Length {
+			if end-start < minBase64Length || isURLSafe && !bytes.ContainsAny(text[start:end], lastSymbols) { // Or it is also standard base64.
 				continue
 			}
-			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, bytes.ReplaceAll(text[start:end], []byte(" "), nil)) // A truncated run gives its prefix.
+			decoded, _ := encoding.AppendDecode(nil, bytes.ReplaceAll(text[start:end], []byte(" "), nil)) // A truncated run gives its prefix.
 			isReadable := utf8.Valid(decoded[:min(len(decoded), minBase64Length/2)]) || findDecompressor(decoded) != nil || bytes.HasPrefix(decoded, []byte(zipMagic))
 			if isReadable && !yield(start, decoded) {
 				return
@@ -177,6 +181,6 @@ func decodeBase64Runs(text []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-func isBase64Character(character byte) bool {
-	return 'a' <= character|0x20 && character|0x20 <= 'z' || '0' <= character && character <= '9' || character == '+' || character == '/'
+func isAlphanumericByte(character byte) bool {
+	return 'a' <= character|0x20 && character|0x20 <= 'z' || '0' <= character && character <= '9'
 }

@@ -141,7 +141,7 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 func (w *window) findSecret(text []byte) int {
 	// A window that split a token would miss a long credential, and give a pattern a false word boundary.
 	isToken := func(character byte) bool {
-		return isBase64Character(character) || strings.IndexByte("_-.", character) >= 0
+		return isAlphanumericByte(character) || strings.IndexByte("+/_-.", character) >= 0
 	}
 	start, end := w.start, w.end
 	for !w.rule.IsAnchored && start > max(w.start-maxMatchBytes, 0) && isToken(text[start]) {

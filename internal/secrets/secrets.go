@@ -70,13 +70,15 @@ func (s *scanner) scanChunk(text []byte, start, end, depth int) error {
 			return moveFinding(err, text[:start])
 		}
 	}
-	for offset, decoded := range decodeBase64Runs(text[start:end]) {
-		err := s.scanFile(decoded, depth+1)
-		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
-			finding.Line = 1
-		}
-		if err != nil {
-			return moveFinding(err, text[:start+offset])
+	for _, isURLSafe := range []bool{false, true} {
+		for offset, decoded := range decodeBase64Runs(text[start:end], isURLSafe) {
+			err := s.scanFile(decoded, depth+1)
+			if finding, isFinding := errors.AsType[*Finding](err); isFinding {
+				finding.Line = 1
+			}
+			if err != nil {
+				return moveFinding(err, text[:start+offset])
+			}
 		}
 	}
 	return nil

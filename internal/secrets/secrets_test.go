@@ -155,6 +155,7 @@ func TestPlansStatesAndExcerptsAreFound(t *testing.T) {
 	plan := string(require.Value(os.ReadFile("../../examples/terraform/plan.json")))
 	state := string(require.Value(os.ReadFile("../../examples/terraform/terraform.tfstate")))
 	texts := []string{plan, plan[:len(plan)/2], plan[len(plan)/2:], state, createZip("tfplan", ""), base64.StdEncoding.EncodeToString([]byte(createZip("tfplan", "")))}
+	texts = append(texts, base64.URLEncoding.EncodeToString([]byte(createZip("output.json", plan))))
 	for _, excerpt := range append(
 		gjson.GetMany(plan, "resource_changes", "resource_changes.1.change", "planned_values", "planned_values.root_module.resources.0", "prior_state", "configuration.provider_config"),
 		gjson.GetMany(state, "resources", "resources.0.instances.0")...) {
