@@ -14,8 +14,9 @@ import (
 func TestEvaluateOnClusters(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "declog", "evaluate", "--json",
 		"--validators", "8", "--harmful", "10", "--drift-trials", "1", "--live", "200", "--rate", "100").Output()
+	const offlineScenarioCount = 1 // "f Byzantine in one lineage" has no live run.
 	var report evaluation.Report
-	if err != nil || json.Unmarshal(output, &report) != nil || len(report.Live) != len(report.Scenarios) || len(report.LiveDrifts) == 0 {
+	if err != nil || json.Unmarshal(output, &report) != nil || len(report.Live) != len(report.Scenarios)-offlineScenarioCount || len(report.LiveDrifts) == 0 {
 		t.Fatalf("declog evaluate printed %s with error %v", output, err)
 	}
 	for _, result := range report.Live {
