@@ -111,12 +111,17 @@ func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 		if retried := require.Value(c.client.Submit(c.ctx, repeated)); retried.Index != expectedIndex {
 			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
 		}
-		raw := require.Value(c.client.SignRequest(repeated, false))
-		raw.UndecidedAtMs, raw.UndecidedSignature = 0, nil
 		service := connectAs(t, genesistest.ClientName, c.endpoints[0])
-		response, err := service.Submit(c.ctx, raw)
-		for connect.CodeOf(err) == connect.CodeUnavailable && clock.Sleep(c.ctx, 50*time.Millisecond) { // The tiny hot window is full at times.
-			response, err = service.Submit(c.ctx, raw)
+		submitRaw := func() (*pb.SubmitResponse, error) {
+			raw := require.Value(c.client.SignRequest(repeated, false))
+			raw.UndecidedAtMs, raw.UndecidedSignature = 0, nil
+			return service.Submit(c.ctx, raw)
+		}
+		// The tiny hot window is full at times, and a signature is admissible only while ledger time lags by less than 2 s.
+		retryableCodes := []connect.Code{connect.CodeUnavailable, connect.CodeFailedPrecondition}
+		response, err := submitRaw()
+		for slices.Contains(retryableCodes, connect.CodeOf(err)) && clock.Sleep(c.ctx, 50*time.Millisecond) {
+			response, err = submitRaw()
 		}
 		if entry := require.Value(response, err).GetCertificate().GetEntry(); entry.GetIndex() != expectedIndex {
 			t.Errorf("the retry without the client's search is decided at index %d, expected %d", entry.GetIndex(), expectedIndex)
