@@ -62,8 +62,8 @@ func (r *recorder) auditCluster(ctx context.Context) error {
 	r.retrieveSample(ctx, committed, reads)
 	r.Logger.Info("searching", "queries", len(searched))
 	r.searchSample(ctx, searched, logSize)
-	// A faulty ingress can have a proposal ordered at any time, and the answers above may prove its entry.
-	r.recordFinalRead(ctx, source, r.confirmedSize.Load(), func(index uint64, encoded []byte) {
+	// A cancelled claim or a faulty ingress's proposal can be ordered late, and the answers above may prove its entry.
+	r.recordFinalRead(ctx, source, r.findMaxCheckpointSize(), func(index uint64, encoded []byte) {
 		if index >= logSize {
 			r.writer.WriteRecord(history.Record{Entry: &history.Entry{Index: index, Encoded: encoded}})
 		}

@@ -62,7 +62,7 @@ type recorder struct {
 	honest     []int
 	injector   *injector
 
-	// recordedCheckpoints holds the block ID of each recorded checkpoint.
+	// recordedCheckpoints maps the block ID of each recorded checkpoint to its log size.
 	recordedCheckpoints sync.Map
 	// confirmedSize is a log size that a receipt has proved.
 	confirmedSize              atomic.Uint64
@@ -185,10 +185,17 @@ func (r *recorder) runLoadAndFaults(ctx context.Context) error {
 // recordCheckpoint records each checkpoint once, and returns its block ID.
 func (r *recorder) recordCheckpoint(certificate *pb.QuorumCertificate) history.Digest {
 	blockID := checker.HashBlock(certificate)
-	if _, isRecorded := r.recordedCheckpoints.LoadOrStore(blockID, true); !isRecorded {
+	if _, isRecorded := r.recordedCheckpoints.LoadOrStore(blockID, certificate.GetHeader().GetCheckpoint().GetLogSize()); !isRecorded {
 		r.writer.WriteRecord(history.Record{Checkpoint: &history.Checkpoint{Certificate: checker.EncodeMessage(certificate)}})
 	}
 	return blockID
+}
+
+func (r *recorder) findMaxCheckpointSize() (maxSize uint64) {
+	for _, size := range r.recordedCheckpoints.Range {
+		maxSize = max(maxSize, size.(uint64))
+	}
+	return maxSize
 }
 
 func (r *recorder) recordCertificate(certificate *pb.Certificate, index uint64) history.Receipt {
