@@ -129,6 +129,15 @@ func (c *Cluster) ListProblems() []string {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s", domain.Name, domain.State, domain.Cause))
 		}
 	}
+	lossReportCount := 0
+	for _, endpoint := range c.Endpoints {
+		if endpoint.Status.GetReady() && endpoint.Status.GetArchive().GetLeastRedundancy() < 0 {
+			lossReportCount++
+		}
+	}
+	if 2*lossReportCount > c.ReadyCount {
+		problems = append(problems, "too few validators hold part of the history; if that part is within the idempotency window, nothing commits")
+	}
 	return problems
 }
 

@@ -56,6 +56,7 @@ func TestEachCauseIsAProblemUnlessOnlyAMinorityReportsIt(t *testing.T) {
 		"from lineage-3":     {Ready: true, Outage: &pb.OutageStatus{BlockingLineages: []string{"lineage-3"}}},
 		"deletion cannot":    {Ready: true, Outage: &pb.OutageStatus{WaitingDomains: []string{"deletion"}}},
 		"(failing): results": {Ready: true, FailingDomains: []*pb.FailingDomain{{Domain: "access", Description: "results"}}},
+		"too few validators": {Ready: true, Archive: &pb.ArchiveStatus{LeastRedundancy: new(int32(-1))}},
 	} {
 		if problems := CollectCluster(t.Context(), mockSource{log, status, 16}, time.Minute).ListProblems(); !strings.Contains(strings.Join(problems, "\n"), expected) {
 			t.Errorf("problems are %q, expected %q", problems, expected)
