@@ -15,8 +15,8 @@ These twenty came from `od -An -N80 -tu4 /dev/urandom`. They run in this order.
 
 ## Runs
 
-This is every run, in order. Seeds that are not listed did not run. The machine had 32 cores, and built and tested other
-code at the same time. On c35c10e, each run started while the previous one made its last searches.
+All ten runs on c35c10e at the default rate passed. This is every run of these seeds, in order. Those not listed did not run. The machine had 32 cores, and built and tested other
+code at the same time. On c35c10e, each run started after the load of the previous one had ended, but before its audit had.
 
 | Seed | Commit | Result | Longest time from a heal to a commit | Load average at the end |
 |---|---|---|---|---|
@@ -30,6 +30,13 @@ code at the same time. On c35c10e, each run started while the previous one made 
 | 1023674963 | c35c10e | Passed | 2.6 s, `replace-validator` | 79 |
 | 3040476758 | c35c10e | Passed | 4.4 s, `replace-validator` | 59 |
 | 1611442174 | c35c10e | Passed | 3.2 s, `kill-all` | 55 |
+| 628790755 | c35c10e | Passed | 4.8 s, `kill-all` | 28 |
+| 828902454 | c35c10e | Passed | 1.9 s, `empty-disk` | 47 |
+| 2635256030 | c35c10e | Passed | 1.7 s, `replace-validator` | 84 |
+| 1132815292 | c35c10e | Passed | 4.5 s, `kill-all` | 49 |
+| 3645758740 | c35c10e | Passed | 2.1 s, `replace-validator` | 116 |
+| 1454226663 | c35c10e | Passed | 6.5 s, `replace-validator` | 132 |
+| 3946381308 | c35c10e | Passed | 1.0 s, `pause-next-leaders` | 81 |
 
 ## What the failures showed
 
