@@ -37,6 +37,7 @@ code at the same time. On c35c10e, each run started after the load of the previo
 | 3645758740 | c35c10e | Passed | 2.1 s, `replace-validator` | 116 |
 | 1454226663 | c35c10e | Passed | 6.5 s, `replace-validator` | 132 |
 | 3946381308 | c35c10e | Passed | 1.0 s, `pause-next-leaders` | 81 |
+| 1058363236 with `--rate 500 --duration 60s` | c35c10e | **Failed**: `revoke-client` timed out |  | 99 |
 
 ## What the failures showed
 
@@ -59,6 +60,10 @@ A rollback replays the same way, and kept one starved validator out for at least
 
 **Open: the load generator can run out of file descriptors.** After admission had been closed for a minute, its 1,000 clients reached the limit of 20,000.
 The run then ends with the misleading error "has no node".
+
+**Open: 500 proposals per second with five liars overloaded the shared machine.** Latency grew from the first seconds to over a minute, and the log gained about 220 entries
+per second. Nearly all status requests timed out, the first fault did not end within its timeout, and so the checker never ran. Once the load had ended, all honest validators
+were ready within 30 s. Whether the validators or the load generator saturated first was not examined.
 
 ## Entries after the final read
 
