@@ -204,3 +204,184 @@ Each scenario above, except the one with all Byzantine validators in one lineage
 | 30% wrong endorsements | true | 7.2 s | 0 of 71 |
 | 90% wrong endorsements | true | 2.2 s | 21 of 21 |
 
+## Separate machines
+
+64 validators run on 64 VMs of 4 vCPUs (AMD EPYC), set up by `declog init --hosts ...`, at commit 0b6e34a. The network is a software tunnel that uses the VMs' cores, with a round
+trip of 2 to 3 ms, and an fsync takes about 1.5 ms. The hosts are shared: on average a VM lost 1% to 4% of its time to other tenants, and the worst 11% to 39%.
+
+Four VMs of 8 vCPUs each run `GOGC=400 declog bench --config C --rate R/4 --duration D --workload W --timeout 4s`. Latencies are the worst generator's. The long runs,
+slow judges, Byzantine validators and three regions have timeouts of 10 to 15 s. Each run has a new cluster. Each row is one run unless stated, and none committed a harmful proposal.
+
+| Case | Target | Result | Met | Duration |
+|---|---|---|---|---|
+| Typical, 2,000/s | p99 150 ms | p50 75 ms, p99 121 ms; 99.99% of valid proposals committed | Yes | 10 min |
+| Incompressible, 2,000/s | p99 150 ms | p50 83 ms, p99 135 ms; 99.99% committed; one gap of 1.1 s, unexplained | Yes | 10 min |
+| Highest rate with p99 below 1 s, typical | 10,000/s | 8,000/s at 294 ms; 9,000/s overloaded | No | 20 s |
+| The same, incompressible | 5,000/s | 5,000/s at 388 ms; 6,000/s overloaded | Yes | 20 s |
+| `--scenario slow-judges` | Overhead p99 250 ms | 235 ms, of a p99 of 5,040 ms; 461 MiB | Yes | 20 s |
+| 1,000 clients, and `--followers 25 --readers 225` in each generator | p99 200 ms | p50 77 ms, p99 132 ms; p99 of a read 44 ms | Yes | 20 s |
+| Leader killed; one generator | Longest gap 1 s | 208 ms | Yes | 15 s |
+| `--scenario byzantine-lineage-down`; one generator | Rate held, p99 1 s | Rate held; 428 MiB. p99 199 to 414 ms while the lineage is down, but 2.7 to 3.2 s over the whole run. See below | Except at the transitions | 60 s, three runs |
+| Traffic at 2,000/s, typical | 1.0 GB/s | 0.82 GB/s | Yes | 10 min |
+| Traffic at 2,000/s, incompressible | 3.8 GB/s | 3.3 GB/s | Yes | 10 min |
+| Memory of a validator at 2,000/s | 512 MiB, flat | Peak 428 MiB. The median stayed between 404 and 418 MiB after the first two minutes | Yes | 10 min |
+| `init --no-panels`, so that all 64 judge | Holds 2,000/s | p50 78 ms, p99 122 ms and 1.5 GB/s | Yes | 10 s |
+
+**Byzantine validators**, at commit 79179b6. Each run committed at least 99.98% of its valid proposals; 2 to 5 of 120,000 submissions timed out. The figure for the lineage's outage covers nine intervals of 6 s.
+It leaves out two transitions: replacing three Byzantine leaders at the start (p99 1.5 to 3.7 s), and waiting out the responsive window when the lineage is lost (3.2 to 3.9 s).
+Combined faults exceed the memory target.
+
+Two conditions favor these figures. A busy client process sends bursts to one ingress and avoids slow ones, which many small, separate clients cannot.
+And a run of minutes does not fill the hot window, which makes key lookups slower.
+
+| Typical, 2,000/s | p50, ms | p99, ms | CPU-ms per decision | KB sent per decision | Duration |
+|---|---|---|---|---|---|
+| 01277a1 | 125, 122, 122 | 379, 171, 169 | 41 to 44 | 763 to 767 | 10 s, alternating with the next row |
+| 64 validators | 72, 65, 65 | 116, 111, 110 | 35 to 36 | 423 to 429 | 10 s |
+| 16 validators | 65 | 108 | 10 | 184 | 10 s |
+| 128 validators, two on each VM | 154 | 278 | 57 | 735 | 10 s |
+| 64 in three regions 80 ms apart, the clients in one | 527 | 826 | 23 | 389 | 20 s |
+
+### Roofline
+
+**Latency.** A commit takes four rounds: about one until its attempt is in a block, one for the votes, one to certify their block, and one that both finalizes it and signs the checkpoint.
+A round needs about 8.5 ms: a round trip (2.0), 63 copies of 14 KB at 400 MB/s (2.2), an fsync (1.1), 43 signature checks (1.0) and the leader's work on the blocks (2.2).
+The block interval of 10 ms is just above that, and the measured round is 11.6 ms. So the floor is about 40 ms, against a median of 65 ms.
+The rest is the evidence's way to the panel, which often costs a round, and the wait for a core at the slowest of the 58 validators whose ballots a block waits for.
+
+**Throughput.** CPU time is the limit. At the 15.5 CPU-ms per decision measured at 8,000/s, 256 vCPUs would allow 16,500/s. But the tunnel runs on the same cores, so that the
+median VM is already 65% busy, and a panel needs 25 of its 28 members, so that the slowest tenth of the VMs sets the pace. The network would allow about 15,000 incompressible
+proposals/s (26 KB per validator and decision at 400 MB/s), and a disk writes only 2 to 4 KB per decision.
+
+## One machine
+
+64 validator processes and the load generator share an otherwise idle VM with 32 vCPUs of an AMD EPYC and one disk. The command is
+`declog bench --validators 64 --workload W --rate R --duration 30s --timeout 5s`, at commit 0b6e34a. No run committed a harmful proposal.
+
+| Case | Target | Result | Met |
+|---|---|---|---|
+| Typical, 2,000/s | p99 250 ms | The rate held in six of nine runs, at a p99 of 711 to 1,047 ms, and in none on another VM | No |
+| Incompressible, 2,000/s | p99 500 ms | Overloaded; about 1,400/s are decided | No |
+| Highest typical rate with p99 below 1 s | 4,000/s | 1,500/s, in three of six runs | No |
+
+**The peak of 2,000 decisions/s is at or beyond the limit of one such machine.** Runs differ with the host. The rows of commit 6cf309b are from another VM of the same size, on which
+commit d19baba, run alternately, decided 1,279 to 1,783 of 2,000/s. In each other row, the first run
+had the freshest VM and was the slowest. The runs of 30 s alternated with those of 01277a1. Under overload, the timeout caps the latencies.
+
+| Version | Workload | Offered/s | Decided/s | p50, ms | p99, ms | Valid committed | CPU-ms per decision | KB sent per decision |
+|---|---|---|---|---|---|---|---|---|
+| Current | typical | 800 | 800, 800, 800 | 160, 139, 140 | 271, 215, 231 | 99.99% | 29 | 414 |
+| | | 1,500 | 1,472, 1,501, 1,503 | 382, 291, 276 | 2,236, 799, 809 | 99.6% or more | 18 | 392 |
+| | | 1,800 | 1,779, 1,802, 1,800 | 515, 416, 405 | 1,557, 1,095, 1,167 | 99.98% or more | 15 | 389 |
+| | | 2,000 | 1,858, 2,002, 2,002 | 588, 369, 386 | 2,916, 1,040, 928 | 96%, 99.99%, 100% | 15, 14, 14 | 390 |
+| | | 2,000, commit d19baba | 1,723, 1,988, 1,994 | 905, 408, 364 | 3,032, 1,033, 1,033 | 87%, 99.98%, 100% | 16, 14, 14 | 391 |
+| | | 2,000, for 60 s | 1,748, 1,995, 2,003 | 1,045, 414, 297 | 4,037, 1,047, 711 | 89%, 99.99%, 99.99% | 16, 14, 14 | 391 |
+| | | 1,500, commit 6cf309b | 1,499, 1,489, 1,458 | 268, 301, 325 | 719, 1,255, 3,489 | 99.4% or more | | |
+| | | 2,000, commit 6cf309b | 1,575, 1,619, 1,682 | 1,054, 1,058, 1,039 | Overloaded | 83% to 87% | | |
+| | incompressible | 1,300 | 1,175, 1,303, 1,302 | 330, 267, 276 | 3,909, 727, 584 | 99.98% or more | 21 | 1,640 |
+| | | 2,000 | 1,368, 1,400, 1,475 | 970, 946, 950 | Overloaded | 75% to 81% | 20, 18, 18 | 1,668 |
+| 01277a1 | typical | 800 | 226, 801, 826 | 2,324, 542, 691 | 4,998, 775, 1,987 | 32%, 100%, 99.99% | 52, 35, 35 | 758 |
+| | | 2,000 | 145, 301, 312 | 2,952, 1,564, 1,366 | Overloaded | 8% to 16% | 107, 63, 62 | 799 |
+| | | 2,000, beside d19baba | 146, 288, 313 | 2,857, 1,588, 1,842 | Overloaded | 8% to 16% | 101, 57, 55 | 800 |
+| | incompressible | 2,000 | 185, 265, 253 | 2,582, 1,577, 1,898 | Overloaded | 9% to 13% | 93, 74, 76 | 3,489 |
+
+The largest validator had 283 MiB at 800/s, and at most 428 MiB in any run. At lower rates, CPU time per decision is higher because the leader spends idle time on more rounds.
+
+Other sizes and settings, with typical bundles, one run each:
+
+| Cluster | Offered/s | Decided/s | p50 / p99, ms | CPU-ms per decision | KB sent per decision |
+|---|---|---|---|---|---|
+| 16 validators; the host took 6% of the CPU time | 2,000 | 2,007 | 93 / 275 | 7.6 | 179 |
+| | 4,000 | 3,455 | Overloaded | 6.3 | 179 |
+| 64 validators | 4,000 | 2,048 | Overloaded | 14 | 399 |
+| 64 validators, `--no-panels` | 800 | 801 | 180 / 314 | 31 | 761 |
+| | 1,300 | 1,301 | 358 / 692 | 22 | 741 |
+| | 2,000 | 1,449 | Overloaded | 20 | 759 |
+| 128 validators | 500 | 504 | 627 / 1,715 | 56 | 728 |
+| | 800 | 558 | Overloaded | 48 | 897 |
+
+The built-in scenarios, with `declog bench --validators 64 --rate 800 --duration 20s --scenario NAME`, one run each unless stated. Each committed at least 99.97% of its valid proposals.
+A gap is measured between the client's receipts, so late answers can make it shorter than the outage.
+
+| Scenario | Commit p99 | Longest gap | Leader changes | Also |
+|---|---|---|---|---|
+| `healthy` | 636 ms | 95 ms | 0 | The first run on its VM |
+| `lineage-flip` | 237 ms | 37 ms | 0 | 3,229 harmful proposals |
+| `poisoned-source` | 275 ms | 63 ms | 0 | Plain two thirds would have committed 1,742 of 3,136 harmful proposals |
+| `slow-evidence` | 14.1 s | 1.5 s | 0 | Admission is throttled while the delay lasts |
+| `slow-judges` | 5.1 s | 2.1 s | 0 | 275 ms without judge time |
+| `leader-crash` | 236 ms | 239 ms | 1 | |
+| `partition`, of 2 s | 4.0 s | 957 ms | 1 | First commit 383 ms after the heal |
+| `faulty-leaders` | 7.8 to 10.8 s | 3.2 s | 5 | Three runs at commit 6cf309b; the rate held |
+| `byzantine` | 1.5 s | 628 ms | 3 | 427 MiB |
+| `byzantine-lineage-down` | 5.1 s | 654 ms | 3 | Commit 6cf309b |
+
+### Roofline
+
+CPU time is the limit. At 2,000 typical proposals/s the machine has 16 CPU-ms per decision, of which the load generator takes about 1.1. The network (0.8 GB/s on loopback) and the disk
+(0.3 GB/s) have room. Unit costs are from `go test -run '^$' -bench NAME -cpu 1`. The shares are from `perf record -e cpu-clock -g` of all processes, on a VM that was saturated at 1,580 decisions/s and 9 rounds/s.
+
+| Work per decision | Count | Unit cost | Benchmark | CPU-ms | Share of the profile |
+|---|---|---|---|---|---|
+| Pushes over TLS, sent and received | 63, with 390 KB | 1 us + 2.2 us/KB | `Transfer` | 0.9 | 10% |
+| Decompress and hash the bundle | 28 panel members | 53 us | `ReceiveFloor` | 1.5 | 14% |
+| Judge, and check the justification | 28 | 38 us | `DecideAndCheckVote` | 1.1 | 9% |
+| Check the shard root, the attestations and the client's signature | 8 checkers | 92 + 68 us | `Coder`, `Verify` | 1.3 | 9% |
+| Verify certificates and ballots, at the 40 rounds/s that a p99 of 250 ms needs | 137 | 14.5 us | `Verify` | 2.0 | 6% |
+| Compress and code the bundle; the share includes the API | 1 | 300 us | `Encode` | 0.3 | 8% |
+| **Required by the protocol** | | | | **7.1** | |
+| Ledger, storage and archive, as implemented | 64 | 18 + 18 + 12 us | `SteadyLoad`, `Decision`, `Build` | 3.1 | 12%, 6%, 5% |
+| **Sum of the microbenchmarks** | | | | **10.2** | |
+| Other work on the loop; the runtime and the remainder; the load generator | | | | | 8%, 6%, 7% |
+| Measured at 2,000/s and 17 to 23 rounds/s, without the load generator | | | | 14 | |
+
+With the load generator, the sum of the microbenchmarks would allow about 3,000 decisions/s, and the required work alone about 4,500. The target of 4,000/s is thus close to the roofline.
+Most steps cost more in the cluster than alone, probably because 64 processes share the caches. The profile is flat: no step takes more than a seventh of it.
+
+## Other BFT systems
+
+64 nodes of each system ran on one 32-vCPU VM within 30 minutes, with fsync on, open-loop load and unique incompressible payloads. Each row is a fresh cluster under load for 15 to 30 s.
+The other systems only order and store; they do not judge. Their committed rate leaves out the first 4 s, and their latency ends when one node serves the block, without verification.
+declog is commit 0b6e34a, with `--timeout 10s`, or 5 s in its first typical run.
+
+| System | Payload | Offered/s | Committed/s | p50 / p99, ms | CPU-ms per transaction |
+|---|---|---|---|---|---|
+| declog | 50 KB | 1,300 | 1,295 | 348 / 589 | 21 |
+| | | 1,500, 1,500, 1,700 | 1,121, 1,287, 1,355 | Overloaded | 23, 22, 20 |
+| Arma (fabric-x-orderer 1.0.5), submitting to the primary only | 50 KB | 300 | 311 | 2,476 / 3,242 | 89 |
+| | | 380 | 324 | Overloaded | 76 |
+| Arma, submitting to all parties | 50 KB | 130 | 137 | 1,353 / 2,748 | 222 |
+| | | 180 | 160 | Overloaded | 162 |
+| CometBFT 0.40.0 | 50 KB | 55 | 53 | 1,125 / 3,673 | 398 |
+| | | 65 | 60 | Overloaded | 354 |
+| | 250 B | 2,000, twice | 1,999, 1,997 | 272 / 678, 402 / 930 | 13, 14 |
+| declog | typical | 2,000 | 1,918 | 382 / 3,518 | 14 |
+| | | 2,000, three more runs | 939, 1,472, 1,595 | Overloaded | 25, 19, 18 |
+
+With 50 KB payloads, declog sustains 4 times the highest rate of Arma's primary-only mode, 8 times that of its other mode, and 22 times CometBFT's. **The goal of 40 times the best peer is missed.**
+At their limits, CometBFT and primary-only Arma write about 1.1 GB/s to the shared disk, because every node stores every payload; on separate machines each would have its own disk.
+
+**The goal of a p99 5 times below CometBFT's at 2,000/s is missed too.** CometBFT's best p99 with 250-byte payloads is 678 ms. declog's best with bundles, in the runs above, is 711 ms.
+
+The rows are the best of 4 to 7 settings tried for CometBFT at each payload size and for primary-only Arma. Arma's two modes share their settings.
+
+| System | Settings |
+|---|---|
+| CometBFT | No-op application, PebbleDB, no indexer, no commit timeout, 2 MiB blocks, adaptive sync, mempool fan-out 1, gossip sleep 5 or 10 ms, flush throttle 1 or 5 ms, `GOGC=400`, `GOMAXPROCS` 2 or 8. Each node dials two peers for 50 KB and three for 250 B |
+| Arma | One shard, one assembler, no client TLS or signatures, batch timeout 500 ms, consensus interval 100 ms, `GOGC=100`. `GOMAXPROCS=2`, except for the primary, its router, the leader and the assembler. Submitting only to the primary gives up censorship resistance |
+
+## Client paths
+
+`declog dev --validators 64` without other load, on a 32-vCPU VM at commit 0b6e34a. Medians of 15 runs, or of 7 for submissions of 16 MiB, each with a new idempotency key. Commands were timed with
+`hyperfine` and include the start of the process, which is 25 ms for `declog`.
+
+| Path | `examples/commit.json`, 1 KB of evidence | 16 MiB bundle |
+|---|---|---|
+| `Client.Submit` in Go, on open connections | 78 ms | 698 ms |
+| `curl` of `Submit` as JSON, with a new TLS connection and without verification | 97 ms | 730 ms |
+| `declog submit FILE --certificate OUT` | 139 ms | 1,055 ms |
+| `declog verify OUT --proposal FILE` | 50 ms | 118 ms |
+
+`declog log` reads and verifies 69,000 entries/s (30,076 entries, median of five runs); the target is 50,000. A receipt in that log has 5,097 bytes in protobuf; the limit is 8 KB.
+certificates.md has the verification times.
+
