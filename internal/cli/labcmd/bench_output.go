@@ -68,6 +68,9 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 	fmt.Fprintf(table, "throughput\t%.0f decisions/s\n", report.DecidedPerSecond)
 	fmt.Fprintf(table, "commit latency\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, p99 without judge time %.1f ms\n",
 		report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms, report.OverheadP99Ms)
+	for _, class := range report.Breakdown {
+		fmt.Fprintf(table, "  %s\tp50 %.1f ms, p99 %.1f ms; %d proposals, %d in the slowest 1%%\n", class.Class, class.P50Ms, class.P99Ms, class.Count, class.SlowCount)
+	}
 	fmt.Fprintf(table, "quiet clients\tp99 %.1f ms\ngenerator's own lag\tp99 %.1f ms\n", report.QuietP99Ms, report.GeneratorLagP99Ms)
 	fmt.Fprintf(table, "valid committed\t%.2f%%\n", 100*report.ValidCommittedFraction)
 	fmt.Fprintf(table, "harmful committed\t%d of %d (plain two-thirds counting: %d)\n",
@@ -80,8 +83,8 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		fmt.Fprintf(table, "fault\tp99 %.1f ms (before it %.1f ms), goodput %s, normal again after %s\n",
 			report.FaultP99Ms, report.BaselineP99Ms, formatOptionalNumber("%.2f", report.Goodput), formatOptionalNumber("%.0f ms", report.NormalAfterMs))
 	}
-	fmt.Fprintf(table, "errors\t%d verification failures, %d retries, %d overload errors\n",
-		report.VerificationFailures, report.Retries, report.OverloadErrors)
+	fmt.Fprintf(table, "errors\t%d verification failures, %d retries, %d overload errors, %d hedges\n",
+		report.VerificationFailures, report.Retries, report.OverloadErrors, report.Hedges)
 	if report.FirstError != "" {
 		fmt.Fprintf(table, "first error\t%s\n", console.EscapeText(report.FirstError))
 	}

@@ -27,6 +27,8 @@ type Arrival struct {
 	// process is nil unless the client is short-lived.
 	process *clientProcess
 	retries retryPlan
+	// groupSize is the number of proposals that the client sends at Offset.
+	groupSize int
 	// isQuiet marks a single proposal of a client in the less active half or, in a scenario with a flood, of any that does not flood.
 	isQuiet bool
 	// floodEnd is the offset at which the caller of a flood's proposal cancels it. It is 0 for other proposals.
@@ -92,7 +94,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 				caseIndex, options := index, drawCaseOptions(random, load.Scenario.Load.HarmfulFraction, injection)
 				arrival := Arrival{
 					Offset: group.offset, Client: keys.Clients[group.clientRank], process: process, retries: drawRetries(random),
-					isQuiet: group.size == 1 && group.clientRank >= minQuietRank, floodEnd: group.floodEnd,
+					groupSize: group.size, isQuiet: group.size == 1 && group.clientRank >= minQuietRank, floodEnd: group.floodEnd,
 				}
 				arrival.Build = func() (Proposal, error) {
 					generated, err := generator.Generate(caseIndex, options)

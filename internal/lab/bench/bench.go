@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 	r.reads.fillReport(report)
 	counters := r.callers.Close()
 	report.VerificationFailures, report.Retries, report.OverloadErrors = counters.VerificationFailures, counters.Retries, counters.OverloadErrors
-	report.ConflictingDecisions, report.FloodSkipped = r.conflictCount.Load(), r.floods.skippedCount
+	report.Hedges, report.ConflictingDecisions, report.FloodSkipped = counters.Hedges, r.conflictCount.Load(), r.floods.skippedCount
 	if options.rowLength > 0 {
 		report.Row = options.Scenario.Name
 	}
@@ -164,6 +164,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 	result := sample{
 		Scheduled: arrival.Offset, Lag: time.Since(r.results.start) - arrival.Offset, Expected: proposal.Expected,
 		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(), WaitsInOutage: waitsInOutage(r.results.log, proposal),
+		GroupSize: arrival.groupSize, BundleBytes: proposal.Bundle.GetSize(), IsShortLived: arrival.process != nil,
 	}
 	var once sync.Once
 	var first *verify.Decision

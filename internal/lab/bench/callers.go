@@ -128,6 +128,7 @@ func (c *Callers) closeClient(sender *client.Client) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.ended.Retries += counters.Retries
+	c.ended.Hedges += counters.Hedges
 	c.ended.OverloadErrors += counters.OverloadErrors
 	c.ended.VerificationFailures += counters.VerificationFailures
 }

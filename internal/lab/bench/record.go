@@ -37,6 +37,10 @@ type sample struct {
 	// Outcome is unspecified if the submission failed.
 	Expected, Outcome                                         pb.Outcome
 	IsQuiet, IsFlood, WaitsInOutage, HasPanel, HasPlainQuorum bool
+	// These select the class in Report.Breakdown.
+	GroupSize    int
+	BundleBytes  uint64
+	IsShortLived bool
 }
 
 // WriteRecords stores the records of one generator's runs, for MergeRecords of the same build.

@@ -35,6 +35,8 @@ type Report struct {
 	CommitP999Ms float64 `json:"commit_p999_ms"`
 	// QuietP99Ms is for the less active half of the clients, outside bursts.
 	QuietP99Ms float64 `json:"quiet_p99_ms"`
+	// Breakdown divides the valid proposals by what may delay them.
+	Breakdown []ClassLatency `json:"breakdown"`
 	// GeneratorLagP99Ms is the delay of the generator itself, which the latencies include.
 	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
 	// OverheadP99Ms subtracts the time at which the commit rule would have held if all judges had started at once and
@@ -72,6 +74,7 @@ type Report struct {
 	ConflictingDecisions uint64 `json:"conflicting_decisions"`
 	VerificationFailures uint64 `json:"verification_failures"`
 	Retries              uint64 `json:"retries"`
+	Hedges               uint64 `json:"hedges"`
 	OverloadErrors       uint64 `json:"overload_errors"`
 
 	FollowedEntries uint64  `json:"followed_entries,omitempty"`
@@ -145,6 +148,7 @@ func BuildReport(records []*Record, window Window) *Report {
 	latencies := series.listLatencies()
 	report.CommitP50Ms, report.CommitP99Ms, report.CommitP999Ms = getPercentileMs(latencies, 50), getPercentileMs(latencies, 99), getPercentileMs(latencies, 99.9)
 	report.OverheadP99Ms, report.QuietP99Ms, report.GeneratorLagP99Ms = series.getOverheadP99Ms(), series.selectQuiet().getP99Ms(), getPercentileMs(lags, 99)
+	report.Breakdown = series.buildBreakdown()
 	var lastValidScheduled time.Duration
 	if report.ValidCommittedFraction = 1; len(latencies) > 0 {
 		committed := series.filterSamples(func(s sample) bool { return s.Outcome == pb.Outcome_OUTCOME_COMMITTED })
@@ -180,6 +184,7 @@ func (r *Report) addCounters(other Report) {
 	r.VerificationFailures += other.VerificationFailures
 	r.FloodSkipped += other.FloodSkipped
 	r.Retries += other.Retries
+	r.Hedges += other.Hedges
 	r.OverloadErrors += other.OverloadErrors
 	r.ConflictingDecisions += other.ConflictingDecisions
 	r.FollowedEntries += other.FollowedEntries
