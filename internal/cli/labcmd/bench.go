@@ -60,6 +60,7 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	set.IntVar(&flags.clientCount, "clients", devnet.DefaultLoadClientCount, "proposing clients of a temporary cluster")
 	set.IntVar(&flags.options.FollowerCount, "followers", 0, "clients that follow and verify the log")
 	set.IntVar(&flags.options.ReaderCount, "readers", 0, "clients that each fetch one random receipt per second")
+	set.BoolVar(&flags.options.HasGates, "gates", false, "claim each commit as 'declog gate' does, and 1% of them twice, which must be blocked")
 	set.DurationVar(&flags.options.Timeout, "timeout", console.DefaultDecisionTimeout, "time after which a proposal counts as undecided")
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
 	set.IntVar(&flags.options.GeneratorCount, "generators", 1, "`NUMBER` of processes that share the load; they need the same --seed and --start-at")

@@ -13,8 +13,12 @@ func printBenchProgress(app *console.Application, progress bench.Progress) {
 		_ = app.PrintJSON(progress)
 		return
 	}
-	fmt.Fprintf(app.Stdout, "%4.0f s  %7d commits  p50 %7.1f ms  p99 %7.1f ms\n",
+	fmt.Fprintf(app.Stdout, "%4.0f s  %7d commits  p50 %7.1f ms  p99 %7.1f ms",
 		progress.ElapsedSeconds, progress.Commits, progress.CommitP50Ms, progress.CommitP99Ms)
+	if claims := progress.Claims; claims != nil {
+		fmt.Fprintf(app.Stdout, "  %7d claims  p50 %7.1f ms  p99 %7.1f ms", claims.Granted, claims.P50Ms, claims.P99Ms)
+	}
+	fmt.Fprintln(app.Stdout)
 }
 
 func printBenchReports(app *console.Application, reports []*bench.Report) error {
@@ -87,6 +91,14 @@ func printBenchReport(app *console.Application, report *bench.Report) error {
 		report.VerificationFailures, report.Retries, report.OverloadErrors, report.Hedges)
 	if report.FirstError != "" {
 		fmt.Fprintf(table, "first error\t%s\n", console.EscapeText(report.FirstError))
+	}
+	if claims := report.Claims; claims != nil {
+		fmt.Fprintf(table, "claims\t%d granted, %d refused, %d unanswered; %d of %d second claims granted\n",
+			claims.Granted, claims.Refused, claims.Unanswered, claims.SecondGranted, claims.SecondClaims)
+		fmt.Fprintf(table, "claim speed\t%.0f claims/s, p50 %.1f ms, p99 %.1f ms\n", claims.GrantedPerSecond, claims.P50Ms, claims.P99Ms)
+	}
+	if report.FirstClaimError != "" {
+		fmt.Fprintf(table, "first claim error\t%s\n", console.EscapeText(report.FirstClaimError))
 	}
 	if report.FollowedEntries+report.RandomReads+report.ReadErrors > 0 {
 		fmt.Fprintf(table, "reads\t%d entries followed, %d random reads at p99 %.1f ms, %d errors\n",

@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -37,6 +38,8 @@ type Options struct {
 	// Timeout is the time from its scheduled send after which a submission counts as undecided.
 	Timeout                    time.Duration
 	FollowerCount, ReaderCount int
+	// HasGates lets the proposer of each commit claim it.
+	HasGates bool
 	// OnProgress is called once per ProgressInterval.
 	OnProgress       func(Progress)
 	ProgressInterval time.Duration
@@ -61,7 +64,7 @@ type run struct {
 func Run(ctx context.Context, options Options) (*Record, error) {
 	log := options.Client.GetLog()
 	r := &run{
-		Options: options, results: &recorder{log: log}, judgeTimer: newJudgeTimer(log, options.Scenario.Judge),
+		Options: options, results: &recorder{log: log, record: Record{Timeout: options.Timeout}}, judgeTimer: newJudgeTimer(log, options.Scenario.Judge),
 		callers: &Callers{Template: options.Client, JudgeTime: options.Scenario.Judge.GetLatencyQuantile(0.99)},
 	}
 	record := &r.results.record
@@ -87,8 +90,9 @@ func Run(ctx context.Context, options Options) (*Record, error) {
 		return nil, err
 	}
 
-	record.Timeout, record.Timeline, record.HasLyingServer = options.Timeout, options.buildTimeline(), options.Scenario.HasBehavior(adversary.LyingServer)
+	record.Timeline, record.HasLyingServer = options.buildTimeline(), options.Scenario.HasBehavior(adversary.LyingServer)
 	record.Seed, record.GeneratorIndex, record.GeneratorCount = options.Seed, options.GeneratorIndex, max(options.GeneratorCount, 1)
+	record.LogGrowth = monitor.lastLogSize - monitor.firstLogSize
 	monitor.fillReport(report)
 	r.reads.fillReport(report)
 	counters := r.callers.Close()
@@ -159,7 +163,7 @@ func (r *run) applyLoad(ctx context.Context, steps *scenario.Runner) error {
 // submitProposal records the first of a caller's calls to return.
 func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Proposal) {
 	defer r.floods.endArrival(arrival)
-	ctx, cancel := r.limitContext(ctx, cmp.Or(arrival.floodEnd, arrival.Offset+r.Timeout))
+	submitContext, cancel := r.limitContext(ctx, cmp.Or(arrival.floodEnd, arrival.Offset+r.Timeout))
 	defer cancel()
 	result := sample{
 		Scheduled: arrival.Offset, Lag: time.Since(r.results.start) - arrival.Offset, Expected: proposal.Expected,
@@ -168,8 +172,12 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 	}
 	var once sync.Once
 	var first *verify.Decision
+	var isClaiming atomic.Bool
 	r.callers.Call(arrival, func(sender *client.Client) {
-		decision, err := sender.Submit(ctx, proposal.Request)
+		if isClaiming.Load() { // The caller has its decision, so it does not retry.
+			return
+		}
+		decision, err := sender.Submit(submitContext, proposal.Request)
 		once.Do(func() {
 			first = decision
 			r.results.addResult(result, decision, err, func() time.Duration { return r.judgeTimer.measure(proposal, decision) })
@@ -179,6 +187,9 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		}
 		if r.reads.logSize.Store(decision.Index + 1); first != nil && first.Index != decision.Index {
 			r.conflictCount.Add(1)
+		}
+		if r.HasGates && decision.Outcome == pb.Outcome_OUTCOME_COMMITTED && !isClaiming.Swap(true) {
+			r.claimCommit(ctx, sender, decision, claimSample{Scheduled: arrival.Offset})
 		}
 	})
 }

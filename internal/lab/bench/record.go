@@ -23,6 +23,9 @@ type Record struct {
 	Seed                           uint64
 	GeneratorIndex, GeneratorCount int
 	Samples                        []sample
+	Claims                         []claimSample
+	// LogGrowth is the number of entries by which the costs in Totals are divided.
+	LogGrowth uint64
 	// Totals holds the fields of the report that no sample determines.
 	Totals         Report
 	Timeout        time.Duration
@@ -97,9 +100,9 @@ type recorder struct {
 	log   *genesis.Log
 	start time.Time
 
-	mutex         sync.Mutex
-	record        Record
-	progressIndex int
+	mutex                             sync.Mutex
+	record                            Record
+	progressIndex, claimProgressIndex int
 }
 
 // addResult records one submission. getJudgeTime is called only for a commit.
@@ -140,6 +143,8 @@ func (r *recorder) takeProgress() Progress {
 	r.mutex.Lock()
 	samples := r.record.Samples[r.progressIndex:]
 	r.progressIndex += len(samples)
+	claims := r.record.Claims[r.claimProgressIndex:]
+	r.claimProgressIndex += len(claims)
 	r.mutex.Unlock()
 	var latencies []time.Duration
 	for _, s := range samples {
@@ -150,5 +155,6 @@ func (r *recorder) takeProgress() Progress {
 	return Progress{
 		ElapsedSeconds: math.Round(time.Since(r.start).Seconds()), Commits: len(latencies),
 		CommitP50Ms: getPercentileMs(latencies, 50), CommitP99Ms: getPercentileMs(latencies, 99),
+		Claims: summarizeClaims(claims, Window{}, r.record.Timeout),
 	}
 }

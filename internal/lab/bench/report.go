@@ -82,7 +82,11 @@ type Report struct {
 	ReadP99Ms       float64 `json:"read_p99_ms,omitempty"`
 	ReadErrors      uint64  `json:"read_errors,omitempty"`
 
-	// Costs per decision are sums over all validators, divided by the growth of the log. Network bytes include TLS framing.
+	// Claims is nil in a run without gates.
+	Claims          *ClaimReport `json:"claims,omitempty"`
+	FirstClaimError string       `json:"first_claim_error,omitempty"`
+
+	// Costs per decision are sums over all validators, divided by the growth of the log without the claims. Network bytes include TLS framing.
 	CPUMsPerDecision        float64 `json:"cpu_ms_per_decision"`
 	GCCPUFraction           float64 `json:"gc_cpu_fraction"`
 	NetworkBytesPerDecision float64 `json:"network_bytes_per_decision"`
@@ -97,16 +101,17 @@ type Report struct {
 	Targets       []TargetResult `json:"targets,omitempty"`
 
 	// PassesGate is set if nothing harmful committed, 99% of valid proposals committed, and every certificate verified
-	// unless the scenario has a lying server.
+	// unless the scenario has a lying server. With gates, 99% of the first claims and none of the second must be granted.
 	PassesGate bool `json:"passes_gate"`
 }
 
 // Progress covers the submissions that ended in one interval of a run.
 type Progress struct {
-	ElapsedSeconds float64 `json:"elapsed_seconds"`
-	Commits        int     `json:"commits"`
-	CommitP50Ms    float64 `json:"commit_p50_ms"`
-	CommitP99Ms    float64 `json:"commit_p99_ms"`
+	ElapsedSeconds float64      `json:"elapsed_seconds"`
+	Commits        int          `json:"commits"`
+	CommitP50Ms    float64      `json:"commit_p50_ms"`
+	CommitP99Ms    float64      `json:"commit_p99_ms"`
+	Claims         *ClaimReport `json:"claims,omitempty"`
 }
 
 // Window is a range of scheduled send times, as offsets from the start of a run. The zero value is the whole run.
@@ -139,9 +144,8 @@ func BuildReport(records []*Record, window Window) *Report {
 			decisionTimes = append(decisionTimes, s.Scheduled+s.Latency)
 		}
 	}
-	if slices.Sort(decisionTimes); len(decisionTimes) > 1 {
-		report.DecidedPerSecond = float64(len(decisionTimes)-1) / max(decisionTimes[len(decisionTimes)-1]-decisionTimes[0], 1).Seconds()
-	}
+	report.DecidedPerSecond = computeRate(decisionTimes)
+	report.addClaims(records, window)
 	series := newLatencySeries(samples, records[0].Timeout)
 	records[0].Timeline.fillReport(&report, samples, series)
 	series = series.selectWindow(window)
@@ -157,7 +161,7 @@ func BuildReport(records []*Record, window Window) *Report {
 	slices.Sort(commitTimes)
 	report.MaxCommitGapMs = convertToMs(findLongestGap(commitTimes, lastValidScheduled, window))
 	report.checkTargets()
-	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 &&
+	report.PassesGate = report.HarmfulCommitted == 0 && report.ConflictingDecisions == 0 && report.Claims.isAcceptable() &&
 		(report.VerificationFailures == 0 || records[0].HasLyingServer) && report.ValidCommittedFraction >= minValidCommittedFraction
 	return &report
 }
@@ -181,6 +185,7 @@ func findLongestGap(commitTimes []time.Duration, endTime time.Duration, window W
 
 func (r *Report) addCounters(other Report) {
 	r.FirstError = cmp.Or(r.FirstError, other.FirstError)
+	r.FirstClaimError = cmp.Or(r.FirstClaimError, other.FirstClaimError)
 	r.VerificationFailures += other.VerificationFailures
 	r.FloodSkipped += other.FloodSkipped
 	r.Retries += other.Retries
