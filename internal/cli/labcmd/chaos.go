@@ -151,7 +151,6 @@ func recordHistory(ctx context.Context, app *console.Application, flags *chaosFl
 		return err
 	}
 	app.ReportProfiles(deployment.Log)
-	deployment.DisablesCPUGroups = true // A starved group would be a fault that the history does not record.
 	if options.Cluster, err = startCluster(ctx, deployment); err != nil {
 		return err
 	}

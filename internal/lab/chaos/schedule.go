@@ -18,6 +18,9 @@ const (
 	// faultInterval is the time from the first commit after a heal to the next fault.
 	faultInterval   = time.Second
 	evidenceDelayMs = 2000
+	// A starved validator loses starvedCPUSteal of its CPU time, and receives starvedBytesPerProposal of the roughly 10 KB that it needs.
+	starvedCPUSteal         = 0.9
+	starvedBytesPerProposal = 3000
 )
 
 // faultKind is one kind of fault. It starts on the selected validators, lasts for some time, and is healed.
@@ -54,6 +57,7 @@ var faultKinds = []faultKind{
 	{name: "partition-minority", selectTargets: (*schedule).selectMinority, start: (*schedule).isolateNodes, heal: (*schedule).healNetwork},
 	{name: "partition-half", selectTargets: (*schedule).selectHalf, start: (*schedule).isolateNodes, heal: (*schedule).healNetwork},
 	{name: "slow-evidence", selectTargets: (*schedule).selectHalf, start: (*schedule).delayEvidence, heal: (*schedule).healNetwork},
+	{name: "starve-lineage", selectTargets: (*schedule).selectLineage, start: (*schedule).starveNodes, heal: (*schedule).restoreResources},
 	{name: replaceValidator, selectTargets: (*schedule).selectReplaced, start: (*schedule).replaceNode, finish: (*schedule).waitForHandover},
 	{name: "flip-lineage", selectTargets: (*schedule).selectHeaviestLineage, start: (*schedule).flipLineage, heal: (*schedule).restoreLineage, isTolerated: true},
 	{name: "change-profile", start: (*schedule).changeProfile, isTolerated: true},
@@ -211,6 +215,16 @@ func (s *schedule) isolateNodes(ctx context.Context, validators []int) error {
 
 func (s *schedule) delayEvidence(ctx context.Context, validators []int) error {
 	return s.injector.applyFaults(ctx, validators, func(faults *pb.Faults) { faults.EvidenceDelayMs = evidenceDelayMs })
+}
+
+func (s *schedule) starveNodes(ctx context.Context, validators []int) error {
+	return s.injector.applyFaults(ctx, validators, func(faults *pb.Faults) {
+		faults.CpuSteal, faults.EvidenceBytesPerSecond = starvedCPUSteal, uint64(s.Rate*starvedBytesPerProposal)
+	})
+}
+
+func (s *schedule) restoreResources(ctx context.Context, validators []int) error {
+	return s.injector.applyFaults(ctx, validators, func(faults *pb.Faults) { faults.CpuSteal, faults.EvidenceBytesPerSecond = 0, 0 })
 }
 
 func (s *schedule) healNetwork(ctx context.Context, validators []int) error {

@@ -140,11 +140,7 @@ func (c *Cluster) StartJoiningNodes(ctx context.Context) error {
 
 func (c *Cluster) startNode(validator int) (*process, error) {
 	info := &c.nodes[validator]
-	groupedCount := c.nodeCount
-	if c.deployment.DisablesCPUGroups {
-		groupedCount = 0
-	}
-	started, err := startProcess(info.Argv, c.deployment.getNodePath(info.Name, nodeLogFile), validator, groupedCount)
+	started, err := startProcess(info.Argv, c.deployment.getNodePath(info.Name, nodeLogFile), validator, c.nodeCount)
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", info.Name, err)
 	}

@@ -55,8 +55,6 @@ type Deployment struct {
 	// ClientDirectory holds genesis.json, client.toml, the client, attestor and operator keys, and the examples.
 	ClientDirectory string
 	Log             *genesis.Log
-	// DisablesCPUGroups lets each validator that Start runs use all CPUs, so that another program cannot starve one group.
-	DisablesCPUGroups bool
 }
 
 // Load opens a deployment on loopback. The error wraps fs.ErrNotExist if directory holds none.

@@ -1,9 +1,7 @@
 package devnet
 
 import (
-	"os"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -46,19 +44,5 @@ func TestChildInheritsItsCPUGroup(t *testing.T) {
 	require.NoError(t, unix.SchedGetaffinity(command.Process.Pid, &inherited))
 	if expected := selectCPUGroup(allowed, validator, validatorCount); inherited != expected {
 		t.Errorf("the child's affinity is %v, expected %v", inherited, expected)
-	}
-}
-
-func TestDisablesCPUGroupsKeepsTheAffinity(t *testing.T) {
-	d := &Deployment{Directory: t.TempDir(), DisablesCPUGroups: true}
-	require.NoError(t, os.MkdirAll(filepath.Dir(d.getNodePath("a", nodeLogFile)), 0o700))
-	cluster := &Cluster{deployment: d, nodeCount: 2000, nodes: []NodeInfo{{Name: "a", Argv: []string{"sleep", "60"}}}}
-	started := require.Value(cluster.startNode(0))
-	t.Cleanup(func() { require.NoError(t, started.kill()) })
-	var allowed, inherited unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	require.NoError(t, unix.SchedGetaffinity(started.command.Process.Pid, &inherited))
-	if inherited != allowed {
-		t.Errorf("the child's affinity is %v, expected %v", inherited, allowed)
 	}
 }

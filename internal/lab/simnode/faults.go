@@ -24,6 +24,7 @@ type faults struct {
 	blockedPeers, ignoredPeers  validatorset.Set
 	evidenceDelay, networkDelay time.Duration
 	lossRate, cpuSteal          float64
+	evidenceBytesPerSecond      uint64
 	behaviors                   []adversary.Behavior
 	isJudgeDown                 bool
 }
@@ -39,7 +40,7 @@ func parseFaults(request *pb.Faults, validatorCount int) (*faults, error) {
 		blockedPeers: blockedPeers, ignoredPeers: ignoredPeers, behaviors: behaviors, isJudgeDown: request.GetJudgeDown(),
 		evidenceDelay: time.Duration(request.GetEvidenceDelayMs()) * time.Millisecond,
 		networkDelay:  time.Duration(request.GetNetworkDelayMs()) * time.Millisecond,
-		lossRate:      request.GetLossRate(), cpuSteal: request.GetCpuSteal(),
+		lossRate:      request.GetLossRate(), cpuSteal: request.GetCpuSteal(), evidenceBytesPerSecond: request.GetEvidenceBytesPerSecond(),
 	}
 	return parsed, cmp.Or(
 		behaviorsErr, blockedErr, ignoredErr,

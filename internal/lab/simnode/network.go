@@ -3,10 +3,15 @@ package simnode
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+// maxEvidenceBacklog stands for the bounded send queues of the peers.
+const maxEvidenceBacklog = 4 * time.Second
 
 // faultyNetwork applies the injected faults between the transport and the replica, in both directions.
 type faultyNetwork struct {
@@ -17,6 +22,8 @@ type faultyNetwork struct {
 	getFaults func() *faults
 	// delayed keeps the order of each connection, as TCP does.
 	delayed map[connectionID][]delayedMessage
+	// evidenceBusyUntil is the time at which a limited link has carried the evidence messages so far.
+	evidenceBusyUntil time.Duration
 }
 
 type connectionID struct {
@@ -57,6 +64,14 @@ func (f *faultyNetwork) HandleMessage(peer int, message *pb.PeerMessage) {
 	delay := current.drawNetworkDelay()
 	if connection.isEvidence {
 		delay += current.evidenceDelay
+	}
+	if rate := current.evidenceBytesPerSecond; connection.isEvidence && rate > 0 {
+		now := f.scheduler.GetElapsed()
+		if f.evidenceBusyUntil > now+maxEvidenceBacklog {
+			return
+		}
+		f.evidenceBusyUntil = max(f.evidenceBusyUntil, now) + time.Duration(uint64(proto.Size(message))*uint64(time.Second)/rate)
+		delay += f.evidenceBusyUntil - now
 	}
 	if delay == 0 {
 		f.handler.HandleMessage(peer, message)

@@ -1842,9 +1842,11 @@ type Faults struct {
 	// Replaces the timing of simulated_judge in node.toml.
 	JudgeTiming *JudgeTiming `protobuf:"bytes,44,opt,name=judge_timing,json=judgeTiming,proto3" json:"judge_timing,omitempty"`
 	// Stops the process shortly after the response. All other fields are then ignored.
-	Interruption  *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interruption *Interruption `protobuf:"bytes,45,opt,name=interruption,proto3" json:"interruption,omitempty"`
+	// Limits the incoming evidence messages, unless it is 0. One that would wait for more than 4 s is dropped.
+	EvidenceBytesPerSecond uint64 `protobuf:"varint,46,opt,name=evidence_bytes_per_second,json=evidenceBytesPerSecond,proto3" json:"evidence_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Faults) Reset() {
@@ -1959,6 +1961,13 @@ func (x *Faults) GetInterruption() *Interruption {
 		return x.Interruption
 	}
 	return nil
+}
+
+func (x *Faults) GetEvidenceBytesPerSecond() uint64 {
+	if x != nil {
+		return x.EvidenceBytesPerSecond
+	}
+	return 0
 }
 
 // JudgeTiming holds the keys of simulated_judge that affect no verdict. docs/guide/judges.md describes them.
@@ -2268,7 +2277,7 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rmax_rss_bytes\x18\x04 \x01(\x04R\vmaxRssBytes\x12\x1f\n" +
 	"\vjudge_calls\x18\x05 \x01(\x04R\n" +
 	"judgeCalls\x12$\n" +
-	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\"\xf9\x03\n" +
+	"\x0egc_cpu_seconds\x18( \x01(\x01R\fgcCpuSeconds\"\xb4\x04\n" +
 	"\x06Faults\x12#\n" +
 	"\rblocked_peers\x18\x01 \x03(\rR\fblockedPeers\x12*\n" +
 	"\x11evidence_delay_ms\x18\x02 \x01(\x03R\x0fevidenceDelayMs\x12/\n" +
@@ -2282,7 +2291,8 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\tloss_rate\x18* \x01(\x01R\blossRate\x12\x1b\n" +
 	"\tcpu_steal\x18+ \x01(\x01R\bcpuSteal\x129\n" +
 	"\fjudge_timing\x18, \x01(\v2\x16.declog.v1.JudgeTimingR\vjudgeTiming\x12;\n" +
-	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\"\xe9\x02\n" +
+	"\finterruption\x18- \x01(\v2\x17.declog.v1.InterruptionR\finterruption\x129\n" +
+	"\x19evidence_bytes_per_second\x18. \x01(\x04R\x16evidenceBytesPerSecond\"\xe9\x02\n" +
 	"\vJudgeTiming\x12$\n" +
 	"\x0emin_latency_ms\x18\x01 \x01(\x03R\fminLatencyMs\x12$\n" +
 	"\x0emax_latency_ms\x18\x02 \x01(\x03R\fmaxLatencyMs\x121\n" +
