@@ -151,7 +151,7 @@ func (p *pool) discoverEpoch(ctx context.Context, address string, epoch uint64) 
 		return nil
 	}
 	results := p.discoveries.DoChan(address, func() (any, error) {
-		latest, err := discovery.FetchEpochs(context.WithoutCancel(ctx), p.key, address, p.verifier.GetLatestEpoch())
+		latest, err := discovery.FetchEpochs(context.Background(), p.key, address, p.verifier.GetLatestEpoch())
 		return nil, errors.Join(err, p.addEpochs(latest.ListEpochProofs()))
 	})
 	select {

@@ -57,8 +57,8 @@ type operation[T any] struct {
 	hedgeDelay time.Duration
 	// first, if not nil, is asked first.
 	first *endpoint
-	// isRaced asks two endpoints at once.
-	isRaced bool
+	// earlyHedges, if not nil, starts a further request whenever it delivers a value.
+	earlyHedges <-chan time.Time
 	// progressDelay is the least hedge delay once the call is known to make progress.
 	progressDelay time.Duration
 	// rankEndpoint, if not nil, returns a number of requests that counts as already sent to an endpoint.
@@ -127,15 +127,16 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 	timer := time.NewTimer(e.hedgeDelay)
 	defer timer.Stop()
 	e.startRequest(ctx)
-	if e.isInProgress = e.isRaced; e.isRaced {
-		e.startRequest(ctx)
-	}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
 			e.startRequest(ctx)
 			timer.Reset(e.hedgeDelay)
+		case <-e.earlyHedges:
+			if len(e.inFlight) > 0 { // Otherwise the timer holds a backoff.
+				timer.Reset(0)
+			}
 		case received := <-e.answers:
 			received.request.cancel()
 			position := slices.Index(e.inFlight, received.request)

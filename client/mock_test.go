@@ -184,7 +184,7 @@ func (l *mockLog) GetEvidence(_ context.Context, request *pb.GetEvidenceRequest)
 }
 
 func newMockError(code connect.Code) error {
-	return connect.NewError(code, fmt.Errorf("mock says %v", code))
+	return connect.NewWireError(code, fmt.Errorf("mock says %v", code))
 }
 
 // behavior intercepts a mock validator's requests. honest returns the correct response.

@@ -36,6 +36,8 @@ type endpoint struct {
 	address string
 	// getService builds the stubs on first use, because they take 15 KB.
 	getService func() declogv1connect.DecisionServiceClient
+	// acknowledgedAt is the time of the endpoint's latest acknowledgement of an upload.
+	acknowledgedAt atomic.Pointer[time.Time]
 
 	// pool.mutex guards the remaining fields. avoidUntil is zero unless the endpoint is suspect.
 	avoidUntil    time.Time
@@ -75,6 +77,8 @@ type pool struct {
 	readSource   readSource
 	// meanLatency is the moving average of the submissions' latency, in nanoseconds.
 	meanLatency float64
+	// minAcknowledgementTime approximates the round-trip time. It is 0 before the first acknowledgement.
+	minAcknowledgementTime time.Duration
 	// unstoredCount is the sum over the endpoints.
 	unstoredCount int
 

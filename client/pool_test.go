@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,17 +61,19 @@ func TestTrialIntervalDoublesUntilARequestSucceeds(t *testing.T) {
 
 func TestLookupAsksTheReadSourceFirstAndFailsOver(t *testing.T) {
 	t.Parallel()
-	c, validators := startCluster(t, newMockLog("a"), answerHonestly, failWith(connect.CodeUnavailable), answerHonestly)
-	for _, index := range []int{2, 2, 1} {
-		c.pool.recordLookup(c.pool.listEndpoints()[index], 0, time.Now())
-		_, err := c.GetByIndex(newContext(t, testTimeout), 0)
-		require.NoError(t, err)
-	}
-	for index, expected := range []int64{1, 1, 2} {
-		if count := validators[index].requestCount.Load(); count != expected {
-			t.Errorf("validator %d received %d requests, expected %d", index, count, expected)
+	synctest.Test(t, func(t *testing.T) {
+		c, validators := newInProcessCluster(newMockLog("a"), answerHonestly, failWith(connect.CodeUnavailable), answerHonestly)
+		for _, index := range []int{2, 2, 1} {
+			c.pool.recordLookup(c.pool.listEndpoints()[index], 0, time.Now())
+			_, err := c.GetByIndex(newContext(t, testTimeout), 0)
+			require.NoError(t, err)
 		}
-	}
+		for index, expected := range []int64{1, 1, 2} {
+			if count := validators[index].requestCount.Load(); count != expected {
+				t.Errorf("validator %d received %d requests, expected %d", index, count, expected)
+			}
+		}
+	})
 }
 
 func TestReadSourceIsDroppedWhenSlowSuspectOrOld(t *testing.T) {

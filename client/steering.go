@@ -18,6 +18,8 @@ const (
 	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint or a hedge contradicts it.
 	minReferenceAge, maxReferenceAge = 2 * time.Second, time.Minute
 	referenceHedgeDelay              = 100 * time.Millisecond
+	// connectionRaceDelay is the time after which a new client connects to a second validator.
+	connectionRaceDelay = 20 * time.Millisecond
 	// A burst continues at the next ingress after batchSize unstored submissions. That number grows, up to twice, with a storage delay
 	// above baseStorageDelay: a cluster that is short of CPU time gains more from larger batches than their delay costs.
 	batchSize        = 16
@@ -122,10 +124,10 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 	p.mutex.Unlock()
 	if isFirst {
 		defer close(state.referenceDone)
-		return p.fetchReference(ctx, proposalID, true)
+		return p.fetchReference(ctx, proposalID, time.After(connectionRaceDelay))
 	}
 	if isDue {
-		go p.fetchReference(context.WithoutCancel(ctx), proposalID, false)
+		go p.fetchReference(context.WithoutCancel(ctx), proposalID, nil)
 	}
 	select {
 	case <-state.referenceDone:
@@ -135,11 +137,11 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 }
 
 // fetchReference ignores errors, because a submission needs no hint and reports its own failures.
-func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, isRaced bool) (isKnown bool) {
+func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, earlyHedges <-chan time.Time) (isKnown bool) {
 	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
 	defer cancel()
 	response, _ := execute(ctx, p, operation[*pb.GetDecisionResponse]{
-		hedgeDelay: referenceHedgeDelay, isRaced: isRaced,
+		hedgeDelay: referenceHedgeDelay, earlyHedges: earlyHedges,
 		send: func(ctx context.Context, target *endpoint, _ []*endpoint) (*pb.GetDecisionResponse, error) {
 			return lookUpProposal(ctx, target, proposalID, nil)
 		},

@@ -115,6 +115,10 @@ type submission struct {
 	guard      *retryGuard
 	// sentAt is the start of the last upload, or of the submission.
 	sentAt atomic.Pointer[time.Time]
+	// isUnacknowledged is set from the start of an upload until a validator acknowledges one.
+	isUnacknowledged atomic.Bool
+	// earlyHedges receives the acknowledgement timeouts of its requests.
+	earlyHedges chan time.Time
 	// ingress is set while the submission counts against the window and against the endpoint at which it began.
 	ingress atomic.Pointer[endpoint]
 	// isRetry is set once the proposal may have been sent. A lookup then precedes each upload.
@@ -137,7 +141,7 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 	}
 	proposalID := signing.HashProposal(proposal)
 	return &submission{
-		client: c, proposal: proposal, proposalID: proposalID,
+		client: c, proposal: proposal, proposalID: proposalID, earlyHedges: make(chan time.Time, 1),
 		bundle: request.Bundle, detach: detach, guard: c.newRetryGuard(request, proposalID),
 	}, nil
 }
@@ -172,7 +176,9 @@ func (s *submission) deliverProposal(ctx context.Context) (*verify.Decision, err
 		if err := pool.window.acquire(ctx); err != nil {
 			return nil, fmt.Errorf("%w; %s", err, cause.Error())
 		}
-		op := operation[*verify.Decision]{send: s.send, window: pool.window, failures: failures, rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency()}
+		op := operation[*verify.Decision]{
+			send: s.send, window: pool.window, failures: failures, rankEndpoint: pool.rankIngress, progressDelay: pool.getMeanLatency(), earlyHedges: s.earlyHedges,
+		}
 		op.first, op.hedgeDelay = pool.acquireIngress(s.bundle.GetSize())
 		s.ingress.Store(op.first)
 		s.sentAt.Store(new(time.Now()))
@@ -227,7 +233,10 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 		return s.sendBundle(ctx, target)
 	}
 	pool, waitingTime := s.client.pool, time.Since(*s.sentAt.Load())
+	stopWatching := pool.watchEndpoint(target, 0, s.earlyHedges)
 	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
+	stopWatching()
+	waitingTime = min(waitingTime, time.Since(*s.sentAt.Load())) // A concurrent request may have uploaded meanwhile.
 	pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case err != nil && findClaim(err) == nil:
@@ -270,6 +279,8 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime ti
 	pool, minWaitingTime := s.client.pool, getStorageDelay(lookup.GetIngressHint())*5/4
 	if lookup.GetState() == pb.ProposalState_PROPOSAL_STATE_ORDERED {
 		minWaitingTime *= 3
+	} else if s.isUnacknowledged.Load() {
+		minWaitingTime /= 8
 	}
 	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime {
 		return false
@@ -283,7 +294,14 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime ti
 func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.Decision, error) {
 	sentAt := time.Now()
 	s.sentAt.Store(&sentAt)
-	response, err := target.getService().Submit(ctx, s.buildMessage())
+	s.isUnacknowledged.Store(true)
+	stopWatching := s.client.pool.watchEndpoint(target, s.bundle.GetSize(), s.earlyHedges)
+	response, err := target.getService().Submit(rpc.RequestAcknowledgement(ctx, func() {
+		stopWatching()
+		s.isUnacknowledged.Store(false)
+		s.client.pool.recordAcknowledgement(target, sentAt)
+	}), s.buildMessage())
+	stopWatching()
 	s.client.pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:

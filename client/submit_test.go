@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -91,12 +92,14 @@ func TestSubmitSurvivesTwoFaultyValidators(t *testing.T) {
 
 func TestSubmitTrustsMoreThanFValidators(t *testing.T) {
 	t.Parallel()
-	conflict := failWith(connect.CodeAlreadyExists)
-	c, validators := startCluster(t, newMockLog(), conflict, failWith(connect.CodeInvalidArgument), conflict, conflict, answerHonestly)
-	_, err := c.Submit(newContext(t, testTimeout), newRequest("a"))
-	if !errors.Is(err, ErrKeyConflict) || countSubmits(validators) != 4 {
-		t.Fatalf("error is %v after %d requests, expected ErrKeyConflict after 4", err, countSubmits(validators))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		conflict := failWith(connect.CodeAlreadyExists)
+		c, validators := newInProcessCluster(newMockLog(), conflict, failWith(connect.CodeInvalidArgument), conflict, conflict, answerHonestly)
+		_, err := c.Submit(newContext(t, testTimeout), newRequest("a"))
+		if !errors.Is(err, ErrKeyConflict) || countSubmits(validators) != 4 {
+			t.Fatalf("error is %v after %d requests, expected ErrKeyConflict after 4", err, countSubmits(validators))
+		}
+	})
 }
 
 func TestServerKeysArePinned(t *testing.T) {

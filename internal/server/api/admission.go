@@ -53,6 +53,8 @@ type caller struct {
 	lease *lease
 	// checkAccess repeats the check of the key and the role, which governance may have revoked.
 	checkAccess func(context.Context) error
+	// sendAcknowledgement tells the client that its request has arrived.
+	sendAcknowledgement func()
 }
 
 type callerKey struct{}
@@ -162,7 +164,10 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	defer lease.close()
-	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{client: client, state: authorized.state, lease: lease, checkAccess: checkAccess}))
+	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{
+		client: client, state: authorized.state, lease: lease, checkAccess: checkAccess,
+		sendAcknowledgement: func() { rpc.SendAcknowledgement(response, request) },
+	}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.
 		request.Body = &meteredBody{ReadCloser: request.Body, lease: lease, maxBytes: maxBytes}
 	}

@@ -63,6 +63,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return nil, err
 	}
 	receivedAt := time.Now()
+	getCaller(ctx).sendAcknowledgement()
 	submission, err := s.prepareSubmission(ctx, backend, request)
 	if err != nil {
 		reservation.Release()
