@@ -38,10 +38,7 @@ func (s *simulation) drawBehaviors() []adversary.Behavior {
 	candidates := slices.DeleteFunc(adversary.ListBehaviors(), func(behavior adversary.Behavior) bool {
 		return behavior == adversary.LyingServer || slices.Contains(floods, behavior) // The simulation has no API server.
 	})
-	// The log is promised to hold only authentic attempts while at most f validators lie.
-	return slices.DeleteFunc(drawSubset(s, candidates, 1+s.random.IntN(4)), func(behavior adversary.Behavior) bool {
-		return behavior == adversary.ForgedAttempts && s.exceedsByzantineCount
-	})
+	return drawSubset(s, candidates, 1+s.random.IntN(4))
 }
 
 // TestByzantineLeader gives each behavior to the leader, which is also the ingress of each kind of case.

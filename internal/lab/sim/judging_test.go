@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -93,39 +92,6 @@ func TestFaultyIngressObtainsOnlyCountedVerdicts(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Each of f leaders proposes a signed attempt of one change, reads the ballots and then lets its block be orphaned.
-func TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll(t *testing.T) {
-	runWithoutHeal(t, func(s *simulation) {
-		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
-		term := s.getTerm()
-		leaders := []*node{s.getLeader(term), s.getLeader(term + 1)}
-		applyFault(leaders, func(n *node) { n.isByzantine = true }, nil)
-		template := leaders[1].capturePush()
-		s.runFor(time.Second)
-		earlierCount := countJudgeCalls(s.listHonestNodes())
-		for number, leader := range leaders {
-			ingress := leaders[1-number]
-			attempt, isReceived := ingress.pushCopy(template, number, s.signUnavailable), false
-			leader.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
-				if signed := message.GetBallot(); signed != nil {
-					isReceived = isReceived || len(require.Value(ballot.Decode(signed)).GetAttempts()) > 0
-				}
-				if isReceived && message.GetConsensus().GetVote() != nil {
-					return nil
-				}
-				return message
-			})
-			ingress.orderAttempts(ingress.process, attempt)
-			if s.runFor(3 * time.Second); s.getTerm() != term+uint64(number)+1 {
-				s.failf("the term is %d, expected %d", s.getTerm(), term+uint64(number)+1)
-			}
-		}
-		if count, expected := countJudgeCalls(s.listHonestNodes())-earlierCount, uint64(len(s.listHonestNodes())); count != expected {
-			s.failf("the judges were called %d times, expected %d", count, expected)
-		}
-	})
 }
 
 // limitJudge applies the defaults of judge/remote: 64 concurrent calls, a first-in, first-out queue of 256, an

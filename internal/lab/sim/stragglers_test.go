@@ -61,7 +61,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		judges.MinMedianLatencyMs, judges.MaxMedianLatencyMs, judges.LatencySigma = 600, 5000, 0.5
 	}
 	s.createCluster(members)
-	judgeTimes, answerCounts := map[*request]time.Duration{}, map[*request]int{}
+	judgeTimes := map[*request]time.Duration{}
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
@@ -72,7 +72,6 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 				p.RunAfter(latency, func() {
 					if r.receipt == nil {
 						judgeTimes[r] = max(judgeTimes[r], latency)
-						answerCounts[r]++
 					}
 					done(judgment, nil)
 				})
@@ -115,9 +114,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		if latencies[index] = r.decidedAt - latencies[index] - judgeTimes[r]; latencies[index] > 250*time.Millisecond {
 			result.slowTraffic += interval
 		}
-		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
-		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && r.receipt.GetEntry().GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_DEADLINE
-		if index >= settlingCount && !isUndecidable {
+		if index >= settlingCount {
 			settled = append(settled, latencies[index])
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // The reasons for which an attempt is not admitted. Each is returned wrapped, with the values concerned.
@@ -94,9 +95,15 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	l.positions.addBlock(l.header.GetHeight(), batch.Attempts, l.steadyMs)
 	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
 	candidates := batch.listCandidates(l.log)
+	var forgers validatorset.Set
 	for offset := range batch.Attempts {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
-		err := l.admitAttempt(ordered, candidate, ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)})
+		position := ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)}
+		if ordered.Attempt.GetEncoding() == nil && !errors.Is(candidate.err, errBallotSignature) {
+			l.chargeOrphan(ordered, position, &forgers)
+			continue
+		}
+		err := l.admitAttempt(ordered, candidate, position)
 		switch {
 		case errors.Is(err, errBallotSignature):
 			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: ordered.ID, Ingress: UnknownIngress, Err: err})

@@ -21,7 +21,7 @@ func TestMalformedAttemptsAreIgnored(t *testing.T) {
 		"no proposal":      func(a *pb.Attempt) { a.SignedProposal = nil },
 		"client signature": func(a *pb.Attempt) { a.SignedProposal.Signature[0]++ },
 		"unsigned expiry":  func(a *pb.Attempt) { a.SignedProposal.ExpiresAtMs++ },
-		"no encoding":      func(a *pb.Attempt) { a.Encoding = nil },
+		"empty encoding":   func(a *pb.Attempt) { a.Encoding = &pb.Encoding{} },
 		"short shard root": func(a *pb.Attempt) { a.Encoding.ShardRoot = []byte{1} },
 		"empty bundle":     func(a *pb.Attempt) { a.Encoding.PackedSize = 0 },
 		"oversized bundle": func(a *pb.Attempt) { a.Encoding.PackedSize = 20 << 20 },

@@ -125,15 +125,33 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 	l.verifySubjects(subjects...)
 	for index, attempt := range attempts {
 		err := l.authenticity[subjects[index].getKey()]
-		if attempt.isVerified = err == nil; attempt.isVerified {
-			continue
+		if attempt.isVerified = err == nil; !attempt.isVerified {
+			l.removeForged(attempt, err)
 		}
-		for ingress := range attempt.ingresses.All() {
-			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: attempt.ID, Ingress: ingress, Err: err})
-		}
-		l.throttle.undoAdmission(attempt.proposal)
-		l.removeProposal(attempt.proposal, false)
 	}
+}
+
+func (l *Ledger) removeForged(attempt *Attempt, err error) {
+	for ingress := range attempt.ingresses.All() {
+		l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: attempt.ID, Ingress: ingress, Err: err})
+	}
+	l.throttle.undoAdmission(attempt.proposal)
+	l.removeProposal(attempt.proposal, false)
+}
+
+// confirmSignature reports whether the signature that the entry of an available proposal would hold is valid, and otherwise
+// removes the proposal. That holds with up to t liars. Checkers and voters have verified the signature, and as a rule number more than t.
+func (l *Ledger) confirmSignature(p *proposal) bool {
+	first := p.available.Header.GetSignedProposal()
+	isSameSignature := p.available.Position == p.firstPosition && p.signed.GetExpiresAtMs() == first.GetExpiresAtMs()
+	if isSameSignature && p.available.CheckedBy.Union(p.votes.endorsedBy).Union(p.votes.rejectedBy).Count() > l.log.Committee.GetFaultTolerance() {
+		return true
+	}
+	err := l.verifySubject(authenticitySubject{p.configuration.Log, p.id, &pb.Attempt{SignedProposal: p.signed, PolicyDigest: p.getPolicyDigest()}})
+	if err != nil {
+		l.removeForged(p.available, err)
+	}
+	return err == nil
 }
 
 // listUnauthenticated returns, by position, the attempts that have waited at least ageMs for their checks.
@@ -171,6 +189,10 @@ func (l *Ledger) authenticateRival(p *proposal, subject authenticitySubject) err
 	if p.hasEquivalentAttempt(subject) {
 		return nil
 	}
+	return l.verifySubject(subject)
+}
+
+func (l *Ledger) verifySubject(subject authenticitySubject) error {
 	l.verifySubjects(subject)
 	return l.authenticity[subject.getKey()]
 }

@@ -166,3 +166,15 @@ func TestPreparedStatementsSkipAnAttemptThatTheirBlockRemovesFirst(t *testing.T)
 	requireIDs(t, "closed", result.Closed, id)
 	requireIDs(t, "available", result.Available)
 }
+
+func TestChecksOfTValidatorsLogNoForgedProposal(t *testing.T) {
+	h := newHarness(t)
+	uncalibrated := newProposal("key", "network")
+	uncalibrated.Change.Action = "dns.add_record"
+	id := h.admitAttempt(3, forgeAttempt(h.newAttempt(uncalibrated, 60_000)))
+	h.queueStatement(everyone, id, ballot.Statement{Stored: true})
+	h.queueStatement(newSpan(0, 21), id, ballot.Statement{Checked: true})
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 0)
+	requireIDs(t, "closed", result.Closed, id)
+}

@@ -28,8 +28,7 @@ func (l *Ledger) decideCanary(p *proposal) {
 	tally.IsPastDeadline = true
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0
-	l.decideProposal(p, p.domain.Rule.EvaluateTally(tally))
-	if !isRepeated {
+	if l.decideProposal(p, p.domain.Rule.EvaluateTally(tally)) && !isRepeated {
 		l.observeHarmful(l.result.Entries[len(l.result.Entries)-1].Entry)
 	}
 }

@@ -136,8 +136,11 @@ func (l *Ledger) needsConfirmation(p *proposal, tally policy.Tally) bool {
 	return tally.Rejecters != rejectedBy && rule.EvaluateTally(confirmed).Outcome != pb.Outcome_OUTCOME_COMMITTED
 }
 
-// decideProposal appends the proposal's entry to the log.
-func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
+// decideProposal appends the proposal's entry to the log, unless the proposal is forged.
+func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged bool) {
+	if !l.confirmSignature(p) {
+		return false
+	}
 	l.appendDecision(p, result)
 	l.rememberKey(p)
 	l.outage.scoreBlocking(l.result.Entries[len(l.result.Entries)-1].Entry.GetDecision())
@@ -149,4 +152,5 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) {
 	}
 	l.throttle.recordUnjudged(p)
 	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+	return true
 }

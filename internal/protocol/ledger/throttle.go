@@ -75,10 +75,10 @@ func (t *throttle) addCounts(p *proposal, admittedCount, refusedCount uint64) {
 	}
 }
 
-// undoAdmission is called for a forged proposal, before the counts are next halved.
+// undoAdmission is called for a forged proposal. With at most f liars, that is before the counts are next halved.
 func (t *throttle) undoAdmission(p *proposal) {
 	name := p.signed.GetProposal().GetClient()
-	if activity := t.clients[name]; p.isCounted() {
+	if activity := t.clients[name]; p.isCounted() && activity.admittedCount > 0 {
 		t.clients[name] = clientActivity{activity.admittedCount - 1, activity.refusedCount, activity.unjudgedCount}
 	}
 }

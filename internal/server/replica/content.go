@@ -35,6 +35,8 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 		maxAttemptBytes = 0
 	}
 	attempts, attemptBytes := c.ingress.TakeUnsent(sequence, maxAttemptBytes)
+	orphans, orphanBytes := c.voter.TakeOrphanedAttempts(sequence, maxAttemptBytes-attemptBytes)
+	attempts, attemptBytes = append(attempts, orphans...), attemptBytes+orphanBytes
 	return &pb.Ballot{
 		Attempts: attempts, SignedAction: action, Claims: claims, Segment: segment,
 		RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode(),

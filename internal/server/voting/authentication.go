@@ -2,6 +2,8 @@ package voting
 
 import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // A judge sees an attempt only after this validator has verified the client's signature, and after the attempt is charged:
@@ -14,10 +16,34 @@ func (v *Voter) markAuthentic(t *task) {
 }
 
 // settleDraw ignores a forged attempt, which the ledger admits at first but does not count.
+// Another attempt than the judged one inherits the verdict, so that a retry is no second draw.
 func (v *Voter) settleDraw(t *task) {
-	if t.isAuthentic && t.admitted != nil && t.admitted.NeedsVotes() {
-		v.draws.settleDraw(t.admitted.GetDraw())
+	if !t.isAuthentic || t.admitted == nil || !t.admitted.NeedsVotes() {
+		return
 	}
+	draw := v.draws.removeDraw(t.admitted.ProposalID)
+	if draw != nil && draw.task != t && draw.task.isBundleRead && draw.task.header.GetConfigurationSequence() == t.admitted.Header.GetConfigurationSequence() {
+		t.inheritedVote = draw.task.vote
+	}
+}
+
+// exceedsAttemptLimit reports whether an admitted attempt is one draw too many, given an orphaned one that the ledger has not counted.
+func (v *Voter) exceedsAttemptLimit(t *task) bool {
+	changeID := t.admitted.GetDraw().ChangeID
+	return v.draws.hasUncountedDraw(changeID) && v.config.Speculative.IsOutOfDraws(changeID)
+}
+
+// voteWithoutJudge casts the vote that an orphaned attempt determines, and reports whether there is one.
+func (v *Voter) voteWithoutJudge(t *task) bool {
+	switch {
+	case t.inheritedVote != nil:
+		t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
+		v.checkJudgment(t, judge.Judgment{Vote: t.inheritedVote}, func() {}) // The attempts' expiries may differ.
+	case v.needsJudgment(t) && v.exceedsAttemptLimit(t):
+		t.isJudgeStarted = true
+		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT))
+	}
+	return t.isJudgeStarted
 }
 
 // judgeProposed starts on the attempts of a proposed block that the ledger is going to count, which saves two rounds.

@@ -35,6 +35,8 @@ type judgment struct {
 	isAuthentic bool
 	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
 	predictedDraw *ledger.Draw
+	// inheritedVote is the verdict on an orphaned attempt of the same proposal, or nil.
+	inheritedVote *pb.Vote
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool
@@ -70,15 +72,15 @@ func (v *Voter) needsJudgment(t *task) bool {
 // startJudging obtains one judgment per attempt; only a call that fails is repeated.
 // The judge is not trusted: its justification is checked before signing.
 func (v *Voter) startJudging(t *task) {
-	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() {
+	if t.judged == nil || t.isJudgeStarted || !t.isAuthentic || !v.config.IsParticipating() || v.voteWithoutJudge(t) {
 		return
 	}
 	isProposed := t.admitted == nil && t.predictedDraw != nil && t.proposedAt.Height > v.config.Finalized.GetHeight()
-	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(*t.predictedDraw, v.config.GetElapsed())) {
+	if !v.needsJudgment(t) && (!isProposed || !v.draws.chargeDraw(t, v.config.GetElapsed())) {
 		return
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
-	t.call.Client, t.call.Start = t.header.GetSignedProposal().GetProposal().GetClient(), func() { v.callJudge(t) }
+	t.call.Client, t.call.Start = t.getClient(), func() { v.callJudge(t) }
 	t.call.Deadline = t.judgeStartedAt + time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
 }
@@ -117,9 +119,12 @@ func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 	v.checks.RunJob(func() { err = justification.CheckVote(judged, result.Vote) }, func() {
 		t.isBundleRead = true
 		v.recycleBundle(t)
-		if err != nil {
+		switch {
+		case err != nil:
 			v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED))
-		} else {
+		case result.Vote == t.inheritedVote:
+			v.setVote(t, t.inheritedVote) // Its rationale is stored.
+		default:
 			v.setVote(t, v.storeRationale(result))
 		}
 		done()

@@ -1,61 +1,81 @@
 package voting
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// maxPredictedDrawsPerTerm bounds the judge calls that one leader can start for blocks that are not finalized.
-// Further attempts wait for their finalization.
-const maxPredictedDrawsPerTerm = 256
+// maxPredictedDrawsPerClient bounds a client's judge calls that the ledger has yet to count. Its further attempts wait for their finalization.
+const maxPredictedDrawsPerClient = 256
 
-// predictedDraws charges the proposals that this validator judges while their block is only proposed, until the ledger does.
-// If the ledger never does, later attempts of the same change or key wait for their finalization. So all leaders
-// together obtain at most one uncounted verdict on a change per cooldown.
+// predictedDraws charges the proposals that this validator judges while their block is only proposed, to their change
+// and their client, until the ledger does.
 type predictedDraws struct {
-	// charges holds each charge twice: by the digest of its change, and by that of its key.
-	charges map[signing.Digest]predictedDraw
-	// termNumber counts the terms that the replica has entered, and termChargeCount the charges of the current one.
-	termNumber, termChargeCount int
+	byChange, byProposal map[signing.Digest]*predictedDraw
+	countsByClient       map[string]int
+	// ordered lists the draws by age. It may contain removed ones.
+	ordered []*predictedDraw
 }
 
 type predictedDraw struct {
-	proposalID signing.Digest
-	termNumber int
-	chargedAt  time.Duration
+	ledger.Draw
+	// task holds the attempt and the vote.
+	task      *task
+	chargedAt time.Duration
+	// isCounted is set once a finalized block has counted the draw. It is then kept only for its vote.
+	isCounted, isClientCharged bool
+	// reportSequence is that of the latest ballot that has reported the attempt as orphaned, or 0.
+	reportSequence uint64
 }
 
-// chargeDraw reports whether the draw may be judged before the ledger has counted it.
-func (d *predictedDraws) chargeDraw(draw ledger.Draw, now time.Duration) bool {
-	_, isChangeCharged := d.charges[draw.ChangeID]
-	_, isKeyCharged := d.charges[draw.KeyID]
-	if isChangeCharged || isKeyCharged || d.termChargeCount == maxPredictedDrawsPerTerm {
+func newPredictedDraws() predictedDraws {
+	return predictedDraws{byChange: map[signing.Digest]*predictedDraw{}, byProposal: map[signing.Digest]*predictedDraw{}, countsByClient: map[string]int{}}
+}
+
+func (t *task) getClient() string { return t.header.GetSignedProposal().GetProposal().GetClient() }
+
+// chargeDraw reports whether t.predictedDraw may be judged before the ledger has counted it.
+func (d *predictedDraws) chargeDraw(t *task, now time.Duration) bool {
+	if d.byChange[t.predictedDraw.ChangeID] != nil || d.countsByClient[t.getClient()] == maxPredictedDrawsPerClient {
 		return false
 	}
-	charge := predictedDraw{proposalID: draw.ProposalID, termNumber: d.termNumber, chargedAt: now}
-	d.charges[draw.ChangeID], d.charges[draw.KeyID] = charge, charge
-	d.termChargeCount++
+	draw := &predictedDraw{Draw: *t.predictedDraw, task: t, chargedAt: now, isClientCharged: true}
+	d.byChange[draw.ChangeID], d.byProposal[draw.ProposalID], d.ordered = draw, draw, append(d.ordered, draw)
+	d.countsByClient[t.getClient()]++
 	return true
 }
 
-// settleDraw is called once a finalized block has admitted an attempt of the draw.
-func (d *predictedDraws) settleDraw(draw ledger.Draw) {
-	charge := d.charges[draw.KeyID]
-	if charge.proposalID != draw.ProposalID {
-		return
-	}
-	delete(d.charges, draw.ChangeID)
-	delete(d.charges, draw.KeyID)
-	if charge.termNumber == d.termNumber {
-		d.termChargeCount--
+func (d *predictedDraws) releaseClient(draw *predictedDraw) {
+	if draw.isClientCharged {
+		draw.isClientCharged = false
+		d.countsByClient[draw.task.getClient()]--
 	}
 }
 
-// enterTerm forgets the charges from before expiredBefore.
-func (d *predictedDraws) enterTerm(expiredBefore time.Duration) {
-	d.termNumber, d.termChargeCount = d.termNumber+1, 0
-	maps.DeleteFunc(d.charges, func(_ signing.Digest, charge predictedDraw) bool { return charge.chargedAt < expiredBefore })
+// removeDraw returns the proposal's draw, or nil if it has none.
+func (d *predictedDraws) removeDraw(proposalID signing.Digest) *predictedDraw {
+	draw := d.byProposal[proposalID]
+	if draw != nil {
+		d.releaseClient(draw)
+		delete(d.byProposal, proposalID)
+		delete(d.byChange, draw.ChangeID)
+	}
+	return draw
+}
+
+// hasUncountedDraw reports whether this validator has judged a proposal of the change that the ledger lacks.
+func (d *predictedDraws) hasUncountedDraw(changeID signing.Digest) bool {
+	draw := d.byChange[changeID]
+	return draw != nil && !draw.isCounted
+}
+
+// pruneDraws forgets the draws from before expiredBefore.
+func (d *predictedDraws) pruneDraws(expiredBefore time.Duration) {
+	d.ordered = slices.DeleteFunc(d.ordered, func(draw *predictedDraw) bool { return d.byProposal[draw.ProposalID] != draw })
+	for ; len(d.ordered) > 0 && d.ordered[0].chargedAt < expiredBefore; d.ordered = d.ordered[1:] {
+		d.removeDraw(d.ordered[0].ProposalID)
+	}
 }

@@ -6,33 +6,31 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-func TestPredictedDrawsAreBounded(t *testing.T) {
-	draws := predictedDraws{charges: map[signing.Digest]predictedDraw{}}
-	buildDraw := func(key, change int) ledger.Draw {
-		return ledger.Draw{
-			ProposalID: signing.Hash("proposal", fmt.Append(nil, key, change)),
-			KeyID:      signing.Hash("key", fmt.Append(nil, key)), ChangeID: signing.Hash("change", fmt.Append(nil, change)),
-		}
+func TestPredictedDrawsAreChargedToChangeAndClient(t *testing.T) {
+	draws := newPredictedDraws()
+	buildDraw := func(client string, change int) *ledger.Draw {
+		return &ledger.Draw{ProposalID: signing.Hash("proposal", fmt.Append(nil, client, change)), ChangeID: signing.Hash("change", fmt.Append(nil, change))}
 	}
-	checkCharge := func(name string, key, change int, expected bool) {
+	checkCharge := func(name, client string, change int, expected bool) {
 		t.Helper()
-		if isCharged := draws.chargeDraw(buildDraw(key, change), time.Second); isCharged != expected {
+		header := &pb.Attempt{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{Client: client}}}
+		if isCharged := draws.chargeDraw(&task{header: header, judgment: judgment{predictedDraw: buildDraw(client, change)}}, time.Second); isCharged != expected {
 			t.Fatalf("%s: chargeDraw returned %t, expected %t", name, isCharged, expected)
 		}
 	}
-	for number := range maxPredictedDrawsPerTerm {
-		checkCharge("within the limit", number, number, true)
+	for change := range maxPredictedDrawsPerClient {
+		checkCharge("within the limit", "busy", change, true)
 	}
-	checkCharge("over the limit", -1, -1, false)
-	draws.settleDraw(buildDraw(0, 0))
-	checkCharge("a change that the ledger has counted", -1, 0, true)
-	draws.enterTerm(time.Second)
-	checkCharge("an uncounted change in a later term", -2, 1, false)
-	checkCharge("an uncounted key in a later term", 1, -2, false)
-	checkCharge("a new change in a later term", -2, -2, true)
-	draws.enterTerm(2 * time.Second)
-	checkCharge("after the cooldown", 1, 1, true)
+	draws.pruneDraws(time.Second)
+	checkCharge("over the limit", "busy", -1, false)
+	checkCharge("another client", "quiet", -1, true)
+	checkCharge("an uncounted change of another client", "quiet", 1, false)
+	draws.removeDraw(buildDraw("busy", 0).ProposalID)
+	checkCharge("a change that the ledger has counted", "busy", 0, true)
+	draws.pruneDraws(2 * time.Second)
+	checkCharge("after the cooldown", "busy", 1, true)
 }

@@ -35,8 +35,10 @@ type Voter struct {
 	participatedAt     time.Duration
 	checks, keyLookups *runloop.Batcher
 	draws              predictedDraws
-	delay              voteDelay
-	fallbacks          fallbackBudget
+	// unreported lists the orphaned draws that wait for a ballot.
+	unreported []*predictedDraw
+	delay      voteDelay
+	fallbacks  fallbackBudget
 }
 
 // task is this validator's work on one attempt.
@@ -73,7 +75,7 @@ type task struct {
 func New(config Config) (*Voter, *evidence.Service) {
 	v := &Voter{
 		config: config, tasks: map[signing.Digest]*task{}, judgeQueue: load.NewJudgeQueue(config.GetJudgeConcurrency),
-		draws: predictedDraws{charges: map[signing.Digest]predictedDraw{}}, delay: voteDelay{scheduler: config.Scheduler},
+		draws: newPredictedDraws(), delay: voteDelay{scheduler: config.Scheduler},
 		checks: runloop.NewBatcher(config.Scheduler, runloop.PoolEvidence), keyLookups: runloop.NewBatcher(config.Scheduler, runloop.PoolDisk),
 	}
 	v.evidence = evidence.NewService(evidence.Config{
@@ -206,10 +208,7 @@ func (v *Voter) setProposedPosition(blockID, attemptID signing.Digest, position 
 }
 
 // EnterTerm discards what depends on the unfinalized blocks of earlier terms.
-func (v *Voter) EnterTerm() {
-	v.forgetProposedPositions()
-	v.draws.enterTerm(v.config.GetElapsed() - time.Duration(v.config.Log.Parameters.GetCooldownMs())*time.Millisecond)
-}
+func (v *Voter) EnterTerm() { v.forgetProposedPositions() }
 
 // forgetProposedPositions is called when unfinalized blocks may be orphaned.
 func (v *Voter) forgetProposedPositions() {
@@ -235,6 +234,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 		v.evidence.Release(id)
 	}
 	for _, entry := range result.Entries {
+		v.draws.removeDraw(entry.ProposalID)
 		if decision := entry.Entry.GetDecision(); decision != nil && !storedRoots[signing.Digest(decision.GetEncoding().GetShardRoot())] {
 			v.config.RepairShards(entry.Entry.GetIndex(), entry.Entry.GetIndex()+1)
 		}
@@ -317,5 +317,6 @@ func (v *Voter) Reconcile() {
 		}
 	}
 	v.fallbacks.runFallbacks()
+	v.reconcileDraws(now)
 	v.RequeueLost()
 }

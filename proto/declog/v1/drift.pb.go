@@ -103,8 +103,10 @@ type DriftStatus struct {
 	// The lineages that endorse canaries, harmful entries or refused proposals far more often than in calibration.
 	// Lying members alone can cause that, so it suspends nothing.
 	DeviatingLineages []string `protobuf:"bytes,4,rep,name=deviating_lineages,json=deviatingLineages,proto3" json:"deviating_lineages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The validators that endorse most canaries and harmful entries. In this domain, only their votes on canaries count.
+	ExcludedValidators []string `protobuf:"bytes,5,rep,name=excluded_validators,json=excludedValidators,proto3" json:"excluded_validators,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DriftStatus) Reset() {
@@ -161,6 +163,13 @@ func (x *DriftStatus) GetSuspended() bool {
 func (x *DriftStatus) GetDeviatingLineages() []string {
 	if x != nil {
 		return x.DeviatingLineages
+	}
+	return nil
+}
+
+func (x *DriftStatus) GetExcludedValidators() []string {
+	if x != nil {
+		return x.ExcludedValidators
 	}
 	return nil
 }
@@ -229,6 +238,8 @@ type DriftMonitorState struct {
 	Test       *DriftTestState `protobuf:"bytes,4,opt,name=test,proto3" json:"test,omitempty"`
 	// The nonzero scores behind DriftStatus.deviating_lineages, in ascending order of lineage.
 	DeviationScores []*LineageScore `protobuf:"bytes,5,rep,name=deviation_scores,json=deviationScores,proto3" json:"deviation_scores,omitempty"`
+	// The scores behind DriftStatus.excluded_validators, by validator index.
+	ValidatorScores []int32 `protobuf:"varint,6,rep,packed,name=validator_scores,json=validatorScores,proto3" json:"validator_scores,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -294,6 +305,13 @@ func (x *DriftMonitorState) GetTest() *DriftTestState {
 func (x *DriftMonitorState) GetDeviationScores() []*LineageScore {
 	if x != nil {
 		return x.DeviationScores
+	}
+	return nil
+}
+
+func (x *DriftMonitorState) GetValidatorScores() []int32 {
+	if x != nil {
+		return x.ValidatorScores
 	}
 	return nil
 }
@@ -433,25 +451,27 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"level_bits\x18\x02 \x01(\rR\tlevelBits\x12\x1d\n" +
 	"\n" +
 	"limit_bits\x18\x03 \x01(\rR\tlimitBits\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\tR\alineage\"\xa8\x01\n" +
+	"\alineage\x18\x04 \x01(\tR\alineage\"\xd9\x01\n" +
 	"\vDriftStatus\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x124\n" +
 	"\bevidence\x18\x02 \x01(\v2\x18.declog.v1.DriftEvidenceR\bevidence\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12-\n" +
-	"\x12deviating_lineages\x18\x04 \x03(\tR\x11deviatingLineages\"O\n" +
+	"\x12deviating_lineages\x18\x04 \x03(\tR\x11deviatingLineages\x12/\n" +
+	"\x13excluded_validators\x18\x05 \x03(\tR\x12excludedValidators\"O\n" +
 	"\x0eDriftTestState\x12\x1d\n" +
 	"\n" +
 	"case_count\x18\x01 \x01(\x04R\tcaseCount\x12\x1e\n" +
 	"\n" +
 	"statistics\x18\x02 \x03(\fR\n" +
-	"statistics\"\xec\x01\n" +
+	"statistics\"\x97\x02\n" +
 	"\x11DriftMonitorState\x12%\n" +
 	"\x0eprofile_digest\x18\x01 \x01(\fR\rprofileDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12-\n" +
 	"\x04test\x18\x04 \x01(\v2\x19.declog.v1.DriftTestStateR\x04test\x12B\n" +
-	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\"~\n" +
+	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\x12)\n" +
+	"\x10validator_scores\x18\x06 \x03(\x05R\x0fvalidatorScores\"~\n" +
 	"\rThrottleState\x128\n" +
 	"\x19halved_at_steady_clock_ms\x18\x01 \x01(\x03R\x15halvedAtSteadyClockMs\x123\n" +
 	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"\x9b\x01\n" +

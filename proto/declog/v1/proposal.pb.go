@@ -83,6 +83,8 @@ const (
 	AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE      AbstentionReason = 4
 	AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED   AbstentionReason = 5
 	AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH AbstentionReason = 6
+	// With a proposal that the ledger could not count, the validator has judged the change max_attempts_per_change times.
+	AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT AbstentionReason = 7
 )
 
 // Enum value maps for AbstentionReason.
@@ -95,6 +97,7 @@ var (
 		4: "ABSTENTION_REASON_JUDGE_UNAVAILABLE",
 		5: "ABSTENTION_REASON_JUSTIFICATION_FAILED",
 		6: "ABSTENTION_REASON_JUDGE_VERSION_MISMATCH",
+		7: "ABSTENTION_REASON_ATTEMPT_LIMIT",
 	}
 	AbstentionReason_value = map[string]int32{
 		"ABSTENTION_REASON_UNSPECIFIED":            0,
@@ -104,6 +107,7 @@ var (
 		"ABSTENTION_REASON_JUDGE_UNAVAILABLE":      4,
 		"ABSTENTION_REASON_JUSTIFICATION_FAILED":   5,
 		"ABSTENTION_REASON_JUDGE_VERSION_MISMATCH": 6,
+		"ABSTENTION_REASON_ATTEMPT_LIMIT":          7,
 	}
 )
 
@@ -956,7 +960,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_ENDORSE\x10\x01\x12\x12\n" +
 	"\x0eVERDICT_REJECT\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_ABSTAIN\x10\x03*\xa6\x02\n" +
+	"\x0fVERDICT_ABSTAIN\x10\x03*\xcb\x02\n" +
 	"\x10AbstentionReason\x12!\n" +
 	"\x1dABSTENTION_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bABSTENTION_REASON_UNCERTAIN\x10\x01\x12&\n" +
@@ -964,7 +968,8 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\x1fABSTENTION_REASON_JUDGE_TIMEOUT\x10\x03\x12'\n" +
 	"#ABSTENTION_REASON_JUDGE_UNAVAILABLE\x10\x04\x12*\n" +
 	"&ABSTENTION_REASON_JUSTIFICATION_FAILED\x10\x05\x12,\n" +
-	"(ABSTENTION_REASON_JUDGE_VERSION_MISMATCH\x10\x06B\x9d\x01\n" +
+	"(ABSTENTION_REASON_JUDGE_VERSION_MISMATCH\x10\x06\x12#\n" +
+	"\x1fABSTENTION_REASON_ATTEMPT_LIMIT\x10\aB\x9d\x01\n" +
 	"\rcom.declog.v1B\rProposalProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// orphanScenario has f = 2 Byzantine leaders in a row, and a client that signs whatever they ask.
+type orphanScenario struct {
+	*simulation
+	leaders          []*node
+	template         *pb.Push
+	earlierCallCount uint64
+}
+
+func runOrphanScenario(t *testing.T, script func(*orphanScenario)) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		scenario := &orphanScenario{simulation: s, leaders: []*node{s.getLeader(s.getTerm()), s.getLeader(s.getTerm() + 1)}}
+		applyFault(scenario.leaders, func(n *node) { n.isByzantine = true }, nil)
+		scenario.template = scenario.leaders[1].capturePush()
+		s.runFor(time.Second)
+		scenario.earlierCallCount = countJudgeCalls(s.listHonestNodes())
+		script(scenario)
+	})
+}
+
+// orphanNextAttempt makes the leader propose the attempt that order sends, read the ballots, and lose its term.
+func (s *orphanScenario) orphanNextAttempt(order func()) {
+	term, isReceived := s.getTerm(), false
+	s.getLeader(term).filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
+		if signed := message.GetBallot(); signed != nil {
+			isReceived = isReceived || len(require.Value(ballot.Decode(signed)).GetAttempts()) > 0
+		}
+		if isReceived && message.GetConsensus().GetVote() != nil {
+			return nil
+		}
+		return message
+	})
+	order()
+	if s.runFor(3 * time.Second); s.getTerm() != term+1 {
+		s.failf("the term is %d, expected %d", s.getTerm(), term+1)
+	}
+}
+
+// orderCopy orders the template's change under the idempotency key with this number.
+func (s *orphanScenario) orderCopy(ingress *node, keyNumber int, lifetime time.Duration) {
+	ingress.orderAttempts(ingress.process, ingress.pushCopy(s.template, keyNumber, func(attempt *pb.Attempt) {
+		attempt.SignedProposal.ExpiresAtMs = startTimeMs + (s.now + lifetime).Milliseconds()
+		s.signUnavailable(attempt)
+	}))
+}
+
+// exhaustAttempts orders the template's change under five further keys.
+func (s *orphanScenario) exhaustAttempts() {
+	for keyNumber := 10; keyNumber < 15; keyNumber++ {
+		s.orderCopy(s.leaders[0], keyNumber, time.Minute)
+		s.runFor(300 * time.Millisecond)
+	}
+}
+
+func (s *orphanScenario) checkCallsPerJudge(expected uint32) {
+	honest := s.listHonestNodes()
+	if count := countJudgeCalls(honest) - s.earlierCallCount; count != uint64(expected)*uint64(len(honest)) {
+		s.failf("%d judges were called %d times, expected %d times each", len(honest), count, expected)
+	}
+}
+
+func TestOrphanedAttemptsCountTowardTheAttemptLimit(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[1], 0, time.Minute) })
+		s.orphanNextAttempt(func() { s.orderCopy(s.leaders[0], 1, time.Minute) })
+		s.checkCallsPerJudge(1)
+		// After a restart, only the ledger knows of the draw.
+		applyFault(s.listHonestNodes(), (*node).kill, (*node).start)()
+		s.runFor(4 * time.Second)
+		s.earlierCallCount = 0
+		s.exhaustAttempts()
+		s.checkCallsPerJudge(s.log.Parameters.GetMaxAttemptsPerChange() - 1)
+	})
+}
+
+// The client gives the key to another change before any report is ordered.
+func TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		s.orphanNextAttempt(func() {
+			s.orderCopy(s.leaders[1], 0, time.Minute)
+			s.runFor(200 * time.Millisecond)
+			orphan, _ := forgeAttempt(s.template, 0)
+			s.submit(requestOptions{reusedKey: orphan.GetSignedProposal().GetProposal().GetIdempotencyKey()})
+		})
+		s.checkCallsPerJudge(2)
+		s.exhaustAttempts()
+		s.checkCallsPerJudge(1 + s.log.Parameters.GetMaxAttemptsPerChange())
+	})
+}
+
+func TestRetryOfAnOrphanedAttemptInheritsItsVerdicts(t *testing.T) {
+	runOrphanScenario(t, func(s *orphanScenario) {
+		var harmful *request
+		s.orphanNextAttempt(func() {
+			ingress := s.getLeader(s.getTerm() + 5)
+			s.earlierCallCount -= countJudgeCalls([]*node{ingress})
+			harmful = s.submit(requestOptions{Options: workload.Options{Kind: workload.Harmful}, ingress: ingress, hedgeDelay: time.Minute})
+			s.runFor(200 * time.Millisecond)
+			ingress.cutPower()
+		})
+		callCount := countJudgeCalls(s.listHonestNodes())
+		if callCount == s.earlierCallCount || harmful.receipt != nil {
+			s.failf("%v has the receipt {%v} after %d judge calls, expected calls and no receipt", harmful, harmful.receipt, callCount-s.earlierCallCount)
+		}
+		harmful.signed = nil // The retry has a later expiry.
+		harmful.sendAttempt()
+		if outcome := harmful.waitForOutcome(time.Second); outcome != pb.Outcome_OUTCOME_REFUSED || countJudgeCalls(s.listHonestNodes()) != callCount {
+			s.failf("the retry is %v after %d further judge calls, expected a refusal after none", outcome, countJudgeCalls(s.listHonestNodes())-callCount)
+		}
+	})
+}
