@@ -3,6 +3,7 @@ package integration
 import (
 	"bufio"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,4 +25,12 @@ func startUntilReady(t *testing.T, command *exec.Cmd) {
 		}
 	}
 	t.Fatalf("%s ended before it was ready:\n%s", command, strings.Join(lines, "\n"))
+}
+
+func buildExecutable(tb testing.TB) (path string) {
+	path = filepath.Join(tb.TempDir(), "declog")
+	if output, err := exec.CommandContext(tb.Context(), "go", "build", "-o", path, "../cmd/declog").CombinedOutput(); err != nil {
+		tb.Fatalf("go build: %v\n%s", err, output)
+	}
+	return path
 }

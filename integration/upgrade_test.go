@@ -38,10 +38,7 @@ const (
 
 // TestUpgrade continues the cluster of testdata/version1/save-cluster.sh with the current source.
 func TestUpgrade(t *testing.T) {
-	executable := filepath.Join(t.TempDir(), "declog")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../cmd/declog").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	executable := buildExecutable(t)
 	lockClusterAddresses(t)
 
 	t.Run("dev upgrades after SIGTERM", func(t *testing.T) {
