@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -41,6 +42,12 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 	// capture-stdout NAME stores the last standard output, without its line end, in a variable.
 	"capture-stdout": func(script *testscript.TestScript, _ bool, arguments []string) {
 		script.Setenv(arguments[0], strings.TrimSpace(script.ReadFile("stdout")))
+	},
+	// set-future-time NAME DURATION stores the RFC 3339 time that is DURATION ahead in a variable.
+	"set-future-time": func(script *testscript.TestScript, _ bool, arguments []string) {
+		duration, err := time.ParseDuration(arguments[1])
+		script.Check(err)
+		script.Setenv(arguments[0], time.Now().Add(duration).Format(time.RFC3339))
 	},
 	// truncate-file FILE BYTES sets a file's size.
 	"truncate-file": func(script *testscript.TestScript, _ bool, arguments []string) {

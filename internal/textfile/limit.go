@@ -17,6 +17,8 @@ const (
 	MaxCertificateBytes = 512 << 20
 	// MaxRecordsBytes applies to a file with one record per line, such as votes.
 	MaxRecordsBytes = 2 << 30
+	// MaxHistoryBytes applies to the history of a fault run, which holds the whole log.
+	MaxHistoryBytes = 16 << 30
 )
 
 // limitedFile fails once it has read more than maxBytes, because a pipe or a device has no size in advance.

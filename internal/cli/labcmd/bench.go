@@ -26,6 +26,7 @@ type benchFlags struct {
 	mergedPaths                      []string
 	window                           bench.Window
 	selection                        scenarioFlags
+	generators                       generatorFlags
 	rowNames                         []string
 	rows                             []bench.Row
 	options                          bench.Options
@@ -63,10 +64,8 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 	set.BoolVar(&flags.options.HasGates, "gates", false, "claim each commit as 'declog gate' does, and 1% of them twice, which must be blocked")
 	set.DurationVar(&flags.options.Timeout, "timeout", console.DefaultDecisionTimeout, "time after which a proposal counts as undecided")
 	set.DurationVar(&flags.options.ProgressInterval, "progress", 5*time.Second, "interval between progress lines")
-	set.IntVar(&flags.options.GeneratorCount, "generators", 1, "`NUMBER` of processes that share the load; they need the same --seed and --start-at")
-	set.IntVar(&flags.options.GeneratorIndex, "generator", 0, "`INDEX` of this process among them; 0 applies the scenario")
+	flags.generators.addFlags(set)
 	set.BoolVar(&flags.options.HasController, "controller", false, "generator 0 sends no load, so that it applies each step on time")
-	set.TimeVar(&flags.options.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 `TIME`")
 	set.StringVar(&flags.recordPath, "record", "", "write every result to `FILE`, for --merge")
 	set.StringSliceVar(&flags.mergedPaths, "merge", nil, "send nothing, and report on these `FILES` of --record")
 	set.DurationVar(&flags.window.From, "from", 0, "report only on the proposals from this time of the run")
@@ -83,6 +82,10 @@ func NewBenchCommand(app *console.Application) *cobra.Command {
 }
 
 func (f *benchFlags) resolve() (err error) {
+	if err := f.generators.checkValues(f.options.Seed); err != nil {
+		return err
+	}
+	f.options.GeneratorIndex, f.options.GeneratorCount, f.options.StartTime = f.generators.index, f.generators.count, f.generators.startTime
 	const maxRate = 1e6
 	switch {
 	case !(f.options.Rate > 0 && f.options.Rate <= maxRate):
@@ -93,14 +96,8 @@ func (f *benchFlags) resolve() (err error) {
 		return errors.New("--duration, --timeout, --progress and --clients must be positive")
 	case f.tracePath == "" && f.options.Rate*f.options.Duration.Seconds() < 1:
 		return fmt.Errorf("--rate %v for --duration %v sends no proposal", f.options.Rate, f.options.Duration)
-	case f.options.GeneratorIndex < 0 || f.options.GeneratorIndex >= f.options.GeneratorCount:
-		return fmt.Errorf("--generator is %d, expected at least 0 and less than --generators, which is %d", f.options.GeneratorIndex, f.options.GeneratorCount)
-	case f.options.GeneratorCount > 1 && (f.options.Seed == 0 || f.options.StartTime.IsZero() || f.configPath == "" || f.tracePath != ""):
-		return errors.New("--generators needs --config, --seed and --start-at, and no --trace")
 	case f.options.HasController && f.options.GeneratorCount < 2:
 		return errors.New("--controller needs at least 2 --generators")
-	case !f.options.StartTime.IsZero() && f.options.StartTime.Before(time.Now()):
-		return fmt.Errorf("--start-at is %s, which has passed", f.options.StartTime.Format(time.RFC3339))
 	case f.window.From < 0 || f.window.To != 0 && f.window.To <= f.window.From:
 		return fmt.Errorf("--from is %v and --to is %v, expected an ascending range", f.window.From, f.window.To)
 	}

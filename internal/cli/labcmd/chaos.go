@@ -35,6 +35,7 @@ type chaosFlags struct {
 	faults                 []string
 	replacementPath        string
 	selection              scenarioFlags
+	generators             generatorFlags
 	options                chaos.Options
 }
 
@@ -76,6 +77,8 @@ func NewChaosCommand(app *console.Application) *cobra.Command {
 	set.StringArrayVar(&flags.faults, "fault", nil, "inject `NAME@START[+LENGTH]` instead of seeded faults; repeatable")
 	set.StringVar(&flags.replacementPath, "replacement", "", "with --config, the member `FILE` of the running node that the fault replace-validator adds")
 	flags.selection.addFlags(set)
+	flags.generators.addFlags(set)
+	command.MarkFlagsMutuallyExclusive("generators", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "replacement")
 	command.MarkFlagsMutuallyExclusive("config", "scenario")
 	command.MarkFlagsMutuallyExclusive("config", "no-panels")
@@ -86,8 +89,14 @@ func NewChaosCommand(app *console.Application) *cobra.Command {
 }
 
 func (f *chaosFlags) resolve() (err error) {
+	if err := f.generators.checkValues(f.options.Seed); err != nil {
+		return err
+	}
+	f.options.GeneratorIndex, f.options.GeneratorCount, f.options.StartTime = f.generators.index, f.generators.count, f.generators.startTime
 	const minRate, maxRate = 1, 1e6
 	switch options := f.options; {
+	case options.GeneratorCount > 1 && f.historyPath == "":
+		return errors.New("--generators needs --history, because only the histories of all generators can be checked")
 	case !(options.Rate >= minRate && options.Rate <= maxRate):
 		return fmt.Errorf("--rate is %v, expected %d to %.0f", options.Rate, minRate, maxRate)
 	case options.Duration <= 0 || options.Timeout <= 0 || options.EvidenceSampleSize <= 0:
@@ -127,7 +136,9 @@ func runChaos(ctx context.Context, app *console.Application, flags *chaosFlags) 
 	}
 	flags.options.Logger = app.NewLogger(slog.LevelInfo)
 	flags.options.Logger.Info("starting", "seed", flags.options.Seed, "history", flags.historyPath)
-	if err = recordHistory(ctx, app, flags, directory); err == nil {
+	if err = recordHistory(ctx, app, flags, directory); err == nil && flags.options.GeneratorCount > 1 {
+		flags.options.Logger.Info("nothing is checked yet; pass the history of each generator to --check")
+	} else if err == nil {
 		flags.options.Logger.Info("checking the history")
 		err = checkHistories(app, append(flags.checkedPaths, flags.historyPath))
 	}
@@ -162,7 +173,7 @@ func recordHistory(ctx context.Context, app *console.Application, flags *chaosFl
 }
 
 func checkHistories(app *console.Application, paths []string) error {
-	recorded, err := history.ReadFiles(func(path string) (io.ReadCloser, error) { return textfile.OpenFile(path, textfile.MaxRecordsBytes) }, paths...)
+	recorded, err := history.ReadFiles(func(path string) (io.ReadCloser, error) { return textfile.OpenFile(path, textfile.MaxHistoryBytes) }, paths...)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,10 @@ func (r *recorder) waitForDecisions(ctx context.Context) uint64 {
 	logSize, idleCount, requestCount := r.confirmedSize.Load(), 0, 0
 	timeout := time.Duration(r.log.Parameters.GetEvidenceTimeoutMs()+r.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
 	// Several idle samples in a row give the last entries time to get their checkpoint.
-	const minIdleCount = 5
+	minIdleCount := 5
+	if r.GeneratorCount > 1 { // The clients of other generators may be waiting to retry.
+		minIdleCount, timeout = 100, timeout+r.Timeout
+	}
 	for start := time.Now(); idleCount < minIdleCount && time.Since(start) < timeout && clock.Sleep(ctx, retryInterval); requestCount++ {
 		status, err := r.fetchStatus(ctx, r.honest[requestCount%len(r.honest)])
 		switch {

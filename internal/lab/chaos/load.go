@@ -65,6 +65,7 @@ type call struct {
 func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend func() bool) (duration time.Duration, err error) {
 	arrivals, err := bench.GenerateArrivals(bench.Load{
 		Rate: r.Rate, Duration: r.Duration + maxLoadExtension, Shape: r.Shape, Seed: r.Seed, Scenario: &scenario.Scenario{},
+		GeneratorIndex: r.GeneratorIndex, GeneratorCount: r.GeneratorCount,
 	}, r.log, r.keys)
 	if err != nil {
 		return 0, err
@@ -83,7 +84,7 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	l.arrivalContext, endArrivals = context.WithCancel(ctx)
 	defer l.repeats.Wait()
 	defer endArrivals()
-	random := rand.New(rand.NewPCG(r.Seed, streamCases))
+	random := rand.New(rand.NewPCG(r.Seed, streamCases+uint64(r.GeneratorIndex)<<32))
 	err = bench.Drive(ctx, start, func(yield func(bench.Arrival) bool) {
 		for arrival := range arrivals {
 			if duration = arrival.Offset; duration >= r.Duration && !shouldExtend() {

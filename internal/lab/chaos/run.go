@@ -44,6 +44,10 @@ type Options struct {
 	Duration  time.Duration
 	Shape     workload.Shape
 	Seed      uint64
+	// GeneratorCount processes with the same options divide the clients among them, from StartTime on.
+	// Only the first injects faults and reads the log.
+	GeneratorIndex, GeneratorCount int
+	StartTime                      time.Time
 	// Timeout is the time after which a client cancels a submission.
 	Timeout            time.Duration
 	EvidenceSampleSize int
@@ -88,6 +92,12 @@ func Record(ctx context.Context, options Options, historyPath string) (err error
 	}
 	defer func() { err = errors.Join(err, r.writer.Close()) }()
 
+	if !clock.Sleep(ctx, time.Until(r.StartTime)) {
+		return ctx.Err()
+	}
+	if r.GeneratorIndex > 0 {
+		return r.recordLoad(ctx, r.StartTime, func() bool { return false })
+	}
 	var monitors sync.WaitGroup
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	for validator := range r.log.Validators {
@@ -170,16 +180,20 @@ func (r *recorder) runLoadAndFaults(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer endLoad()
-		duration, err := r.driveLoad(ctx, start, isInjecting.Load)
-		if err == nil {
-			r.writer.WriteRecord(history.Record{Run: &history.Run{
-				Genesis: checker.EncodeMessage(r.log.Genesis), Seed: r.Seed, Byzantine: r.Byzantine,
-				StartMs: start.UnixMilli(), EndMs: start.Add(duration).UnixMilli(), EvidenceSampleSize: r.EvidenceSampleSize,
-			}})
-		}
-		return err
+		return r.recordLoad(ctx, start, isInjecting.Load)
 	})
 	return group.Wait()
+}
+
+func (r *recorder) recordLoad(ctx context.Context, start time.Time, shouldExtend func() bool) error {
+	duration, err := r.driveLoad(ctx, start, shouldExtend)
+	if err == nil {
+		r.writer.WriteRecord(history.Record{Run: &history.Run{
+			Genesis: checker.EncodeMessage(r.log.Genesis), Seed: r.Seed, GeneratorCount: r.GeneratorCount, Byzantine: r.Byzantine,
+			StartMs: start.UnixMilli(), EndMs: start.Add(duration).UnixMilli(), EvidenceSampleSize: r.EvidenceSampleSize,
+		}})
+	}
+	return err
 }
 
 // recordCheckpoint records each checkpoint once, and returns its block ID.

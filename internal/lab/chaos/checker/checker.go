@@ -148,6 +148,9 @@ func newChecker(h *history.History) (*checker, error) {
 		if !bytes.Equal(run.Genesis, h.Runs[0].Genesis) {
 			return nil, errors.New("histories have different genesis files")
 		}
+		if len(h.Runs) < run.GeneratorCount {
+			return nil, fmt.Errorf("histories have %d run records, expected one for each of %d generators", len(h.Runs), run.GeneratorCount)
+		}
 		for _, validator := range run.Byzantine {
 			if validator < 0 || validator >= len(genesis.validators) {
 				return nil, fmt.Errorf("history lists validator %d as Byzantine, expected 0 to %d", validator, len(genesis.validators)-1)

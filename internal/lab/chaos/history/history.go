@@ -64,6 +64,8 @@ type Run struct {
 	// Genesis is an encoded declog.v1.Genesis.
 	Genesis []byte `json:"genesis"`
 	Seed    uint64 `json:"seed"`
+	// GeneratorCount is the number of recorders that shared the load.
+	GeneratorCount int `json:"generators,omitzero"`
 	// Byzantine lists the validators whose answers bind nobody, by their indexes in genesis.
 	Byzantine []int `json:"byzantine"`
 	StartMs   int64 `json:"start_ms"`
