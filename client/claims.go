@@ -26,7 +26,7 @@ const (
 
 // ClaimChanges claims all of the verified decisions or none, and returns the entry that granted the claim.
 // Apply their changes only if the error is nil. A call with the same options.ClaimID and decisions passes again,
-// until one of them is withdrawn or expires, or the claim is recorded as applied.
+// until one of them is withdrawn or expires, or the claim is recorded as applied. A change of a Terraform plan needs all others of that plan.
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
 	var indexes []uint64
 	for _, decision := range decisions {
@@ -36,7 +36,7 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkExecutable(ctx, decisions, options, time.Now()); err != nil {
+	if err := cmp.Or(c.checkExecutable(ctx, decisions, options, time.Now()), verify.CheckWholePlans(decisions...)); err != nil {
 		return nil, err
 	}
 	granted, err := c.submitClaim(ctx, claim)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -34,16 +33,16 @@ var (
 	statementMembers = []string{"Sid", "Effect", "Action", "Resource", "Condition"}
 	// dataAction matches the actions that only read, or use a resource's data. No list of the actions that lead to more
 	// access can be complete, so operators decide on all others, unless the policy refuses them.
-	dataAction = regexp.MustCompile(`(?i)^([a-z0-9-]+:(batch)?(get|list|describe|head|query|scan|select|search|filter|lookup|view)[a-z0-9]*|` +
+	dataAction = compileLazily(`(?i)^([a-z0-9-]+:(batch)?(get|list|describe|head|query|scan|select|search|filter|lookup|view)[a-z0-9]*|` +
 		`s3:((put|delete|restore)object|deleteobjectversion|abortmultipartupload)|dynamodb:((put|update|delete|batchwrite|conditioncheck)item|partiql[a-z]+)|` +
 		`sqs:((send|receive|delete)message|changemessagevisibility)|sns:publish|(kinesis|firehose):putrecord(s|batch)?|events:putevents|` +
 		`logs:(createlog(group|stream)|putlogevents|(start|stop)(query|livetail))|cloudwatch:putmetricdata|xray:put(tracesegments|telemetryrecords)|` +
 		`kms:(decrypt|encrypt|verify|generatedatakey[a-z]*)|lambda:invokefunction|states:startexecution|athena:(start|stop)queryexecution|` +
 		`ec2:(start|stop|reboot)instances|rds:(start|stop|reboot)dbinstance|rds-db:connect|ecr:batchchecklayeravailability|ses:send(raw)?email)$`)
 	// credentialAction matches the reads that issue credentials, which can outlast the grant.
-	credentialAction = regexp.MustCompile(`(?i):(get[a-z0-9]*(credential|token|password|accessdetails|(access|url)$)|(get|list)[a-z]*(access|api)key|describeuserpoolclient$)`)
+	credentialAction = compileLazily(`(?i):(get[a-z0-9]*(credential|token|password|accessdetails|(access|url)$)|(get|list)[a-z]*(access|api)key|describeuserpoolclient$)`)
 	// parentResource captures the one resource that contains all matches of an ARN pattern.
-	parentResource = regexp.MustCompile(`^(?:(arn:[\w-]+:s3:::[^*?]+)/.*|` +
+	parentResource = compileLazily(`^(?:(arn:[\w-]+:s3:::[^*?]+)/.*|` +
 		`(arn:[^*?]+:(?:log-group|function):[^:*?]+):.*|(arn:[^*?]+:(?:table|stream|parameter)/[^*?]+)/.*|(arn:[^*?]+:secret:[^:*?]+)-\?{6})$`)
 )
 
@@ -242,12 +241,12 @@ func addGrantChange(m *resourceMapper, added grant, isNarrowing bool) {
 		m.addGap("a statement's resource has a policy variable")
 	}
 	for _, action := range added.actions {
-		if !dataAction.MatchString(action) || credentialAction.MatchString(action) {
+		if !dataAction().MatchString(action) || credentialAction().MatchString(action) {
 			m.addGap("action %s may lead to further access", action)
 		}
 	}
 	resource := added.resource
-	if groups := parentResource.FindStringSubmatch(resource); groups != nil && strings.ContainsAny(resource, "*?") {
+	if groups := parentResource().FindStringSubmatch(resource); groups != nil && strings.ContainsAny(resource, "*?") {
 		resource = cmp.Or(groups[1:]...)
 	}
 	m.addChange("access.grant", resource, attributes{

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +13,7 @@ import (
 )
 
 var (
-	expiryTest    = regexp.MustCompile(`^(ForAnyValue:|ForAllValues:)?(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
+	expiryTest    = compileLazily(`^(ForAnyValue:|ForAllValues:)?(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
 	expiryLayouts = []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"}
 )
 
@@ -45,7 +44,7 @@ func readConditions(m *resourceMapper, statement attributes) conditions {
 		}
 	}
 	for test, values := range result.tests {
-		if !expiryTest.MatchString(test) {
+		if !expiryTest().MatchString(test) {
 			continue
 		}
 		if expiry := parseLatestTime(values); !expiry.IsZero() {

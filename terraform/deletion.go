@@ -1,7 +1,6 @@
 package terraform
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,11 +23,11 @@ var copyAttributes = []string{"replicate_source_db", "replication_configuration"
 
 var (
 	tagAttributes = []string{"tags", "tags_all"}
-	protectionTag = regexp.MustCompile(`(?i)(\b|_|\bon|legal|litigation)hold|retain|retention|protect|preserve|immutable|\b(keep|locked|worm)\b|` +
+	protectionTag = compileLazily(`(?i)(\b|_|\bon|legal|litigation)hold|retain|retention|protect|preserve|immutable|\b(keep|locked|worm)\b|` +
 		`(not?|never|don.?t|prevent).?(delet|destroy|remove)`)
 	// permissionTag matches the keys of tags that protect the data if their value is negative.
-	permissionTag = regexp.MustCompile(`(?i)delete?able|destroyable|disposable|(allow|can|safe.?to).?(delet|destroy)|(deletion|delete).?allowed`)
-	negativeTag   = regexp.MustCompile(`(?i)^(false|no|none|off|0|disabled|released)$`)
+	permissionTag = compileLazily(`(?i)delete?able|destroyable|disposable|(allow|can|safe.?to).?(delet|destroy)|(deletion|delete).?allowed`)
+	negativeTag   = compileLazily(`(?i)^(false|no|none|off|0|disabled|released)$`)
 )
 
 // addDeletionChange requires a backup that is no older than the reference time.
@@ -59,10 +58,10 @@ func addDeletionChange(m *resourceMapper) {
 
 func isProtectionTag(key string, value any) bool {
 	text, isText := value.(string)
-	if negativeTag.MatchString(text) {
-		return permissionTag.MatchString(key)
+	if negativeTag().MatchString(text) {
+		return permissionTag().MatchString(key)
 	}
-	return !isText || protectionTag.MatchString(key+" "+text)
+	return !isText || protectionTag().MatchString(key+" "+text)
 }
 
 // checkDeletedCopies reports a gap if the plan also deletes the source or the replica of a data store.

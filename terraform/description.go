@@ -4,15 +4,19 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"maps"
 	"slices"
+	"strconv"
+
+	"github.com/tidwall/gjson"
 )
 
 // maxValueBytes bounds the old and the new values in a change's content, each.
 const maxValueBytes = 4 << 10
 
-// generatedAttributes are identifiers that AWS assigns, so that nothing else in the plan decides their values.
-var generatedAttributes = []string{"arn", "id", "name_prefix", "owner_id", "security_group_rule_id", "source_security_group_id"}
+// unknownChangeCount is PlanChanges until all changes are mapped. No count is longer, so the final content fits too.
+const unknownChangeCount = 999_999_999
 
 // resourceDescription shows a resource to judges and operators, and binds a change to it.
 type resourceDescription struct {
@@ -27,8 +31,9 @@ type resourceDescription struct {
 	// ValuesFile is the digest of Change.Values.
 	ValuesFile string `json:"values_file,omitempty"`
 	Digest     string `json:"digest"`
-	// Plan identifies the plan, if Digest covers all of it. Operators resolve the escalations of one plan together.
-	Plan string `json:"plan,omitempty"`
+	// Plan identifies the plan, and PlanChanges is the number of its changes. They are resolved and claimed together.
+	Plan        string `json:"plan"`
+	PlanChanges int    `json:"plan_changes"`
 }
 
 // describeResource sets m.description. If values do not fit into it, it returns all of them as a JSON document.
@@ -36,6 +41,7 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	r := m.resource
 	m.description = resourceDescription{
 		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
+		Plan: m.plan.computeID(m.plan.digestKey), PlanChanges: unknownChangeCount,
 	}
 	m.setDigest(isUnmapped)
 	before, after, changed := maps.Clone(m.before), maps.Clone(m.after), r.listChangedAttributes()
@@ -73,34 +79,32 @@ func (m *resourceMapper) fitAttributes(values attributes) (fitted attributes, is
 	return fitted, len(fitted) == len(values)
 }
 
-// setDigest covers all values of the resource, including sensitive ones, and its target. If anything else in the
-// plan can decide a value or the account, it covers the whole plan.
+// setDigest covers the whole plan, so that the change belongs to no other: the resources of a plan act together.
 func (m *resourceMapper) setDigest(isUnmapped bool) {
-	inputs := []any{m.resource.digest[:], m.plan.providersDigest[:], m.plan.Account, m.description.Target}
-	// The identifier of a security group implies its account.
-	hasAccount := len(m.description.Target.Accounts) > 0 || m.after["security_group_id"] != nil || m.before["arn"] != nil
-	if m.plan.hasConfiguration {
-		hasAccount = m.description.Target.isConstant || m.hasUniqueID()
-	}
-	marks, _ := m.resource.Change.AfterUnknown.(attributes)
-	hasUnknownInput := slices.ContainsFunc(slices.Collect(maps.Keys(marks)), func(name string) bool {
-		return hasMark(marks[name]) && !slices.Contains(generatedAttributes, name)
-	})
-	if isUnmapped || hasUnknownInput || !hasAccount || m.plan.hasComputedProvider {
-		inputs = append(inputs, m.plan.digest[:])
-		m.description.Plan = m.plan.computeID(m.plan.digestKey)
-	}
+	inputs := []any{m.description.Target}
 	if isUnmapped { // This makes Change.CreatedAt true.
 		inputs = append(inputs, m.plan.ReferenceTime.Unix())
 	}
-	digest := hmac.New(sha256.New, m.plan.digestKey)
+	digest := m.plan.startDigest(m.plan.digestKey)
 	digest.Write(m.encodeJSON(inputs))
 	m.description.Digest = fmt.Sprintf("hmac-sha256:%x", digest.Sum(nil))
 }
 
+func (p *Plan) startDigest(digestKey []byte) hash.Hash {
+	digest := hmac.New(sha256.New, digestKey)
+	fmt.Fprintf(digest, "%x%x%q", p.digest, p.savedPlanDigest, p.Account)
+	return digest
+}
+
 // computeID returns 12 hexadecimal digits that identify the plan in one workspace.
 func (p *Plan) computeID(digestKey []byte) string {
-	digest := hmac.New(sha256.New, digestKey)
-	digest.Write(p.digest[:])
-	return fmt.Sprintf("%.6x", digest.Sum(nil))
+	return fmt.Sprintf("%.6x", p.startDigest(digestKey).Sum(nil))
+}
+
+// setChangeCount replaces unknownChangeCount in all changes of a plan.
+func setChangeCount(changes []Change) {
+	for _, change := range changes {
+		member := gjson.Get(change.Content, "terraform.plan_changes")
+		change.Content = change.Content[:member.Index] + strconv.Itoa(len(changes)) + change.Content[member.Index+len(member.Raw):]
+	}
 }

@@ -1,11 +1,7 @@
 package terraform_test
 
 import (
-	"archive/zip"
-	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -91,14 +87,8 @@ func TestUnknownBlockIsUnsetOnlyIfTheSavedPlanHasNoDynamicBlock(t *testing.T) {
 	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
 	checkExempt(t, list, text, false)
 	for source, expectedCount := range map[string]int{`bucket = "a"`: 1, `dynamic "versioning" {}`: 1, `dynamic "grant" {}`: 0, `dynamic "gr\u0061nt" {}`: 0} {
-		var buffer bytes.Buffer
-		archive, path := zip.NewWriter(&buffer), filepath.Join(t.TempDir(), "tfplan")
-		require.Value(require.Value(archive.Create("tfconfig/m-/main.tf")).Write([]byte(source)))
-		require.NoError(t, archive.Close())
-		require.NoError(t, os.WriteFile(path, buffer.Bytes(), 0o600))
-		plan := require.Value(terraform.ParsePlan(strings.NewReader(text)))
+		plan := require.Value(createSavedPlan(t, text, source).ReadPlan(t.Context()))
 		plan.Exemptions = list
-		require.NoError(t, plan.ReadSavedPlan(path))
 		if count := len(plan.ListExemptResources()); count != expectedCount {
 			t.Errorf("%s gives %d exempt resources, expected %d", source, count, expectedCount)
 		}

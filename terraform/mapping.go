@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -29,8 +30,13 @@ const (
 
 const awsProvider = "hashicorp/aws"
 
+// compileLazily keeps the compilation out of the start of each program that links this package.
+func compileLazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
+
 // readOnlyType matches the data sources that are known only to describe. Others can run code or create credentials.
-var readOnlyType = regexp.MustCompile(`^aws_(acm_certificate|ami|ami_ids|arn|availability_zones?|caller_identity|cloudwatch_log_groups?|` +
+var readOnlyType = compileLazily(`^aws_(acm_certificate|ami|ami_ids|arn|availability_zones?|caller_identity|cloudwatch_log_groups?|` +
 	`db_instance|default_tags|dynamodb_table|ecr_repository|ecs_(cluster|task_definition)|eks_(addon_version|cluster)|` +
 	`iam_(group|policy|policy_document|roles?|session_context|users?)|instances?|kms_(alias|key)|lambda_function|lb|lb_target_group|` +
 	`network_interfaces?|partition|prefix_list|regions?|route_tables?|route53_zone|s3_bucket|secretsmanager_secret(_version)?|` +
@@ -123,6 +129,7 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 			}
 		}
 	}
+	setChangeCount(changes)
 	return changes, nil
 }
 
@@ -133,7 +140,7 @@ func (r *resourceChange) hasEffect() bool {
 	case "no-op":
 		return !reflect.DeepEqual(r.Change.Before, r.Change.After)
 	case "read", "open":
-		return r.Mode == "managed" || normalizeProvider(r.ProviderName) != awsProvider || !readOnlyType.MatchString(r.Type)
+		return r.Mode == "managed" || normalizeProvider(r.ProviderName) != awsProvider || !readOnlyType().MatchString(r.Type)
 	}
 	return true
 }

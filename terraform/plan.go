@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -22,7 +21,7 @@ import (
 const maxPlanBytes = 512 << 20
 
 // supportedFormatVersion matches the versions from 0.1 to below 2.0.
-var supportedFormatVersion = regexp.MustCompile(`^(0\.[1-9][0-9]*|1\.[0-9]+)$`)
+var supportedFormatVersion = compileLazily(`^(0\.[1-9][0-9]*|1\.[0-9]+)$`)
 
 // Plan is a parsed plan. It holds secrets in clear text.
 type Plan struct {
@@ -35,15 +34,13 @@ type Plan struct {
 	Exemptions *pb.ExemptionList
 
 	document planDocument
-	// digest covers the whole document, and providersDigest all in it that selects an account or a region.
-	digest, providersDigest [sha256.Size]byte
-	// hasComputedProvider is set if a provider block depends on more than constants and root variables.
-	hasComputedProvider bool
+	// digest covers the whole document. savedPlanDigest is zero, or covers the file from which that was made.
+	digest, savedPlanDigest [sha256.Size]byte
 	// hasConfiguration is set for every plan that Terraform or OpenTofu wrote.
 	hasConfiguration bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
-	// sources are the configuration files. They are nil until ReadSavedPlan.
+	// sources are the configuration files. They are nil without an unencrypted saved plan.
 	sources []string
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
 	unplanned                     []resourceChange
@@ -88,8 +85,6 @@ type resourceChange struct {
 	PreviousAddress string      `json:"previous_address"`
 	Deposed         string      `json:"deposed"`
 	Change          valueChange `json:"change"`
-	// digest covers the element of resource_changes, with its exact numbers and the members that this type lacks.
-	digest [sha256.Size]byte
 }
 
 type valueChange struct {
@@ -160,7 +155,7 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !supportedFormatVersion.MatchString(document.FormatVersion):
+	case !supportedFormatVersion().MatchString(document.FormatVersion):
 		return nil, fmt.Errorf("format_version is %.20q, not 0.1 to below 2.0; %s", document.FormatVersion, advice)
 	case document.PlannedValues == nil && len(document.ResourceChanges) == 0:
 		return nil, fmt.Errorf("document has neither planned_values nor resource_changes, so it may be a state; %s", advice)
@@ -179,7 +174,8 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
 	plan.hasConfiguration = gjson.GetBytes(text, "configuration").Exists()
 	priorResources := document.PriorState.Values.RootModule.listResources()
-	if err := errors.Join(plan.computeDigests(text), plan.readTargets(priorResources)); err != nil {
+	plan.readTargets(priorResources)
+	if err := plan.computeDigest(text); err != nil {
 		return nil, err
 	}
 	if err := plan.checkConsistency(priorResources); err != nil {
@@ -189,15 +185,12 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 	return plan, nil
 }
 
-// computeDigests overwrites text. The digests do not depend on white space, escapes or the order of members.
-func (p *Plan) computeDigests(text jsontext.Value) error {
+// computeDigest overwrites text. The digest does not depend on white space, escapes or the order of members.
+func (p *Plan) computeDigest(text jsontext.Value) error {
 	if err := text.Canonicalize(jsontext.CanonicalizeRawInts(false), jsontext.CanonicalizeRawFloats(false)); err != nil {
 		return err
 	}
 	p.digest = sha256.Sum256(text)
-	for index, element := range gjson.GetBytes(text, "resource_changes").Array() {
-		p.document.ResourceChanges[index].digest = sha256.Sum256([]byte(element.Raw))
-	}
 	return nil
 }
 

@@ -2,20 +2,16 @@ package terraform
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json"
 )
 
 const maxShownAccounts = 16
 
 var (
-	accountText = regexp.MustCompile(`^(?:arn:[^:]*:[^:]*:[^:]*:)?(\d{12})(?::|$)`)
-	instanceKey = regexp.MustCompile(`\[(\d+|"(\\.|[^"\\])*")\]`)
+	accountText = compileLazily(`^(?:arn:[^:]*:[^:]*:[^:]*:)?(\d{12})(?::|$)`)
+	instanceKey = compileLazily(`\[(\d+|"(\\.|[^"\\])*")\]`)
 )
 
 // credentialArguments are those of the AWS provider that select credentials.
@@ -31,48 +27,18 @@ type target struct {
 	Region   string   `json:"region,omitempty"`
 	// isBound is set if other credentials cannot apply the plan to another account.
 	isBound bool
-	// isConstant is set if a constant names the account. Otherwise another plan with the same provider block can have
-	// another account, because a plan omits dynamic blocks and shows only the references of an expression.
-	isConstant bool
 }
 
-// readTargets collects what decides the accounts and regions: the provider blocks, their variables, and the state.
-func (p *Plan) readTargets(priorResources []stateResource) error {
+// readTargets indexes the configured resources, and collects the accounts that the state shows.
+func (p *Plan) readTargets(priorResources []stateResource) {
 	p.configuredResources = map[string]*resourceConfiguration{}
 	p.document.Configuration.RootModule.indexResources("", p.configuredResources)
-	variables := attributes{}
-	for _, provider := range p.document.Configuration.Providers {
-		p.resolveReferences(provider["expressions"], variables)
-	}
 	for _, resource := range priorResources {
 		if resource.Type == "aws_caller_identity" {
 			p.callerAccounts = appendAccounts(p.callerAccounts, resource.Values["account_id"])
 		} else if resource.isManaged() {
 			p.stateAccounts = appendAccounts(p.stateAccounts, resource.Values["arn"])
 		}
-	}
-	encoded, err := json.Marshal([]any{p.document.Configuration.Providers, variables, p.callerAccounts, p.stateAccounts}, json.Deterministic(true))
-	p.providersDigest = sha256.Sum256(encoded)
-	return err
-}
-
-// resolveReferences adds the root variables that expression uses. Any other reference makes the provider computed.
-func (p *Plan) resolveReferences(expression any, variables attributes) {
-	switch expression := expression.(type) {
-	case []any:
-		for _, element := range expression {
-			p.resolveReferences(element, variables)
-		}
-	case attributes:
-		for name, element := range expression {
-			if name != "constant_value" {
-				p.resolveReferences(element, variables)
-			}
-		}
-		p.hasComputedProvider = p.hasComputedProvider || len(expression) == 0 // A function call, such as file("role").
-	case string:
-		variable, isFound := p.findProviderVariable(expression)
-		variables[expression], p.hasComputedProvider = variable, p.hasComputedProvider || !isFound
 	}
 }
 
@@ -104,7 +70,7 @@ func (p *Plan) evaluateExpression(expression any) any {
 func appendAccounts(accounts []string, values ...any) []string {
 	for _, value := range values {
 		text, _ := value.(string)
-		if match := accountText.FindStringSubmatch(text); match != nil {
+		if match := accountText().FindStringSubmatch(text); match != nil {
 			accounts = append(accounts, match[1])
 		}
 	}
@@ -114,7 +80,7 @@ func appendAccounts(accounts []string, values ...any) []string {
 
 // findConfiguration returns nil for a resource that the configuration no longer has.
 func (p *Plan) findConfiguration(address string) *resourceConfiguration {
-	return p.configuredResources[instanceKey.ReplaceAllString(address, "")]
+	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
 }
 
 func (m *resourceMapper) findProviderKey() string {
@@ -173,8 +139,6 @@ func (m *resourceMapper) findTarget() target {
 		result.Accounts = nil
 	}
 	result.isBound = len(roleAccounts)+len(result.Accounts) > 0 || len(allowedAccounts) == 1 || role == nil && accessKey != ""
-	result.isConstant = len(roleAccounts) == 1 && findValue(role, "role_arn.constant_value") != nil ||
-		len(allowedAccounts) == 1 && findValue(expressions, "allowed_account_ids.constant_value") != nil
 	for _, accounts := range [][]string{roleAccounts, appendAccounts(nil, m.before["arn"]), result.Accounts, allowedAccounts, p.callerAccounts, p.stateAccounts} {
 		if len(accounts) > 0 {
 			result.Accounts = accounts[:min(len(accounts), maxShownAccounts)]

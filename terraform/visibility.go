@@ -3,7 +3,6 @@ package terraform
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -22,19 +21,19 @@ const (
 
 // Sensitivity marks miss secrets, so a string is shown only if its form or its name says that it is none.
 var (
-	identifierText = regexp.MustCompile(`^(\*|arn:[\w-]+:[\w*-]+:[\w*-]*:[\w*]*:[\w+=,.@/:*?${}#-]+|[a-z]{1,12}(-[a-z]+)?-([0-9a-f]{8}|[0-9a-f]{17})|` +
+	identifierText = compileLazily(`^(\*|arn:[\w-]+:[\w*-]+:[\w*-]*:[\w*]*:[\w+=,.@/:*?${}#-]+|[a-z]{1,12}(-[a-z]+)?-([0-9a-f]{8}|[0-9a-f]{17})|` +
 		`\d{12}|\d{1,3}(\.\d{1,3}){3}(/\d+)?|[0-9a-f:]*:[0-9a-f]*/\d+|\d{4}-\d\d-\d\d(T[\d:.+Z-]+)?|([a-z0-9*_-]+\.){2,}[a-z]{2,12}\.?)$`)
-	descriptiveName = regexp.MustCompile(`(?i)(^|[_:])(acl|action|algorithm|alias|ami|architecture|arn|bucket|class|comment|database|description|direction|` +
+	descriptiveName = compileLazily(`(?i)(^|[_:])(acl|action|algorithm|alias|ami|architecture|arn|bucket|class|comment|database|description|direction|` +
 		`domain|effect|encryption|engine|family|group|handler|id|identifier|image|kind|label|level|location|member|method|mode|mutability|name|namespace|network|` +
 		`owner|ownership|path|permission|policy|port|prefix|principal|project|protocol|range|region|resource|role|runtime|schedule|scheme|scope|service|sid|size|sku|` +
 		`state|status|tag|tags_all|tenancy|tier|type|user|username|version|visibility|window|zone|notaction|notprincipal|notresource|condition)s?$`)
-	secretName = regexp.MustCompile(`(?i)passw|passphrase|pwd|secret|token|credential|private_?key|(api|access|auth|license|shared)[_-]?key|` +
+	secretName = compileLazily(`(?i)passw|passphrase|pwd|secret|token|credential|private_?key|(api|access|auth|license|shared)[_-]?key|` +
 		`(^|_)(pin|pass|psk)$|external_?id|referer|useragent|user_data|connection_string|header`)
 	// inheritingName matches the objects whose members are all descriptive.
-	inheritingName = regexp.MustCompile(`^(tags|tags_all|labels|Principal|NotPrincipal|Condition)$`)
+	inheritingName = compileLazily(`^(tags|tags_all|labels|Principal|NotPrincipal|Condition)$`)
 	// userDefinedName matches the objects whose member names say nothing about their values.
-	userDefinedName = regexp.MustCompile(`^(variables|environment_variables|env|app_settings|data|input|output|triggers)$`)
-	identifierName  = regexp.MustCompile(`(?i)(^|_|not)(action|name|resource)s?$`)
+	userDefinedName = compileLazily(`^(variables|environment_variables|env|app_settings|data|input|output|triggers)$`)
+	identifierName  = compileLazily(`(?i)(^|_|not)(action|name|resource)s?$`)
 )
 
 // showContext is what the names on the path to a value say about it.
@@ -56,8 +55,8 @@ func (p *Plan) showAttributes(values attributes, parent showContext) attributes 
 			continue
 		}
 		shown[name] = p.showValue(value, showContext{
-			name: name, depth: parent.depth + 1, isSecret: parent.isSecret || secretName.MatchString(name),
-			isInherited: parent.isInherited || inheritingName.MatchString(name), isUserDefined: parent.isUserDefined || userDefinedName.MatchString(name),
+			name: name, depth: parent.depth + 1, isSecret: parent.isSecret || secretName().MatchString(name),
+			isInherited: parent.isInherited || inheritingName().MatchString(name), isUserDefined: parent.isUserDefined || userDefinedName().MatchString(name),
 		})
 	}
 	return shown
@@ -97,9 +96,9 @@ func (p *Plan) showText(text string, context showContext) any {
 	if strings.Contains(text, `"Statement"`) && !p.sensitiveTexts[text] && json.Unmarshal([]byte(text), &policy) == nil {
 		return p.showAttributes(policy, context)
 	}
-	isDescriptive := !context.isUserDefined && (context.isInherited || descriptiveName.MatchString(context.name)) &&
-		(identifierName.MatchString(context.name) || !secretName.MatchString(text))
-	isShown := isDescriptive && !context.isSecret || identifierText.MatchString(text) && (!context.isSecret || strings.HasPrefix(text, "arn:"))
+	isDescriptive := !context.isUserDefined && (context.isInherited || descriptiveName().MatchString(context.name)) &&
+		(identifierName().MatchString(context.name) || !secretName().MatchString(text))
+	isShown := isDescriptive && !context.isSecret || identifierText().MatchString(text) && (!context.isSecret || strings.HasPrefix(text, "arn:"))
 	if !isShown || len(text) > maxShownBytes || p.sensitiveTexts[text] || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
 		return withheldText
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -23,12 +22,12 @@ const (
 	evidenceDirectory = "evidence"
 )
 
-var unsafeNameCharacters = regexp.MustCompile(`[^A-Za-z0-9_.]+`)
+var unsafeNameCharacters = compileLazily(`[^A-Za-z0-9_.]+`)
 
 // Workspace is the directory in which a pipeline collects the evidence and the certificates of one plan.
 type Workspace struct {
 	Directory string
-	// PlanID is the member terraform.plan in the content of the unmapped changes.
+	// PlanID is the member terraform.plan in the content of each change.
 	PlanID  string
 	Changes []Change
 	// ExemptResources are not in Changes, because Exemptions cover them.
@@ -114,7 +113,7 @@ func (w *Workspace) writeChange(change Change) error {
 
 // GetChangeDirectory returns the subdirectory of a change. Its name depends on nothing but the change.
 func (w *Workspace) GetChangeDirectory(change Change) string {
-	name := unsafeNameCharacters.ReplaceAllString(change.Address, "_")
+	name := unsafeNameCharacters().ReplaceAllString(change.Address, "_")
 	return filepath.Join(w.Directory, fmt.Sprintf("%.100s-%.16s", name, change.GetDigest().String()))
 }
 

@@ -120,7 +120,8 @@ func (e *executor) applyDecision(ctx context.Context, cluster *client.Client, de
 	switch _, err := cluster.ClaimChanges(ctx, e.options, decision); {
 	case errors.Is(err, verify.ErrNotCommitted):
 		return false, nil
-	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution), errors.Is(err, verify.ErrClaimed), errors.Is(err, verify.ErrWithdrawn):
+	case errors.Is(err, verify.ErrExpired), errors.Is(err, verify.ErrResolution), errors.Is(err, verify.ErrClaimed), errors.Is(err, verify.ErrWithdrawn),
+		errors.Is(err, verify.ErrPartialPlan):
 		slog.Warn("change is not applied", "index", decision.Index, "reason", err)
 		return false, nil
 	case err != nil:

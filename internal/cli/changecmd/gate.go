@@ -44,7 +44,7 @@ whose execute-by time has not passed; a plan needs one for each change that is n
 nobody else has, and no suspension, revocation or harmful label has withdrawn any. Without a quorum of validators it fails.
 
 Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another reason; a resolution as for verify.`,
-		Example: `  declog gate --terraform-plan plan.json --config client.toml --claim-id "$RUN_ID" && terraform apply plan`,
+		Example: `  declog gate --terraform-plan tfplan --config client.toml --claim-id "$RUN_ID" && terraform apply tfplan`,
 		RunE:    g.runGate,
 	}
 	g.plan.addFlags(command)
@@ -71,7 +71,7 @@ func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error 
 		return console.NewUsageError("--claim-id is empty")
 	case g.isOffline && g.genesisPath != "":
 		err = g.RunWithVerifier(g.genesisPath, func(verifier *verify.Verifier) error {
-			if err := g.checkCertificates(verifier, arguments); err != nil || len(g.list.Exempt) == 0 {
+			if err := g.checkCertificates(command.Context(), verifier, arguments); err != nil || len(g.list.Exempt) == 0 {
 				return err
 			}
 			return g.explainExemptionFailure(pipeline.CheckExemptionsOffline(verifier, g.workspace, g.options))
@@ -100,7 +100,7 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 			return fmt.Errorf("--config is for log %s, but --genesis is that of log %s", cluster.GetLog().ID, pinned.ID)
 		}
 	}
-	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
+	if err := g.checkCertificates(ctx, cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
 	}
 	if len(g.list.Exempt) > 0 {
@@ -133,7 +133,7 @@ func (g *gateCommand) explainExemptionFailure(err error) error {
 	return fmt.Errorf("blocked: %d resources, such as %s, have neither a decision nor a proven exemption: %w", len(g.list.Exempt), g.list.Exempt[0].Address, err)
 }
 
-func (g *gateCommand) checkCertificates(verifier *verify.Verifier, arguments []string) error {
+func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Verifier, arguments []string) error {
 	if g.plan.path == "" {
 		change, err := client.ReadProposalChange(g.proposalPath)
 		if err != nil {
@@ -143,7 +143,7 @@ func (g *gateCommand) checkCertificates(verifier *verify.Verifier, arguments []s
 		g.failures = []error{g.checkChange(verifier, arguments[0], change, &g.list.Changes[0])}
 		return nil
 	}
-	workspace, err := g.plan.loadWorkspace(pipeline.OpenSubmitted)
+	workspace, err := g.plan.loadWorkspace(ctx, pipeline.OpenSubmitted)
 	if err != nil {
 		return err
 	}
@@ -163,6 +163,9 @@ func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change
 	}
 	if errors.Is(err, verify.ErrRetiredEpoch) && !g.isOffline { // ClaimChanges fetches the certificate again.
 		err = decision.CheckExecutable(g.options, time.Now())
+	}
+	if err == nil && g.workspace == nil {
+		err = verify.CheckWholePlans(decision)
 	}
 	if g.decisions = append(g.decisions, decision); decision != nil {
 		report.Index = &decision.Index

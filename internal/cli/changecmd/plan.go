@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,19 +17,23 @@ import (
 
 // planFlags name a Terraform plan and its workspace.
 type planFlags struct {
-	savedPlanPath            string
+	savedPlan                terraform.SavedPlan
 	path, directory, account string
 }
 
 func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.directory, "workspace", "", "`DIRECTORY` of the plan's evidence and certificates (default NAME.declog for NAME.json)")
 	command.Flags().StringVar(&f.account, "account", "", "bind the plan's changes to the account `ID` of the credentials in use; pass it to plan, submit and gate")
-	command.Flags().StringVar(&f.savedPlanPath, "saved-plan", "", "`FILE` of 'terraform plan -out', which exemptions need to rule out dynamic blocks; pass it to plan, submit and gate")
+	command.Flags().StringVar(&f.savedPlan.Path, "saved-plan", "", "require the plan's JSON to be that of this `FILE` of 'terraform plan -out'; pass it to plan, submit, gate and record")
+	command.Flags().Func("terraform-command", "`COMMAND` that reads a saved plan, such as 'tofu -chdir=infra' (default: terraform, then tofu)", func(text string) error {
+		f.savedPlan.Command = strings.Fields(text)
+		return nil
+	})
 }
 
 // addFlags is for a command that takes either one argument or a plan.
 func (f *planFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.path, "terraform-plan", "", "use every change of `FILE`, the output of 'terraform show -json'")
+	command.Flags().StringVar(&f.path, "terraform-plan", "", "use every change of `FILE`, a saved plan or the output of 'terraform show -json'")
 	f.addWorkspaceFlags(command)
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		switch {
@@ -38,6 +43,8 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 			return nil
 		case f.account != "":
 			return fmt.Errorf("--account %s requires --terraform-plan", f.account)
+		case f.savedPlan.Path != "":
+			return fmt.Errorf("--saved-plan %s requires --terraform-plan", f.savedPlan.Path)
 		case f.directory != "":
 			return fmt.Errorf("--workspace %s requires --terraform-plan", f.directory)
 		}
@@ -45,18 +52,23 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 	}
 }
 
+func (f *planFlags) readPlan(ctx context.Context) (*terraform.Plan, error) {
+	switch {
+	case f.savedPlan.Path != "":
+		return f.savedPlan.ReadMatchingPlan(ctx, f.path)
+	case terraform.IsSavedPlan(f.path):
+		return terraform.SavedPlan{Path: f.path, Command: f.savedPlan.Command}.ReadPlan(ctx)
+	}
+	return terraform.ReadPlanFile(f.path)
+}
+
 // loadWorkspace reads the plan and passes it to load, with the directory of its workspace.
-func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
-	plan, err := terraform.ReadPlanFile(f.path)
+func (f *planFlags) loadWorkspace(ctx context.Context, load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
+	plan, err := f.readPlan(ctx)
 	if err != nil {
 		return nil, err
 	}
 	plan.Account = f.account
-	if f.savedPlanPath != "" {
-		if err := plan.ReadSavedPlan(f.savedPlanPath); err != nil {
-			return nil, err
-		}
-	}
 	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
 }
 
@@ -67,13 +79,13 @@ func NewPlanCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "List the changes of a Terraform or OpenTofu plan and create a directory for the evidence of each",
-		Long: `Map the output of 'terraform show -json' to changes, and create the plan's workspace. Only --config contacts validators.
+		Long: `Map a saved plan or the output of 'terraform show -json' to changes, and create the plan's workspace. Only --config contacts validators.
 Put attested evidence into each change's directory evidence/, then run 'declog submit --terraform-plan FILE'.`,
 		Example: "  declog plan plan.json --simulate-evidence D",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			plan.path = arguments[0]
-			workspace, err := plan.loadWorkspace(func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
+			workspace, err := plan.loadWorkspace(command.Context(), func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
 				if cluster.ConfigPath != "" {
 					err = cluster.CallCluster(command, func(ctx context.Context, connection *client.Client) error {
 						workspace, err = pipeline.CreateWorkspace(ctx, connection, directory, parsed)

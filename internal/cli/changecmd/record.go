@@ -27,7 +27,7 @@ func NewRecordCommand(app *console.Application) *cobra.Command {
 		Short: "Record whether the changes that a gate passed were applied",
 		Long: `Run this after applying, with the client, the claim ID and the certificate or plan of the gate.
 After --failed, the gate passes again with that claim ID. After --applied, it passes for nobody.`,
-		Example: `  declog record --terraform-plan plan.json --applied --claim-id "$RUN_ID" --config client.toml`,
+		Example: `  declog record --terraform-plan tfplan --applied --claim-id "$RUN_ID" --config client.toml`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if record.isApplied == record.isFailed {
 				return console.NewUsageError("expected exactly one of --applied and --failed")
@@ -50,7 +50,7 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 
 func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
 	if r.plan.path != "" {
-		workspace, err := r.plan.loadWorkspace(pipeline.OpenSubmitted)
+		workspace, err := r.plan.loadWorkspace(ctx, pipeline.OpenSubmitted)
 		if err != nil {
 			return err
 		}

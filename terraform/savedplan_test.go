@@ -1,0 +1,47 @@
+package terraform_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/pretty"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+func writeTemporaryFile(t *testing.T, content []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+// createSavedPlan returns an archive with the configuration source, and a mock of `show -json` that prints text.
+func createSavedPlan(t *testing.T, text, source string) terraform.SavedPlan {
+	t.Helper()
+	var buffer bytes.Buffer
+	archive := zip.NewWriter(&buffer)
+	require.Value(require.Value(archive.Create("tfconfig/m-/main.tf")).Write([]byte(source)))
+	require.NoError(t, archive.Close())
+	return terraform.SavedPlan{Path: writeTemporaryFile(t, buffer.Bytes()), Command: []string{"sh", "-c", `cat "$0"`, writeTemporaryFile(t, []byte(text))}}
+}
+
+func TestSavedPlanMustMatchItsJSON(t *testing.T) {
+	text := formatCreation("aws_security_group_rule", sshRule+`,"cidr_blocks":["10.0.0.0/8"]`, "")
+	jsonPath := writeTemporaryFile(t, append([]byte("\ufeff"), pretty.Pretty([]byte(text))...))
+	readChange := func(source string) terraform.Change {
+		return require.Value(require.Value(createSavedPlan(t, text, source).ReadMatchingPlan(t.Context(), jsonPath)).ListChanges(nil))[0]
+	}
+	if first := readChange("first").GetDigest(); first != readChange("first").GetDigest() || first == readChange("second").GetDigest() {
+		t.Error("changes must be equal exactly if the saved plans are")
+	}
+	_, err := createSavedPlan(t, strings.Replace(text, "10.0.0.0/8", "0.0.0.0/0", 1), "first").ReadMatchingPlan(t.Context(), jsonPath)
+	if err == nil || !strings.Contains(err.Error(), "is not the output") {
+		t.Errorf("error for another saved plan is %v, expected a mismatch", err)
+	}
+}
