@@ -24,7 +24,7 @@ var denials = map[pb.ClaimDenial]struct {
 }{
 	pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED:  {ErrClaimed, "was claimed before"},
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED:   {ErrNotCommitted, "is neither a commit nor an approved resolution"},
-	pb.ClaimDenial_CLAIM_DENIAL_EXPIRED:          {ErrExpired, "is too old to be claimed"},
+	pb.ClaimDenial_CLAIM_DENIAL_EXPIRED:          {ErrExpired, "is too old to be claimed, or precedes the upgrade to format version 2"},
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED:    {ErrNotPermitted, "was proposed by another client, so claiming it needs the executor role"},
 	pb.ClaimDenial_CLAIM_DENIAL_NOT_CLAIMED:      {ErrNotClaimed, "is in no unapplied claim with this client, claim ID and set of entries"},
 	pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED:        {ErrWithdrawn, "is withdrawn by the suspension of its domain"},

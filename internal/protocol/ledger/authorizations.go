@@ -8,12 +8,8 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-const (
-	// untrackedGroup is the group of the entries of format version 1, whose clients and domains the ledger does not know.
-	untrackedGroup = 0
-	// maxUntrackedEntries is more than four hours at 2,000 entries/s. It bounds their pages to 4 MiB.
-	maxUntrackedEntries = 1 << 25
-)
+// noGroup is the group number of an entry that authorizes nothing.
+const noGroup = 0
 
 // authorizations holds the commits and approved resolutions of the execution window.
 type authorizations struct {
@@ -32,15 +28,9 @@ func (l *Ledger) restoreAuthorizations(state *pb.AuthorizationState) {
 	a := &l.authorizations
 	a.AuthorizationState, a.configuration = state, l.log.Configuration
 	if state == nil {
-		// The latest configuration change may have revoked the client of any earlier entry.
+		// Version 1 did not record which authorizations were used, so none of them can be claimed.
 		logSize := l.frontier.End()
-		a.AuthorizationState = &pb.AuthorizationState{
-			FloorIndex: max(l.log.Reference.GetEntryIndex(), logSize-min(logSize, maxUntrackedEntries)), FirstTrackedIndex: logSize,
-			Groups: []*pb.AuthorizationGroup{untrackedGroup: {}},
-		}
-		for _, suspension := range l.suspensions {
-			a.withdrawDomain(suspension.GetDomain(), suspension.GetEntryIndex())
-		}
+		a.AuthorizationState = &pb.AuthorizationState{FloorIndex: logSize, FirstTrackedIndex: logSize, Groups: []*pb.AuthorizationGroup{noGroup: {}}}
 	}
 	a.indexGroups()
 }
@@ -58,7 +48,7 @@ func (a *authorizations) indexGroups() {
 // addGroup uses the lowest free slot, and returns its number.
 func (a *authorizations) addGroup(group *pb.AuthorizationGroup) int {
 	for number, other := range a.Groups {
-		if number != untrackedGroup && other.GetClient() == "" && !isWithdrawn(other) {
+		if number != noGroup && other.GetClient() == "" && !isWithdrawn(other) {
 			a.Groups[number] = group
 			return number
 		}
@@ -82,6 +72,8 @@ func (l *Ledger) trackAuthorizations() {
 			l.authorizations.withdrawRevoked(entry.GetGovernance().GetInstalled().GetConfiguration(), entry.GetIndex())
 		case action.GetLabel().GetHarmful():
 			l.withdrawLabelled(action.GetLabel().GetEntryIndex(), entry.GetIndex())
+		case action.GetLabel() != nil && action.GetLabel().GetEntryIndex() < l.authorizations.FirstTrackedIndex:
+			l.resolutions.addDigest(hashLabelKey(validLabelTag, action.GetLabel().GetEntryIndex()), l.timeMs)
 		}
 	}
 	l.pruneAuthorizations()
@@ -111,7 +103,7 @@ func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 		}
 	}
 	l.authorizations.pages.setGroup(index, l.authorizations.addGroup(group), l.getMonotonicTimeMs())
-	if l.resolutions.getCount(hashHarmfulKey(resolution.GetEscalationIndex())) > 0 {
+	if l.mayBeHarmful(resolution.GetEscalationIndex()) {
 		group.Withdrawal = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
 	}
 }
@@ -130,7 +122,7 @@ func (l *Ledger) pruneAuthorizations() {
 		return
 	}
 	for number, group := range a.Groups {
-		if number != untrackedGroup && group.GetLastIndex() < a.FloorIndex {
+		if number != noGroup && group.GetLastIndex() < a.FloorIndex {
 			group.Reset()
 		}
 	}

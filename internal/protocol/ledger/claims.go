@@ -162,14 +162,12 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 	switch group := a.Groups[number]; {
 	case index < a.FloorIndex:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
-	case number == untrackedGroup && index >= a.FirstTrackedIndex:
+	case number == noGroup:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED
 	case isWithdrawn(group):
 		return group.GetWithdrawal(), group.WithdrawalIndex
-	case group.GetClient() != "" && group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):
+	case group.GetClient() != claimant.Name && !claimant.HasRole(pb.Role_ROLE_EXECUTOR):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_PERMITTED
-	case number == untrackedGroup && l.isLabelled(index):
-		denial = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
 	case isClaimed:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_ALREADY_CLAIMED
 	}

@@ -209,22 +209,40 @@ func (h *harness) forgetAuthorizations() {
 	}
 }
 
-func TestCommitOfVersion1IsClaimedOnce(t *testing.T) {
+func TestAuthorizationOfVersion1CannotBeClaimed(t *testing.T) {
 	h := newClaimHarness(t)
-	beforeChange := h.commitProposal()
-	h.applyAction(h.draftChange(newScope("change-*")))
-	claimable, labelled := h.commitProposal(), h.commitProposal()
-	h.applyAction(h.draftLabel(labelled))
+	before := h.commitProposal()
 	h.forgetAuthorizations()
-	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, proposerName, beforeChange)
-	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_LABELLED, proposerName, labelled)
-	h.requireClaim(accepted, proposerName, claimable)
-	h.requireClaim(alreadyClaimed, proposerName, claimable)
-	later := h.commitProposal()
+	after := h.commitProposal()
+	for _, client := range []string{"other", "executor", proposerName} {
+		h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, client, before)
+	}
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, proposerName, before, after)
+	h.requireClaim(accepted, proposerName, after)
+}
+
+func TestLabelOfVersion1WithdrawsALaterApproval(t *testing.T) {
+	h := newClaimHarness(t)
 	h.applyAction(h.draftSuspension("firewall"))
-	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, claimable)
+	const labelledBefore, labelledAfter, unlabelled = 1, 2, 3
+	for _, name := range []string{"a", "b", "c"} {
+		h.startVoting(name, name)
+	}
+	// Before forgetAuthorizations, this leaves the same key as either label of version 1.
+	labelAsValid := func(index uint64) {
+		draft := h.draftLabel(index)
+		draft.GetAction().GetLabel().Harmful = false
+		signed := h.SignAction(draft.GetAction(), "operator-1")
+		signed.Receipt = draft.GetReceipt()
+		h.applyAction(signed)
+	}
+	labelAsValid(labelledBefore)
 	h.forgetAuthorizations()
-	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_SUSPENDED, proposerName, later)
+	labelAsValid(labelledAfter)
+	for escalation, expected := range map[uint64]pb.ClaimDenial{labelledBefore: pb.ClaimDenial_CLAIM_DENIAL_LABELLED, labelledAfter: accepted, unlabelled: accepted} {
+		h.applyAction(h.draftResolution(escalation, true))
+		h.requireClaim(expected, proposerName, uint64(len(h.entries)-1))
+	}
 }
 
 func TestRedactionSurvivesSnapshotsAndIsNotRepeated(t *testing.T) {

@@ -17,10 +17,9 @@ func isWithdrawn(group *pb.AuthorizationGroup) bool {
 	return group.GetWithdrawal() != pb.ClaimDenial_CLAIM_DENIAL_UNSPECIFIED
 }
 
-// withdrawGroups also withdraws untrackedGroup, because any of its entries could match.
 func (a *authorizations) withdrawGroups(reason pb.ClaimDenial, withdrawalIndex uint64, matches func(*pb.AuthorizationGroup) bool) {
-	for number, group := range a.Groups {
-		if !isWithdrawn(group) && (number == untrackedGroup || matches(group)) {
+	for _, group := range a.Groups {
+		if !isWithdrawn(group) && matches(group) {
 			group.Withdrawal, group.WithdrawalIndex = reason, &withdrawalIndex
 		}
 	}
@@ -84,29 +83,35 @@ func listAcceptedAttestors(log *genesis.Log, domain *genesis.Domain) []string {
 	return names
 }
 
-// hashHarmfulKey returns the key in Ledger.resolutions by which a later approval finds the harmful label of its escalation.
-func hashHarmfulKey(index uint64) signing.Digest {
-	return signing.Hash("harmful-key", binary.BigEndian.AppendUint64(nil, index))
+const harmfulLabelTag, validLabelTag = "harmful-key", "valid-key"
+
+// hashLabelKey returns the key in Ledger.resolutions by which a later approval finds the label of its escalation.
+func hashLabelKey(tag string, index uint64) signing.Digest {
+	return signing.Hash(tag, binary.BigEndian.AppendUint64(nil, index))
 }
 
 // withdrawLabelled withdraws the commit at index, or the approval of the escalation at index.
 func (l *Ledger) withdrawLabelled(index, withdrawalIndex uint64) {
 	const reason = pb.ClaimDenial_CLAIM_DENIAL_LABELLED
 	a := &l.authorizations
-	l.resolutions.addDigest(hashHarmfulKey(index), l.timeMs)
+	l.resolutions.addDigest(hashLabelKey(harmfulLabelTag, index), l.timeMs)
 	if l.resolutions.getCount(signing.HashResolutionKey(index)) > 0 {
-		for number, group := range a.Groups {
-			if group.EscalationIndex != nil && group.GetEscalationIndex() == index || number == untrackedGroup && index < a.FirstTrackedIndex {
+		for _, group := range a.Groups {
+			if group.EscalationIndex != nil && group.GetEscalationIndex() == index {
 				group.Withdrawal, group.WithdrawalIndex = reason, &withdrawalIndex
 			}
 		}
 	}
-	if number, _ := a.pages.findEntry(index); index >= a.FloorIndex && (number != untrackedGroup || index < a.FirstTrackedIndex) {
+	if number, _ := a.pages.findEntry(index); index >= a.FloorIndex && number != noGroup {
 		a.pages.setGroup(index, a.addGroup(&pb.AuthorizationGroup{LastIndex: index, Withdrawal: reason, WithdrawalIndex: &withdrawalIndex}), l.getMonotonicTimeMs())
 	}
 }
 
-// isLabelled reports whether the entry at index has a label. A state of format version 1 does not say which label.
-func (l *Ledger) isLabelled(index uint64) bool {
-	return l.resolutions.getCount(signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: index}}})) > 0
+// mayBeHarmful reports whether the entry at index has a harmful label, or one of format version 1, whose state does not say which.
+func (l *Ledger) mayBeHarmful(index uint64) bool {
+	if index >= l.authorizations.FirstTrackedIndex {
+		return l.resolutions.getCount(hashLabelKey(harmfulLabelTag, index)) > 0
+	}
+	anyLabelKey := signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: index}}})
+	return l.resolutions.getCount(anyLabelKey) > 0 && l.resolutions.getCount(hashLabelKey(validLabelTag, index)) == 0
 }

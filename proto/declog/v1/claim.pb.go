@@ -380,9 +380,9 @@ type AuthorizationState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No entry below this index can be claimed.
 	FloorIndex uint64 `protobuf:"varint,1,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
-	// The entries below this index were written by format version 1. They belong to groups[0] unless a page lists them.
+	// The entries below this index were written by format version 1.
 	FirstTrackedIndex uint64 `protobuf:"varint,2,opt,name=first_tracked_index,json=firstTrackedIndex,proto3" json:"first_tracked_index,omitempty"`
-	// An empty element is a free slot.
+	// The first element is unused. Any other empty one is a free slot.
 	Groups []*AuthorizationGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The fingerprints of the newest unapplied claims on entries below floor_index.
 	ExpiredHolders []byte `protobuf:"bytes,4,opt,name=expired_holders,json=expiredHolders,proto3" json:"expired_holders,omitempty"`
