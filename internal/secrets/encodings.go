@@ -1,186 +1,228 @@
 package secrets
 
 import (
-	"archive/tar"
-	"archive/zip"
 	"bytes"
-	"compress/bzip2"
-	"compress/gzip"
+	"encoding/base32"
 	"encoding/base64"
-	"fmt"
-	"html"
+	"encoding/hex"
 	"io"
 	"iter"
-	"regexp"
+	"mime/quotedprintable"
+	"net/url"
+	"slices"
 	"strconv"
-	"sync/atomic"
-	"unicode/utf8"
-
-	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
-
-	"github.com/pilgrim-cloud/declog/internal/textfile"
+	"strings"
 )
 
 const (
-	maxDecompressedBytes = 256 << 20
-	// minBase64Length encodes 24 bytes, about the length of the shortest credentials.
-	minBase64Length = 32
+	// minRunLength encodes 24 bytes in base64, about the length of the shortest credentials.
+	minRunLength = 32
+	// minTextLength is the number of consecutive printable bytes that random data seldom has.
+	minTextLength = 20
+
+	digits           = "0123456789"
+	upperCaseLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	alphanumerics    = upperCaseLetters + "abcdefghijklmnopqrstuvwxyz" + digits
 )
 
-const (
-	zipMagic                 = "PK\x03\x04"
-	tarMagic, tarMagicOffset = "ustar", 257
+// alphabet is a set of bytes.
+type alphabet [256]bool
+
+func newAlphabet(symbols string) *alphabet {
+	var a alphabet
+	for _, symbol := range []byte(symbols) {
+		a[symbol] = true
+	}
+	return &a
+}
+
+// findEnd returns the offset after the symbols that begin at start.
+func (a *alphabet) findEnd(text []byte, start int) int {
+	for start < len(text) && a[text[start]] {
+		start++
+	}
+	return start
+}
+
+// findStart returns the offset of the first of the symbols that precede end.
+func (a *alphabet) findStart(text []byte, end int) int {
+	for end > 0 && a[text[end-1]] {
+		end--
+	}
+	return end
+}
+
+var (
+	base64Alphabet, base64URLAlphabet = newAlphabet(alphanumerics + "+/"), newAlphabet(alphanumerics + "-_")
+	hexAlphabet, paddingAlphabet      = newAlphabet(digits + "abcdefABCDEF"), newAlphabet("=")
 )
 
-type decompressor func(io.Reader) (io.Reader, error)
+// decoder yields the offset and the content of each encoded part of text. It may also yield parts that only look encoded.
+type decoder func(text []byte) iter.Seq2[int, []byte]
 
-var decompressorsByMagic = map[string]decompressor{
-	"\x1f\x8b\x08": func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) },
-	"BZh":          func(source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil },
-	"\xfd7z":       func(source io.Reader) (io.Reader, error) { return xz.NewReader(source) },
-	"\x28\xb5\x2f": func(source io.Reader) (io.Reader, error) {
-		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1)) // Starts no goroutine, so it needs no Close.
-	},
+var decoders = []decoder{
+	runEncoding{base64Alphabet, "", 4, base64.RawStdEncoding.AppendDecode}.decodeRuns,
+	runEncoding{base64URLAlphabet, "-_", 4, base64.RawURLEncoding.AppendDecode}.decodeRuns,
+	runEncoding{newAlphabet(upperCaseLetters + "234567"), "", 1, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
+	runEncoding{hexAlphabet, "", 2, hex.AppendDecode}.decodeRuns,
+	runEncoding{newAlphabet(digits + ", \r\n"), digits, 1, appendDecimalBytes}.decodeRuns,
+	runEncoding{newAlphabet(alphanumerics + "%+*-._~:=&@$"), "%", 1, appendFormValue}.decodeRuns,
+	decodeHexDumps,
+	decodeQuotedPrintable,
 }
 
-// findDecompressor returns nil unless content starts like a compressed stream.
-func findDecompressor(content []byte) decompressor {
-	return decompressorsByMagic[string(content[:min(len(content), 3)])]
+// runEncoding is an encoding whose output is a run of the symbols of one alphabet.
+type runEncoding struct {
+	alphabet *alphabet
+	// A run needs one of requiredSymbols, unless that is empty.
+	requiredSymbols string
+	// alignmentCount is the number of offsets to try, because other symbols, such as a URL's path, can precede the data.
+	alignmentCount int
+	appendDecoded  func(decoded, run []byte) ([]byte, error)
 }
 
-// scanner holds the state of one ScanContent call.
-type scanner struct {
-	decompressedBytes atomic.Int64
-}
-
-func (s *scanner) scanFile(content []byte, depth int) error {
-	if decompress := findDecompressor(content); depth < maxEncodingDepth && decompress != nil {
-		if reader, err := decompress(bytes.NewReader(content)); err == nil {
-			if err := s.scanCompressed(reader, depth); err != nil {
-				return err
-			}
-		}
-	}
-	if depth < maxEncodingDepth && bytes.HasPrefix(content[min(len(content), tarMagicOffset):], []byte(tarMagic)) {
-		archive := tar.NewReader(bytes.NewReader(content))
-		for _, err := archive.Next(); err == nil; _, err = archive.Next() {
-			if err := s.scanCompressed(archive, depth); err != nil {
-				return err
-			}
-		}
-	}
-	if depth < maxEncodingDepth && bytes.HasPrefix(content, []byte(zipMagic)) {
-		if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
-			return s.scanArchive(archive, depth)
-		}
-	}
-	text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(content)))
-	if err != nil {
-		return err
-	}
-	// Without zero bytes, ASCII is also readable in UTF-16 that has no byte order mark, and in a tar archive.
-	return s.scanText(bytes.ReplaceAll(bytes.ReplaceAll(text, make([]byte, 4), []byte(" ")), []byte{0}, nil), depth)
-}
-
-func (s *scanner) scanArchive(archive *zip.Reader, depth int) error {
-	for _, file := range archive.File {
-		if file.Name == "tfplan" {
-			return &Finding{Line: 1, Description: planDescription}
-		}
-		reader, err := file.Open()
-		if err != nil {
-			return fmt.Errorf("archive cannot be scanned for secrets: %w", err)
-		}
-		err = s.scanCompressed(reader, depth)
-		if reader.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *scanner) scanCompressed(reader io.Reader, depth int) error {
-	// The readable part of a damaged stream can still hold a secret.
-	content, _ := io.ReadAll(io.LimitReader(reader, maxDecompressedBytes-s.decompressedBytes.Load()+1))
-	if s.decompressedBytes.Add(int64(len(content))) > maxDecompressedBytes {
-		return fmt.Errorf("archive cannot be scanned for secrets: it expands to more than %d bytes", maxDecompressedBytes)
-	}
-	return s.scanFile(content, depth+1)
-}
-
-var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
-
-// unescapeText removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
-// a carriage return, which keeps the line numbers.
-func unescapeText(text []byte) []byte {
-	if !bytes.ContainsAny(text, "\\%&\x1b") {
-		return text
-	}
-	text = colorSequence.ReplaceAll(text, nil)
-	unescaped := make([]byte, 0, len(text))
-	for index := 0; index < len(text); index++ {
-		character := text[index]
-		switch {
-		case character == '\\' && index+1 < len(text):
-			switch next := text[index+1]; next {
-			case '"', '\\', '/':
-				character, index = next, index+1
-			case 'n', 'r':
-				character, index = '\r', index+1
-			case 't':
-				character, index = '\t', index+1
-			case 'u':
-				if code, err := strconv.ParseUint(string(text[index+2:min(index+6, len(text))]), 16, 7); err == nil {
-					character, index = byte(code), index+5
-				}
-			}
-		case character == '%':
-			if code, err := strconv.ParseUint(string(text[index+1:min(index+3, len(text))]), 16, 7); err == nil {
-				character, index = byte(code), index+2
-			}
-		case character == '&':
-			length := bytes.IndexByte(text[index:min(index+len("&#x0022;"), len(text))], ';') + 1
-			if entity := html.UnescapeString(string(text[index : index+length])); len(entity) == 1 {
-				character, index = entity[0], index+length-1
-			}
-		}
-		if character == '\n' && text[index] != '\n' {
-			character = '\r'
-		}
-		unescaped = append(unescaped, character)
-	}
-	return unescaped
-}
-
-// decodeBase64Runs yields the offset and content of each run of base64 that encodes text or an archive.
-// A run continues on the next line, after any indentation, as in the output of the base64 command and in YAML.
-func decodeBase64Runs(text []byte, isURLSafe bool) iter.Seq2[int, []byte] {
-	encoding, lastSymbols := base64.RawStdEncoding, "+/"
-	if isURLSafe {
-		encoding, lastSymbols = base64.RawURLEncoding, "-_"
-	}
+func (e runEncoding) decodeRuns(text []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		for start, end := 0, 0; start < len(text); start = end + 1 {
-			isWrapped := false
-			for end = start; end < len(text); end++ {
-				isWrapped = end-start >= minBase64Length && (text[end] == '\n' || text[end] == '\r' || isWrapped && text[end] == ' ')
-				if !isAlphanumericByte(text[end]) && text[end] != lastSymbols[0] && text[end] != lastSymbols[1] && !isWrapped {
-					break
-				}
-			}
-			if end-start < minBase64Length || isURLSafe && !bytes.ContainsAny(text[start:end], lastSymbols) { // Or it is also standard base64.
+		for offset, run := range e.alphabet.findRuns(text) {
+			if e.requiredSymbols != "" && !bytes.ContainsAny(run, e.requiredSymbols) {
 				continue
 			}
-			decoded, _ := encoding.AppendDecode(nil, bytes.ReplaceAll(text[start:end], []byte(" "), nil)) // A truncated run gives its prefix.
-			isReadable := utf8.Valid(decoded[:min(len(decoded), minBase64Length/2)]) || findDecompressor(decoded) != nil || bytes.HasPrefix(decoded, []byte(zipMagic))
-			if isReadable && !yield(start, decoded) {
-				return
+			for alignment := range e.alignmentCount {
+				if decoded, _ := e.appendDecoded(nil, run[alignment:]); !yield(offset, decoded) { // A truncated run gives its prefix.
+					return
+				}
 			}
 		}
 	}
 }
 
-func isAlphanumericByte(character byte) bool {
-	return 'a' <= character|0x20 && character|0x20 <= 'z' || '0' <= character && character <= '9'
+// findRuns yields the offset and the symbols of each run. One that ends a line continues with the symbols that end the next,
+// after any indentation or prefix, as in YAML and in the log of a CI job.
+func (a *alphabet) findRuns(text []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var wrapped []byte
+		var wrappedOffset, width, lineOffset int
+		flushWrapped := func() bool {
+			run := wrapped
+			wrapped = nil
+			return run == nil || yield(wrappedOffset, run)
+		}
+		for lineOffset < len(text) {
+			line := text[lineOffset:]
+			if length := bytes.IndexAny(line, "\r\n"); length >= 0 {
+				line = line[:length]
+			}
+			var last []byte
+			var lastOffset int
+			for start, end := 0, 0; start < len(line); start = end + 1 {
+				if end = a.findEnd(line, start); end > start && isLineSuffix(line[end:], start == 0) {
+					last, lastOffset = line[start:end], lineOffset+start
+					break
+				}
+				if end-start >= minRunLength && !yield(lineOffset+start, line[start:end]) {
+					return
+				}
+			}
+			// A longer line starts another run, and a shorter one is the last.
+			if len(last) > width && !flushWrapped() {
+				return
+			}
+			if wrapped != nil {
+				if wrapped = append(wrapped, last...); len(last) < width && len(line) > 0 && !flushWrapped() {
+					return
+				}
+			}
+			if wrapped == nil && len(last) >= minRunLength {
+				wrapped, wrappedOffset, width = slices.Clip(last), lastOffset, len(last)
+			}
+			lineOffset += len(line) + 1
+		}
+		flushWrapped()
+	}
+}
+
+// isLineSuffix reports whether suffix has only padding and closing punctuation, or ends an element or a multi-line string.
+func isLineSuffix(suffix []byte, followsFirstRun bool) bool {
+	suffix = suffix[paddingAlphabet.findEnd(suffix, 0):]
+	return len(suffix) <= len(`\n"}]},`) && len(bytes.Trim(suffix, " \t\"'\\,;)]}")) == 0 || bytes.HasPrefix(suffix, []byte("</")) ||
+		followsFirstRun && bytes.HasPrefix(suffix, []byte(`"`))
+}
+
+// appendDecimalBytes reads a list such as "104, 105", which is how many languages print bytes.
+func appendDecimalBytes(decoded, run []byte) ([]byte, error) {
+	for field := range strings.FieldsFuncSeq(string(run), func(character rune) bool { return character < '0' }) {
+		value, err := strconv.ParseUint(field, 10, 8)
+		if err != nil {
+			return decoded, err
+		}
+		decoded = append(decoded, byte(value))
+	}
+	return decoded, nil
+}
+
+// appendFormValue leaves a run without encoded spaces to unescapeText.
+func appendFormValue(decoded, run []byte) ([]byte, error) {
+	if !bytes.ContainsRune(run, '+') {
+		return decoded, nil
+	}
+	value, err := url.QueryUnescape(string(run))
+	return append(decoded, value...), err
+}
+
+// decodeHexDumps reads the output of xxd, hexdump -C and od -tx1: lines of groups of one or two bytes, after an optional address.
+func decodeHexDumps(text []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var decoded []byte
+		var dumpOffset, lineEnd int
+		for line := range bytes.Lines(text) {
+			previousLength, isFirstField := len(decoded), true
+			for field := range bytes.FieldsSeq(line) {
+				if (len(field) == 2 || len(field) == 4) && hexAlphabet.findEnd(field, 0) == len(field) {
+					decoded, _ = hex.AppendDecode(decoded, field)
+				} else if !isFirstField {
+					break
+				}
+				isFirstField = false
+			}
+			if lineEnd += len(line); len(decoded) == previousLength || lineEnd == len(text) {
+				if !yield(dumpOffset, decoded) {
+					return
+				}
+				decoded, dumpOffset = nil, lineEnd
+			}
+		}
+	}
+}
+
+// decodeQuotedPrintable joins the lines of an email that end in a soft line break.
+func decodeQuotedPrintable(text []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var start, end int
+		for line := range bytes.Lines(text) {
+			if end += len(line); bytes.HasSuffix(bytes.TrimSpace(line), []byte("=")) {
+				continue
+			}
+			if end-start > len(line) || bytes.Contains(line, []byte("=3D")) {
+				if decoded, _ := io.ReadAll(quotedprintable.NewReader(bytes.NewReader(text[start:end]))); !yield(start, decoded) {
+					return
+				}
+			}
+			start = end
+		}
+	}
+}
+
+// hasText reports whether content has minTextLength consecutive printable characters. It skips zero bytes, for UTF-16.
+func hasText(content []byte) bool {
+	length := 0
+	for _, character := range content {
+		if ' ' <= character && character <= '~' || character == '\n' || character == '\r' || character == '\t' {
+			if length++; length == minTextLength {
+				return true
+			}
+		} else if character != 0 {
+			length = 0
+		}
+	}
+	return false
 }

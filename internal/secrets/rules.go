@@ -141,7 +141,7 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 func (w *window) findSecret(text []byte) int {
 	// A window that split a token would miss a long credential, and give a pattern a false word boundary.
 	isToken := func(character byte) bool {
-		return isAlphanumericByte(character) || strings.IndexByte("+/_-.", character) >= 0
+		return base64Alphabet[character] || strings.IndexByte("_-.", character) >= 0
 	}
 	start, end := w.start, w.end
 	for !w.rule.IsAnchored && start > max(w.start-maxMatchBytes, 0) && isToken(text[start]) {
@@ -162,7 +162,8 @@ func (w *window) findSecret(text []byte) int {
 	}
 	excerpt := string(text[start:end])
 	for _, match := range w.rule.Regex.load().FindAllStringSubmatchIndex(excerpt, -1) {
-		if w.rule.isSecret(excerpt, match) {
+		if secretStart, secretEnd := w.rule.locateSecret(match); w.rule.isSecret(excerpt, match, excerpt[secretStart:secretEnd]) &&
+			!isInsideBase64(text, start+match[0], start+secretEnd) {
 			return start + match[0]
 		}
 	}
@@ -172,15 +173,18 @@ func (w *window) findSecret(text []byte) int {
 // auditKeyMember precedes the identifier of the caller's key in each CloudTrail event. The secret key is never there.
 var auditKeyMember = regexp.MustCompile(`accessKeyId(\\*"|&\S+;)\s*:\s*(\\*"|&\S+;)$`)
 
-func (r *rule) isSecret(text string, match []int) bool {
-	matched := text[match[0]:match[1]]
-	secret := matched
+// locateSecret returns the range of the first group of match that is not empty, from SecretGroup on, or else that of match.
+func (r *rule) locateSecret(match []int) (start, end int) {
 	for group := max(r.SecretGroup, 1); 2*group < len(match); group++ {
-		if start, end := match[2*group], match[2*group+1]; end > start {
-			secret = text[start:end]
-			break
+		if start, end = match[2*group], match[2*group+1]; end > start {
+			return start, end
 		}
 	}
+	return match[0], match[1]
+}
+
+func (r *rule) isSecret(text string, match []int, secret string) bool {
+	matched := text[match[0]:match[1]]
 	if computeEntropy(secret) <= r.Entropy || r.ID == "aws-access-token" && auditKeyMember.MatchString(text[max(match[0]-maxPrefixBytes, 0):match[0]]) {
 		return false
 	}

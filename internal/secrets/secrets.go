@@ -3,10 +3,15 @@ package secrets
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
+	"sync/atomic"
 
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -15,7 +20,7 @@ const (
 	chunkBytes = 256 << 10
 	// maxMatchBytes is the length of the longest credential that is recognized, and the overlap of chunks.
 	maxMatchBytes = 8 << 10
-	// maxEncodingDepth bounds nested archives, escapes and base64.
+	// maxEncodingDepth bounds nested archives, escapes and encodings.
 	maxEncodingDepth = 5
 )
 
@@ -29,56 +34,99 @@ type Finding struct {
 
 func (f *Finding) Error() string { return fmt.Sprintf("line %d holds %s", f.Line, f.Description) }
 
-// ScanContent returns a *Finding if content holds a secret, and another error if it is an archive that is too large to scan.
+// ScanContent returns a *Finding if content holds a secret, and another error if it is an archive that is too large or too deeply nested to scan.
 func ScanContent(content []byte) error {
 	scanner := &scanner{}
 	return scanner.scanFile(content, 0)
 }
 
+// scanner holds the state of one ScanContent call.
+type scanner struct {
+	decompressedBytes atomic.Int64
+}
+
+func (s *scanner) scanFile(content []byte, depth int) error {
+	if isBinaryPrivateKey(content) {
+		return &Finding{Line: 1, Description: "a credential (private key in DER)"}
+	}
+	if err := s.scanMembers(content, depth); err != nil {
+		return err
+	}
+	text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(content)))
+	if err != nil {
+		return err
+	}
+	// Without zero bytes, ASCII is also readable in UTF-16 that has no byte order mark, and in a tar archive.
+	return s.scanText(bytes.ReplaceAll(bytes.ReplaceAll(text, make([]byte, 4), []byte(" ")), []byte{0}, nil), depth)
+}
+
+func isBinaryPrivateKey(content []byte) bool {
+	const sequenceTag, versionHeader = "\x30", "\x02\x01"
+	if !bytes.HasPrefix(content, []byte(sequenceTag)) || !bytes.Contains(content[:min(len(content), 6)], []byte(versionHeader)) {
+		return false
+	}
+	_, pkcs8Err := x509.ParsePKCS8PrivateKey(content)
+	_, pkcs1Err := x509.ParsePKCS1PrivateKey(content)
+	_, ecErr := x509.ParseECPrivateKey(content)
+	return pkcs8Err == nil || pkcs1Err == nil || ecErr == nil
+}
+
 // scanText searches text, and then the encodings in it. Each transformation keeps the line numbers.
 func (s *scanner) scanText(text []byte, depth int) error {
-	results := make([]error, (len(text)+chunkBytes-1)/chunkBytes)
-	if len(results) == 1 {
-		return s.scanChunk(text, 0, len(text), depth)
-	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range results {
-		group.Go(func() error {
-			results[index] = s.scanChunk(text, index*chunkBytes, min((index+1)*chunkBytes+maxMatchBytes, len(text)), depth)
+	var tasks []func() error
+	for start := 0; start < len(text); start += chunkBytes {
+		tasks = append(tasks, func() error {
+			if offset, description := loadRuleSet().findMatch(text, start, min(start+chunkBytes+maxMatchBytes, len(text))); description != "" {
+				return moveFinding(&Finding{Line: 1, Description: description}, text[:offset])
+			}
 			return nil
 		})
 	}
-	_ = group.Wait() // Each error is in results.
-	for _, err := range results {
-		if err != nil {
+	if depth < maxEncodingDepth {
+		tasks = append(tasks, func() error {
+			if unescaped := unescapeText(text); len(unescaped) < len(text) {
+				return s.scanText(unescaped, depth+1)
+			}
+			return nil
+		})
+		for _, decode := range decoders {
+			tasks = append(tasks, func() error { return s.scanEncoded(text, decode, depth) })
+		}
+	}
+	return runTasks(tasks, len(text) > chunkBytes)
+}
+
+// runTasks returns the error of the first task that has one.
+func runTasks(tasks []func() error, isParallel bool) error {
+	results := make([]error, len(tasks))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, task := range tasks {
+		if isParallel {
+			group.Go(func() error {
+				results[index] = task()
+				return nil
+			})
+		} else if err := task(); err != nil {
 			return err
 		}
 	}
-	return nil
+	_ = group.Wait() // Each error is in results.
+	return cmp.Or(results...)
 }
 
-func (s *scanner) scanChunk(text []byte, start, end, depth int) error {
-	if offset, description := loadRuleSet().findMatch(text, start, end); description != "" {
-		return moveFinding(&Finding{Line: 1, Description: description}, text[:offset])
-	}
-	if depth >= maxEncodingDepth {
-		return nil
-	}
-	if unescaped := unescapeText(text[start:end]); len(unescaped) < end-start {
-		if err := s.scanChunk(unescaped, 0, len(unescaped), depth+1); err != nil {
-			return moveFinding(err, text[:start])
+// scanEncoded reports a finding on the line where its encoded part starts.
+func (s *scanner) scanEncoded(text []byte, decode decoder, depth int) error {
+	for offset, decoded := range decode(text) {
+		if !hasText(decoded) && !hasArchivePrefix(decoded) && !isBinaryPrivateKey(decoded) {
+			continue
 		}
-	}
-	for _, isURLSafe := range []bool{false, true} {
-		for offset, decoded := range decodeBase64Runs(text[start:end], isURLSafe) {
-			err := s.scanFile(decoded, depth+1)
-			if finding, isFinding := errors.AsType[*Finding](err); isFinding {
-				finding.Line = 1
-			}
-			if err != nil {
-				return moveFinding(err, text[:start+offset])
-			}
+		err := s.scanFile(decoded, depth+1)
+		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
+			finding.Line = 1
+		}
+		if err != nil {
+			return moveFinding(err, text[:offset])
 		}
 	}
 	return nil

@@ -5,7 +5,12 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
+	"compress/zlib"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base32"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -26,8 +31,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
-
-const alphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
 
 // generateToken keeps strings that look like credentials out of the source.
 func generateToken(prefix, alphabet string, length int) string {
@@ -50,6 +53,20 @@ func compressText(text string) string {
 	require.Value(writer.Write([]byte(text)))
 	require.Value(0, writer.Close())
 	return buffer.String()
+}
+
+func compressWithZlib(text string) string {
+	var buffer bytes.Buffer
+	writer := zlib.NewWriter(&buffer)
+	require.Value(writer.Write([]byte(strings.Repeat(text, 3))))
+	require.Value(0, writer.Close())
+	return buffer.String()
+}
+
+func encodeBase64(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+
+func wrapLines(text string, width int, separator string) string {
+	return string(bytes.Join(slices.Collect(slices.Chunk([]byte(text), width)), []byte(separator)))
 }
 
 func createZip(name, text string) string {
@@ -103,6 +120,28 @@ var encodings = map[string]struct {
 	"indented base64": {func(text string) string {
 		return "data: " + regexp.MustCompile(".{36}").ReplaceAllString(base64.StdEncoding.EncodeToString([]byte(text)), "$0\n  ")
 	}, 1},
+	"zlib in a PDF": {func(text string) string {
+		return "%PDF-1.7\nstream\n" + compressWithZlib("a") + compressWithZlib(text) + "\nendstream"
+	}, 3},
+	"gzip after text":             {func(text string) string { return "HTTP/1.1 200 OK\r\n\r\n" + compressText(strings.Repeat(text, 3)) }, 3},
+	"zip after text":              {func(text string) string { return "#!/bin/sh\n" + createZip("output.txt", strings.Repeat(text, 3)) }, 3},
+	"hex":                         {func(text string) string { return fmt.Sprintf("%#X", text) }, 1},
+	"hex dump":                    {func(text string) string { return "$ hexdump -C file\n" + hex.Dump([]byte(text)) }, 2},
+	"hex escapes":                 {func(text string) string { return `\x` + wrapLines(hex.EncodeToString([]byte(text)), 2, `\x`) }, 1},
+	"decimal bytes":               {func(text string) string { return fmt.Sprint([]byte(text)) }, 1},
+	"form value":                  {url.QueryEscape, 1},
+	"base32":                      {func(text string) string { return base32.StdEncoding.EncodeToString([]byte(text)) }, 1},
+	"base64 in a path":            {func(text string) string { return "https://example.com/blob/" + encodeBase64(text) }, 1},
+	"base64 with a binary header": {func(text string) string { return encodeBase64("\x80\x04\x95" + text) }, 1},
+	"base64 in a CI log": {func(text string) string {
+		return wrapLines(encodeBase64(compressWithZlib(text)), 76, "\r\n2026-03-01T10:00:00Z ")
+	}, 1},
+	"wrapped base64 in JSON": {func(text string) string {
+		return `{"a":"` + wrapLines(encodeBase64(text), 64, `\n`) + `","other_member":1}`
+	}, 1},
+	"soft line breaks": {func(text string) string {
+		return wrapLines(strings.ReplaceAll(fmt.Sprintf(" % X", text), " ", "="), 75, "=\r\n")
+	}, 1},
 	"JSON string":        {escapeText, 1},
 	"nested JSON string": {func(text string) string { return escapeText(escapeText(text)) }, 1},
 	"base64":             {func(text string) string { return "data: " + base64.StdEncoding.EncodeToString([]byte(text)) }, 1},
@@ -120,6 +159,11 @@ func TestSecretsAreFoundInEveryEncoding(t *testing.T) {
 		"- name: DB_PASSWORD\n  value: " + password, `{"Type":"SecureString","Value":"` + password + `"}`, `{"SecretString": "` + password + `"}`,
 		`{"kind":"Secret","data":{"url":"` + password + `"}}`, "data:\n  url: " + password + "\nkind: Secret", "token: " + password, "AUTH_TOKEN=" + password,
 		`1,"{""password"":""` + password + `""}"`, `{'version': 4, 'terraform_version': '1.11.4', 'serial': 3`,
+		"mysql -u root -p" + password, "sshpass -p " + password, "CREATE USER app WITH PASSWORD '" + password + "';", "app:" + password + "@tcp(db)/orders",
+		"DB_PASS=" + password, "MYSQL_PWD=" + password, "CI_JOB_TOKEN=" + password, "ENCRYPTION_KEY=" + password, "Cookie: a=b; sessionid=" + password,
+		"root:$6$salt$" + password, `<add key="DbPassword" value="` + password + `"/>`, "'password' => '" + password + "'", "password: Xy$" + password,
+		generateToken("?X-Amz-Signature=", digits+"abcdef", 64), generateToken("ya29.", alphanumerics, 100),
+		"# module.a[\"b c\"].aws_vpc.d will be created\n+ resource \"aws_vpc\" \"d\" {",
 		generateToken("key AKIA", alphanumerics[:26], 16),
 		generateToken("aws_secret_access_key = ", alphanumerics+"/+", 40),
 		generateToken(`{"SecretAccessKey": "`, alphanumerics+"/+", 40) + `"}`,
@@ -180,6 +224,7 @@ func TestOrdinaryEvidenceHasNoFinding(t *testing.T) {
 		`{"secret":"production/orders/database-v2","password":"enabled"}`,
 		"Reset the password: see the ticket.\nhttps://example.com:8443/a@b ssh://git@example.com postgres://orders:****@db PASSWORD=$PASSWORD",
 		fmt.Sprintf(`docker://nginx:1.27@sha256:%s {"/etc/passwd":"%[1]s"} /v1?page-token=%[1]s`, digest),
+		"PWD=/home/runner1 tests_pass=123456 mysql -u root -p orders -P3306", `{"encryption_key":"1234abcd-12ab-34cd-56ef-1234567890ab"}`, "signingkey = " + digest[:40],
 		"secret: orders-db-credentials-7f9c6b5d4", `{"password":"compliant","last_password":"2026-03-01T00:00:00Z"}`,
 		`[{"name":"DB_PASSWORD","valueFrom":"orders-database"}] <input type="password" value=""> {"a":[{"password":""}]}]},"b"`,
 		`{"tool":"scanner","terraform_version":"1.11.4","resource_changes":3,"actions":["create"]}`,
@@ -199,6 +244,52 @@ func TestSecretAcrossChunksIsFound(t *testing.T) {
 		err := ScanContent([]byte(strings.Repeat("\n", lineCount) + escapeText(`"password":"EXAMPLE-PASSWORD"`)))
 		if finding, isFound := errors.AsType[*Finding](err); !isFound || finding.Line != lineCount+1 {
 			t.Errorf("result is %v, expected a finding on line %d", err, lineCount+1)
+		}
+	}
+}
+
+func TestBinaryPrivateKeyIsFound(t *testing.T) {
+	key := string(require.Value(x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(generateBytes(ed25519.SeedSize)))))
+	for _, text := range []string{key, "key: " + encodeBase64(key), compressText(key)} {
+		if ScanContent([]byte(text)) == nil {
+			t.Errorf("%q has no finding", text)
+		}
+	}
+}
+
+func TestSecretAtTheEndOfALargeOrDeepArchiveIsRefused(t *testing.T) {
+	token := generateToken(" ghp_", alphanumerics, 36)
+	nested := token
+	for range maxEncodingDepth + 1 {
+		nested = compressWithZlib(nested)
+	}
+	for name, text := range map[string]string{"large": encodeBase64(createZip("a", hex.EncodeToString(generateBytes(chunkBytes))+token)), "deep": nested, "appended": createZip("a", "") + token} {
+		if ScanContent([]byte(text)) == nil {
+			t.Errorf("the %s archive is accepted", name)
+		}
+	}
+}
+
+func TestCredentialPrefixInRandomDataIsNoFinding(t *testing.T) {
+	data, urlData := encodeBase64(string(generateBytes(570))), base64.URLEncoding.EncodeToString(generateBytes(570))
+	keyID, token, squareToken := generateToken("AKIA", upperCaseLetters, 16), generateToken("ghp_", alphanumerics, 36), generateToken("EAAA", alphanumerics, 60)
+	for text, isSecret := range map[string]bool{
+		"://\xf7:\x93\x05\xc1@a":                                  false,
+		data + "/" + keyID + "+" + data:                           false,
+		urlData + token + urlData:                                 false,
+		wrapLines(data+"Ab0Cd1Ef2Gh/"+squareToken+data, 76, "\n"): false,
+		wrapLines(data[:640]+squareToken+data, 64, "\r\n  "):      false,
+		escapeText(wrapLines(data+keyID+"/"+data, 76, "\n")):      false,
+
+		data + " " + keyID + " " + data:  true,
+		data + "password=" + squareToken: true,
+		data[:40] + "/" + keyID:          true,
+		wrapLines(data, 76, "\n") + "\n" + keyID + "\n" + wrapLines(data, 76, "\n"):      true,
+		strings.Repeat(squareToken+"\n", 5):                                              true,
+		"/accounts/Production/users/DeploymentPipeline/credentials/" + keyID + "/status": true,
+	} {
+		if err := ScanContent([]byte(text)); (err != nil) != isSecret {
+			t.Errorf("result for %q is %v, expected a finding: %t", text, err, isSecret)
 		}
 	}
 }

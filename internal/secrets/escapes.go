@@ -1,0 +1,56 @@
+package secrets
+
+import (
+	"bytes"
+	"html"
+	"regexp"
+	"strconv"
+)
+
+var colorSequence = regexp.MustCompile("\x1b\\[[0-9;]*m")
+
+// unescapeText removes terminal colors and one level of JSON, URL and HTML escapes. An escaped line feed becomes
+// a carriage return, which keeps the line numbers.
+func unescapeText(text []byte) []byte {
+	if !bytes.ContainsAny(text, "\\%&\x1b") {
+		return text
+	}
+	text = colorSequence.ReplaceAll(text, nil)
+	unescaped := make([]byte, 0, len(text))
+	for index := 0; index < len(text); index++ {
+		character := text[index]
+		switch {
+		case character == '\\' && index+1 < len(text):
+			switch next := text[index+1]; next {
+			case '"', '\\', '/':
+				character, index = next, index+1
+			case 'n', 'r':
+				character, index = '\r', index+1
+			case 't':
+				character, index = '\t', index+1
+			case 'x':
+				if code, err := strconv.ParseUint(string(text[index+2:min(index+4, len(text))]), 16, 7); err == nil {
+					character, index = byte(code), index+3
+				}
+			case 'u':
+				if code, err := strconv.ParseUint(string(text[index+2:min(index+6, len(text))]), 16, 7); err == nil {
+					character, index = byte(code), index+5
+				}
+			}
+		case character == '%':
+			if code, err := strconv.ParseUint(string(text[index+1:min(index+3, len(text))]), 16, 7); err == nil {
+				character, index = byte(code), index+2
+			}
+		case character == '&':
+			length := bytes.IndexByte(text[index:min(index+len("&#x0022;"), len(text))], ';') + 1
+			if entity := html.UnescapeString(string(text[index : index+length])); len(entity) == 1 {
+				character, index = entity[0], index+length-1
+			}
+		}
+		if character == '\n' && text[index] != '\n' {
+			character = '\r'
+		}
+		unescaped = append(unescaped, character)
+	}
+	return unescaped
+}
