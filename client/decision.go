@@ -101,7 +101,7 @@ func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionReque
 func (c *Client) requestDecision(ctx context.Context, target *endpoint, request *pb.GetDecisionRequest) (*verify.Decision, error) {
 	response, err := target.getService().GetDecision(ctx, request)
 	if request.GetFull() {
-		err = c.confirmRedaction(ctx, requireExistence(err), request.GetIndex(), "")
+		err = c.confirmRedaction(ctx, requireExistence(err), &pb.GetEvidenceRequest{Index: request.GetIndex()})
 	}
 	if err != nil {
 		return nil, err

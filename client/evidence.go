@@ -59,11 +59,8 @@ func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decis
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (T, error) {
 		var zero T
 		response, err := target.getService().GetEvidence(ctx, request)
-		if !request.GetManifestOnly() {
-			err = c.confirmRedaction(ctx, err, decision.Index, request.GetItemName())
-		}
 		if err != nil {
-			return zero, requireExistence(err)
+			return zero, requireExistence(c.confirmRedaction(ctx, err, request))
 		}
 		value, err := open(response)
 		if err != nil {

@@ -30,7 +30,7 @@ func (c *Client) GetRationale(ctx context.Context, reference RationaleReference)
 		if err == nil && sha256.Sum256(response.GetText()) != reference.Digest {
 			return nil, newVerificationError("rationale does not have digest %s", reference.Digest)
 		}
-		return response.GetText(), c.confirmRedaction(ctx, err, reference.Index, "")
+		return response.GetText(), c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
 	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.listEndpoints())})

@@ -63,7 +63,8 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 			return s, fmt.Errorf("operation %d: %w", index+1, err)
 		}
 	}
-	return State{Log: log, Suspensions: e.suspensions}, nil
+	s.Log, s.Suspensions = log, e.suspensions
+	return s, nil
 }
 
 // checkResult makes the checks of one operation that depend on the others.

@@ -44,8 +44,9 @@ type State struct {
 	Log *genesis.Log
 	// Suspensions is in log order.
 	Suspensions []*pb.SuspensionRecord
-	// RedactedItems is in ascending order of digest. Only validators know it.
-	RedactedItems []*pb.RedactedItem
+	// RedactedItems is in ascending order of digest, and RedactedBundles of entry index. Only validators know them.
+	RedactedItems   []*pb.RedactedItem
+	RedactedBundles []*pb.RedactedBundle
 }
 
 // FindSuspension returns the domain's suspension, or nil.

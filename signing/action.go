@@ -20,7 +20,7 @@ func HashActionKey(action *pb.Action) Digest {
 	case *pb.Action_Outage, *pb.Action_Waiver:
 		return Hash("outage-key", Marshal(action))
 	case *pb.Action_Redaction:
-		return Hash("redaction-key", body.Redaction.GetItemDigests()...)
+		return Hash("redaction-key", Marshal(body.Redaction))
 	case *pb.Action_Label:
 		return Hash("label-key", binary.BigEndian.AppendUint64(nil, body.Label.GetEntryIndex()))
 	default:

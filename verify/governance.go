@@ -142,7 +142,7 @@ func (d *Decision) describeAction() string {
 			text = signers + " waived " + DescribeWaiver(action.GetWaiver())
 		}
 	case pb.Outcome_OUTCOME_REDACTED:
-		text = fmt.Sprintf("%s redacted %d of the evidence items of entry %d", signers, len(action.GetRedaction().GetItemDigests()), action.GetRedaction().GetEntryIndex())
+		text = fmt.Sprintf("%s redacted %d evidence items, and the bundles of %d entries", signers, len(action.GetRedaction().GetItemDigests()), len(action.GetRedaction().GetBundles()))
 	case pb.Outcome_OUTCOME_LABELLED:
 		text = fmt.Sprintf("%s labelled entry %d as %s", signers, action.GetLabel().GetEntryIndex(), DescribeLabel(action.GetLabel()))
 	case pb.Outcome_OUTCOME_SUSPENDED:

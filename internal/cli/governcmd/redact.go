@@ -2,48 +2,98 @@ package governcmd
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
+type redactCommand struct {
+	*console.Application
+	flags                 actionFlags
+	itemNames             []string
+	redactsAll            bool
+	firstIndex, lastIndex uint64
+}
+
 func NewRedactCommand(app *console.Application) *cobra.Command {
-	var flags actionFlags
-	var itemNames []string
-	var redactsAll bool
+	r := &redactCommand{Application: app}
 	command := &cobra.Command{
-		Use:   "redact INDEX|ID (--item NAME... | --all-items) --config C (--key K... | --output FILE)",
-		Short: "Withhold evidence items from all clients for good, with the operators' threshold",
-		Long: `Validators then refuse the items in every bundle that has them, and the full certificates and rationales of those entries.
-Digests and receipts stay valid. The bytes stay on the validators' disks, so also rotate a leaked secret.`,
+		Use:   "redact INDEX|ID [--item NAME... | --all-items] --config C (--key K... | --output FILE)",
+		Short: "Withhold evidence from clients and validators for good, with the operators' threshold",
+		Long: `The command reads each manifest of the log, and the action lists the entries that have any of the items.
+All evidence and all rationales of those entries become unreadable, and validators refuse new proposals with the items.
+Digests and receipts stay valid. Shards stay on the validators' disks, so also rotate a leaked secret.
+If INDEX is a redaction, the command extends it to the entries that it does not list.`,
 		Example: "  declog redact 17 --item deploy.log --config D/client.toml --key K0 --key K1 --reason 'holds an access key'",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			selector, err := console.ParseEntrySelector(arguments[0])
-			if err != nil {
-				return err
-			}
-			if redactsAll == (len(itemNames) > 0) {
-				return console.NewUsageError("expected either --item or --all-items")
-			}
-			return flags.runAction(command, app, func(ctx context.Context, cluster *client.Client, state governance.State) (*governance.Draft, error) {
-				decision, err := selector.FetchDecision(ctx, cluster, false)
-				if err != nil {
-					return nil, err
-				}
-				manifest, err := cluster.GetManifest(ctx, decision)
-				if err != nil {
-					return nil, err
-				}
-				return wrapDraft(state)(state.DraftRedaction(flags.reason, decision.Index, manifest, itemNames...))
-			})
-		},
+		RunE:    r.runRedaction,
 	}
-	flags.addFlags(command, true, true)
-	command.Flags().StringArrayVar(&itemNames, "item", nil, "`NAME` of an evidence item, as 'declog evidence' lists it; repeatable")
-	command.Flags().BoolVar(&redactsAll, "all-items", false, "redact every item of the entry, including those that other entries share")
+	r.flags.addFlags(command, true, true)
+	flags := command.Flags()
+	flags.StringArrayVar(&r.itemNames, "item", nil, "`NAME` of an evidence item, as 'declog evidence' lists it; repeatable")
+	flags.BoolVar(&r.redactsAll, "all-items", false, "redact every item of the entry, including those that other entries share")
+	flags.Uint64Var(&r.firstIndex, "from", 0, "first `INDEX` to search for the items (default: the first retained entry)")
+	flags.Uint64Var(&r.lastIndex, "to", 0, "last `INDEX` to search (default: the end of the log)")
+	command.MarkFlagsMutuallyExclusive("item", "all-items")
 	return command
+}
+
+func (r *redactCommand) runRedaction(command *cobra.Command, arguments []string) error {
+	var itemDigests [][]byte
+	var entries []*pb.Entry
+	err := r.flags.cluster.NewEntryRunner(func(ctx context.Context, cluster *client.Client, selector console.EntrySelector) error {
+		decision, err := selector.FetchDecision(ctx, cluster, false)
+		if err != nil {
+			return err
+		}
+		if itemDigests, err = r.selectItems(ctx, cluster, decision); err == nil {
+			entries, err = r.findEntries(command, cluster, itemDigests)
+		}
+		return err
+	})(command, arguments)
+	if err != nil {
+		return err
+	}
+	return r.flags.runAction(command, r.Application, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
+		return wrapDraft(state)(state.DraftRedaction(r.flags.reason, itemDigests, entries...))
+	})
+}
+
+func (r *redactCommand) selectItems(ctx context.Context, cluster *client.Client, decision *verify.Decision) ([][]byte, error) {
+	redaction := decision.GetAction().GetRedaction()
+	if hasSelection := r.redactsAll || len(r.itemNames) > 0; hasSelection == (redaction != nil) {
+		return nil, console.NewUsageError("expected --item or --all-items for a decision, and neither for a redaction")
+	} else if !hasSelection {
+		return redaction.GetItemDigests(), nil
+	}
+	manifest, err := cluster.GetManifest(ctx, decision)
+	if err != nil {
+		return nil, err
+	}
+	return governance.SelectItemDigests(manifest, r.itemNames...)
+}
+
+// findEntries applies the timeout to each entry, because the search of a long log exceeds it.
+func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Client, itemDigests [][]byte) ([]*pb.Entry, error) {
+	searched := audit.LogRange{FirstIndex: r.SkipPrunedEntries(command.Context(), cluster, r.firstIndex), Timeout: r.flags.cluster.Timeout}
+	if command.Flags().Changed("to") {
+		if r.lastIndex < searched.FirstIndex {
+			return nil, console.NewUsageError("--to is %d, expected an index from %d on", r.lastIndex, searched.FirstIndex)
+		}
+		searched.Count = r.lastIndex - searched.FirstIndex + 1
+	}
+	bar := r.NewProgressBar("entries")
+	defer bar.Clear()
+	entries, err := searched.FindEntriesToRedact(command.Context(), cluster, itemDigests, func(index uint64) { bar.ShowCount(index-searched.FirstIndex, searched.Count) })
+	if err == nil && len(entries) == 0 {
+		err = errors.New("no entry of the searched range has the items, apart from those that are already redacted")
+	}
+	return entries, err
 }

@@ -156,6 +156,9 @@ func (a *auditCommand) printProgress(progress *audit.Progress) error {
 	}
 	for _, index := range progress.Redacted {
 		a.PrintText("entry %d is redacted: its receipt and the redaction verify, but its justifications cannot be checked", index)
+		if redactionIndex, isUnlisted := progress.Unlisted[index]; isUnlisted {
+			a.PrintText("  validators can still read it, until you extend the redaction: declog redact %d", redactionIndex)
+		}
 	}
 	for _, failure := range progress.Failures {
 		a.PrintText("entry %d failed: %s", failure.Index, console.EscapeText(failure.Error))

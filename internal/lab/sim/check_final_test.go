@@ -131,7 +131,7 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 			lastErr = err
 		}
 		isSealed := uint64(index) < status.GetArchive().GetSealedLogSize()
-		if record := decision.Entry.GetDecision(); record != nil && !isSealed && !n.exceedsByzantineCount && !p.hasShard(p.store, decision.Entry.GetEpoch(), record.GetEncoding()) {
+		if record := decision.Entry.GetDecision(); record != nil && !isSealed && !n.isRedacted(decision.Entry) && !n.exceedsByzantineCount && !p.hasShard(p.store, decision.Entry.GetEpoch(), record.GetEncoding()) {
 			lastErr = fmt.Errorf("the shard of entry %d is missing", index)
 		}
 	}
@@ -170,7 +170,7 @@ func (s *simulation) checkEvidenceIsRetrievable() {
 	})
 	runningNodes := slices.DeleteFunc(s.listHonestNodes(), func(n *node) bool { return n.process == nil })
 	for _, decision := range s.checker.entries {
-		if decision.Entry.GetDecision() == nil {
+		if decision.Entry.GetDecision() == nil || s.isRedacted(decision.Entry) {
 			continue
 		}
 		outstandingCount++

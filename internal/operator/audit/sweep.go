@@ -38,6 +38,8 @@ type Progress struct {
 	Failures      []Failure `json:"failures"`
 	// Redacted lists the entries that have no full certificate because of a verified redaction.
 	Redacted []uint64 `json:"redacted,omitempty"`
+	// Unlisted maps those among them that their redaction does not list to the index of that redaction.
+	Unlisted map[uint64]uint64 `json:"unlisted,omitempty"`
 }
 
 // Failure is an entry for which no validator gave a valid full certificate.
@@ -139,6 +141,12 @@ func (p *Progress) recordCheck(c *check) {
 	p.Failures = slices.DeleteFunc(p.Failures, func(failure Failure) bool { return failure.Index == c.index })
 	if errors.Is(c.err, client.ErrRedacted) {
 		p.Redacted = append(p.Redacted, c.index)
+		if refusal, hasRedaction := errors.AsType[*client.RedactionError](c.err); hasRedaction && !refusal.IsListed() {
+			if p.Unlisted == nil {
+				p.Unlisted = map[uint64]uint64{}
+			}
+			p.Unlisted[c.index] = refusal.Redaction.Index
+		}
 		return
 	}
 	if c.err != nil {

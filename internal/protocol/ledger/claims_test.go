@@ -247,13 +247,14 @@ func TestLabelOfVersion1WithdrawsALaterApproval(t *testing.T) {
 
 func TestRedactionSurvivesSnapshotsAndIsNotRepeated(t *testing.T) {
 	h, digest := newClaimHarness(t), signing.Hash("item")
-	action := require.Value(h.ledger.GetGovernance().DraftRedaction("", 0, &pb.Manifest{Items: []*pb.Item{{Digest: digest[:]}}})).GetAction()
+	decision := &pb.Decision{SignedProposal: &pb.SignedProposal{Proposal: &pb.Proposal{ManifestDigest: digest[:]}}, Encoding: &pb.Encoding{ShardRoot: digest[:]}}
+	action := require.Value(h.ledger.GetGovernance().DraftRedaction("", [][]byte{digest[:]}, &pb.Entry{Decision: decision})).GetAction()
 	require.ErrorIs(t, h.rejectAction(h.SignAction(action, "operator-0")), governance.ErrUnauthorized)
 	signed := h.SignAction(action, "operator-0", "operator-1")
 	h.applyAction(signed)
 	h.applyAction(h.draftChange(newScope("*")))
 	require.ErrorIs(t, h.rejectAction(signed), governance.ErrSuperseded)
-	if h.restored.GetGovernance().FindRedactedItem(digest[:]) == nil {
+	if state := h.restored.GetGovernance(); state.FindRedactedItem(digest[:]) == nil || len(state.RedactedBundles) != 1 {
 		t.Error("the restored ledger lacks the redaction")
 	}
 }

@@ -38,7 +38,7 @@ type RejectedAction struct {
 
 // GetGovernance returns the configuration and the suspensions in force.
 func (l *Ledger) GetGovernance() governance.State {
-	return governance.State{Log: l.log, Suspensions: l.suspensions, RedactedItems: l.redactedItems}
+	return governance.State{Log: l.log, Suspensions: l.suspensions, RedactedItems: l.redactedItems, RedactedBundles: l.redactedBundles}
 }
 
 // FindConfiguration returns the configuration with the given sequence if it is in force or pinned, or nil.
@@ -128,7 +128,7 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	case label != nil || waiver != nil || signed.GetAction().GetResolution() != nil:
 		l.resolutions.addDigest(keyID, l.timeMs)
 	case signed.GetAction().GetRedaction() != nil:
-		l.redactedItems = next.RedactedItems
+		l.redactedItems, l.redactedBundles = next.RedactedItems, next.RedactedBundles
 	default:
 		l.enterState(next)
 	}

@@ -59,6 +59,8 @@ type ledgerState struct {
 
 	authorizations authorizations
 	redactedItems  []*pb.RedactedItem
+	// redactedBundles is replaced, never modified.
+	redactedBundles []*pb.RedactedBundle
 
 	clocks
 	// domains holds the domains of all configurations.

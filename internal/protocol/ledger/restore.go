@@ -80,7 +80,7 @@ func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err er
 		return err
 	}
 	l.restoreAuthorizations(state.GetAuthorizations())
-	l.redactedItems = state.GetRedactedItems()
+	l.redactedItems, l.redactedBundles = state.GetRedactedItems(), state.GetRedactedBundles()
 	l.throttle = restoreThrottle(state.GetThrottle())
 	if err := errors.Join(l.restoreBuckets(state, buckets), l.restoreMonitors(state.GetDriftMonitors()), l.restoreOutages(state.GetOutage())); err != nil {
 		return err

@@ -118,7 +118,7 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 		state.Configurations = append(state.Configurations, message)
 	}
 	state.Archive = l.buildArchiveState()
-	state.Authorizations, state.RedactedItems = l.authorizations.AuthorizationState, l.redactedItems
+	state.Authorizations, state.RedactedItems, state.RedactedBundles = l.authorizations.AuthorizationState, l.redactedItems, l.redactedBundles
 	for _, validator := range l.validators {
 		state.Validators = append(state.Validators, &pb.SnapshotValidator{
 			Sequence: validator.sequence, TimestampMs: validator.timestampMs,

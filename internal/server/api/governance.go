@@ -72,6 +72,9 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 		return nil, err
 	}
 	action, err := backend.Replica.GetActionSubmitter().PrepareAction(request.GetSignedAction())
+	if err == nil {
+		err = s.checkRedactedBundles(ctx, request.GetSignedAction().GetAction().GetRedaction())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -121,6 +121,9 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 	if entry.GetDecision() == nil {
 		return nil, newError(connect.CodeInvalidArgument, "entry %d is a claim or a governance action and has no evidence", entry.GetIndex())
 	}
+	if err := backend.checkBundleNotRedacted(entry); err != nil {
+		return nil, err
+	}
 	lease := getCaller(ctx).lease
 	if err := lease.addBytes(int64(entry.GetDecision().GetEncoding().GetPackedSize())); err != nil {
 		return nil, err

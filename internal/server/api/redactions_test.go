@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -22,8 +26,13 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 	leaked, unrelated := require.Value(c.client.Submit(c.ctx, request)), require.Value(c.client.Submit(c.ctx, unrelatedRequest))
 	request.IdempotencyKey = "same evidence"
 	repeated := require.Value(c.client.Submit(c.ctx, request))
+	renamedRequest := request
+	renamedRequest.IdempotencyKey, renamedRequest.Bundle = "other manifest", &bundle.Bundle{Manifest: proto.CloneOf(request.Bundle.Manifest), Contents: request.Bundle.Contents}
+	renamedRequest.Bundle.Manifest.Items[len(request.Bundle.Contents)-1].Name += "2"
+	renamedRequest.Bundle.Manifest.Items[len(request.Bundle.Contents)-1].Attestation = nil
+	renamed := require.Value(c.client.Submit(c.ctx, renamedRequest))
 	references := map[*verify.Decision]client.RationaleReference{}
-	for _, decision := range []*verify.Decision{leaked, repeated, unrelated} {
+	for _, decision := range []*verify.Decision{leaked, repeated, renamed, unrelated} {
 		references[decision] = require.Value(c.client.ListRationales(c.ctx, decision))[0]
 	}
 	items := request.Bundle.Manifest.GetItems()
@@ -31,11 +40,19 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 		return !slices.ContainsFunc(unrelatedRequest.Bundle.Contents, func(other []byte) bool { return bytes.Equal(content, other) })
 	})
 	redactedName, keptName := items[position].GetName(), items[(position+1)%len(items)].GetName()
-	action := require.Value(governance.State{Log: c.Log}.DraftRedaction("leak", leaked.Index, request.Bundle.Manifest, redactedName)).GetAction()
+	itemDigests := require.Value(governance.SelectItemDigests(request.Bundle.Manifest, redactedName))
+	searched := audit.LogRange{Count: renamed.Index + 1, Timeout: time.Minute}
+	if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, itemDigests, func(uint64) {})); len(found) != 3 {
+		t.Fatalf("the search found %d entries with the item, expected 3", len(found))
+	}
+	action := require.Value(governance.State{Log: c.Log}.DraftRedaction("leak", itemDigests, leaked.Entry)).GetAction()
+	mislabelled := proto.CloneOf(action)
+	mislabelled.GetRedaction().GetBundles()[0].ShardRoot = unrelated.Entry.GetDecision().GetEncoding().GetShardRoot()
+	require.ErrorIs(t, getError(c.client.SubmitAction(c.ctx, c.SignAction(mislabelled, "operator-0", "operator-1"))), client.ErrInvalid)
 	redaction := require.Value(c.client.SubmitAction(c.ctx, c.SignAction(action, "operator-0", "operator-1")))
 
 	checkReads := func(codeWithoutIndex connect.Code) {
-		for _, decision := range []*verify.Decision{leaked, repeated} {
+		for _, decision := range []*verify.Decision{leaked, repeated, renamed} {
 			for _, endpoint := range c.endpoints {
 				service := connectAs(t, "reader", endpoint)
 				require.Value(service.GetDecision(c.ctx, &pb.GetDecisionRequest{Selector: selectIndex(redaction.Index).GetSelector(), WaitMs: 30_000}))
@@ -55,10 +72,17 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 			require.ErrorIs(t, getError(c.client.GetRationale(c.ctx, reference)), client.ErrRedacted)
 			require.ErrorIs(t, getError(c.client.GetItem(c.ctx, decision, redactedName)), client.ErrRedacted)
 			require.ErrorIs(t, getError(c.client.GetFullCertificate(c.ctx, require.Value(c.client.GetByIndex(c.ctx, decision.Index)))), client.ErrRedacted)
-			require.NoError(t, getError(c.client.GetItem(c.ctx, decision, keptName)))
+		}
+		require.ErrorIs(t, getError(c.client.GetItem(c.ctx, leaked, keptName)), client.ErrRedacted)
+		require.NoError(t, getError(c.client.GetItem(c.ctx, renamed, keptName)))
+		require.NoError(t, getError(c.client.GetBundle(c.ctx, unrelated)))
+		if found := require.Value(searched.FindEntriesToRedact(c.ctx, c.client, itemDigests, func(uint64) {})); len(found) != 2 {
+			t.Fatalf("the search found %d entries that the redaction does not list, expected 2", len(found))
 		}
 		require.NoError(t, getError(c.client.GetRationale(c.ctx, references[unrelated])))
 	}
+	request.IdempotencyKey = "after the redaction"
+	require.ErrorIs(t, getError(c.client.Submit(c.ctx, request)), client.ErrInvalid)
 	checkReads(connect.CodeInvalidArgument)
 	c.submitUntilEvicted(t, redaction)
 	checkReads(connect.CodeNotFound)

@@ -17,6 +17,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -51,6 +52,7 @@ type event struct {
 
 // node implements every dependency of its Service. Only shards survive a restart.
 type node struct {
+	redactionStore
 	*Service
 	cluster     *cluster
 	index       int
@@ -273,7 +275,9 @@ func (n *node) expectComplete(s submission) {
 
 func (n *node) expectShard(s submission) {
 	n.cluster.t.Helper()
-	if !proto.Equal(n.shards[signing.Digest(s.encoded.Encoding.GetShardRoot())], s.encoded.shards[n.index]) {
+	expected := proto.CloneOf(s.encoded.shards[n.index])
+	expected.ManifestPrefix = storage.GetManifestPrefix(s.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+	if !proto.Equal(n.shards[signing.Digest(s.encoded.Encoding.GetShardRoot())], expected) {
 		n.cluster.t.Fatalf("node %d does not store its shard", n.index)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -199,7 +199,7 @@ func TestCheckerRecoversFromAnotherPacking(t *testing.T) {
 // retrieveBundle runs Retrieve to its end.
 func (n *node) retrieveBundle(encoding *pb.Encoding, digest signing.Digest) (retrieved *bundle.Bundle, err error) {
 	callCount := 0
-	n.Retrieve(genesis.Epoch, encoding, digest[:], func(b *bundle.Bundle, failure error) { retrieved, err, callCount = b, failure, callCount+1 })
+	n.Retrieve(makeEntry(encoding, digest[:]), func(b *bundle.Bundle, failure error) { retrieved, err, callCount = b, failure, callCount+1 })
 	if callCount != 0 {
 		n.cluster.t.Fatal("Retrieve called done before it returned")
 	}
@@ -255,9 +255,9 @@ func TestRepairShardAppendsOnlyWhatIsMissing(t *testing.T) {
 	c.nodes[2].shards[root].Data[0] ^= 1
 	for index, expectedCount := range []int{1, 2, 2, 1} {
 		n, err := c.nodes[index], errors.New("done was not called")
-		n.RepairShard(genesis.Epoch, s.encoded.Encoding, func(failure error) { err = failure })
+		n.RepairShard(makeEntry(s.encoded.Encoding, nil), func(failure error) { err = failure })
 		c.runFor(time.Second)
-		n.expectShard(s)
+		require.NoError(t, n.coder.VerifyShard(s.encoded.Encoding, n.shards[root], index))
 		if err != nil || n.appendCount != expectedCount {
 			t.Fatalf("node %d has error %v and %d appends, expected %d", index, err, n.appendCount, expectedCount)
 		}

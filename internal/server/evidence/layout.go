@@ -18,6 +18,8 @@ type codedBundle struct {
 	*pb.Encoding
 	layout
 	isFromEarlierEpoch bool
+	// entryIndex is nil for a pending attempt.
+	entryIndex *uint64
 }
 
 // newLayouts returns the layouts of the current and all earlier committees, by size.

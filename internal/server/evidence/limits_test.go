@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -146,7 +145,7 @@ func TestEveryRetrievalEndsInAPartition(t *testing.T) {
 	const retrievalCount = maxActiveRetrievals + maxWaitingPulls + 10
 	var unavailableCount, overloadedCount int
 	for range retrievalCount {
-		c.nodes[1].Retrieve(genesis.Epoch, s.encoded.Encoding, nil, func(_ *bundle.Bundle, err error) {
+		c.nodes[1].Retrieve(makeEntry(s.encoded.Encoding, nil), func(_ *bundle.Bundle, err error) {
 			if errors.Is(err, ErrUnavailable) {
 				unavailableCount++
 			} else if errors.Is(err, ErrOverloaded) {

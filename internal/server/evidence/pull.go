@@ -108,5 +108,5 @@ func (s *Service) startShardPull(p *pull, encoding codedBundle, accept func(*pb.
 			},
 		})
 	}
-	return s.startPull(p, &pb.PullRequest{Target: &pb.PullRequest_ShardRoot{ShardRoot: encoding.GetShardRoot()}}, encoding.GetPackedSize())
+	return s.startPull(p, &pb.PullRequest{Target: &pb.PullRequest_ShardRoot{ShardRoot: encoding.GetShardRoot()}, EntryIndex: encoding.entryIndex}, encoding.GetPackedSize())
 }

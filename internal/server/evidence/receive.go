@@ -6,6 +6,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -43,7 +44,11 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	if attemptSize > maxAttemptBytes {
 		return nil, fmt.Errorf("attempt has %d bytes, the limit is %d", attemptSize, maxAttemptBytes)
 	}
-	attemptID, encoding := signing.HashEncodedAttempt(push.GetAttempt()), decodeEncoding(push.GetAttempt())
+	attemptID := signing.HashEncodedAttempt(push.GetAttempt())
+	encoding, manifestPrefix := decodeEncoding(push.GetAttempt())
+	if s.config.Store.GetRedactions().ContainsManifestPrefix(manifestPrefix) {
+		return nil, fmt.Errorf("attempt %s has a redacted bundle", attemptID)
+	}
 	if err := s.validateEncoding(encoding); err != nil {
 		return nil, err
 	}
@@ -63,7 +68,7 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	if released.hasShard || r != nil && r.isSettled() {
 		return nil, nil
 	}
-	input := input{shard: &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(s.config.Self), Data: push.GetShardData(), Proof: push.GetShardProof()}}
+	input := input{shard: &pb.Shard{ShardRoot: encoding.GetShardRoot(), Index: uint32(s.config.Self), Data: push.GetShardData(), Proof: push.GetShardProof(), ManifestPrefix: manifestPrefix}}
 	var attempt *pb.Attempt
 	var parts ballot.AttemptBytes
 	if !isLate && !s.ignoresPushedBundles && len(push.GetPacked()) > 0 {
@@ -105,11 +110,12 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 
 // decodeEncoding reads only what a shard needs of an attempt. The attempt ID covers the rest, so a malformed attempt
 // has the ID of no ordered one, and its record expires.
-func decodeEncoding(attempt []byte) *pb.Encoding {
+func decodeEncoding(attempt []byte) (encoding *pb.Encoding, manifestPrefix uint64) {
+	const proposalField, manifestDigestField = 1, 5
 	reader := wire.NewReader(attempt)
-	reader.ReadMessage(1)
+	manifestDigest := wire.View(reader.ReadMessage(1)).GetBytes(proposalField).GetBytes(manifestDigestField)
 	fields := wire.NewReader(reader.ReadMessage(2))
-	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}
+	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}, storage.GetManifestPrefix(manifestDigest)
 }
 
 // GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -16,10 +17,10 @@ var (
 	ErrOverloaded = errors.New("too many evidence retrievals are in progress")
 )
 
-// Retrieve rebuilds a bundle that was stored in epoch from verified shards, and checks it against manifestDigest.
+// Retrieve rebuilds the bundle of a decision from verified shards, and checks it against its manifest digest.
 // It calls done once, in a later turn of the loop.
-func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []byte, done func(*bundle.Bundle, error)) {
-	encoding := s.getStoredEncoding(epoch, stored)
+func (s *Service) Retrieve(entry *pb.Entry, done func(*bundle.Bundle, error)) {
+	encoding := s.getDecidedEncoding(entry)
 	fail := func(err error) { done(nil, err) }
 	s.startRetrieval(&s.retrievals, encoding, fail, func(ownShard *pb.Shard, finish func()) {
 		s.rebuildPacked(encoding, ownShard, func(packed []byte, _ *pb.Shard, err error) {
@@ -31,7 +32,7 @@ func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []b
 			var unpacked *bundle.Bundle
 			s.computeJobs.submitJob(s.config.Self, &job{
 				cost: s.estimateMemory(input{packed: packed}),
-				work: func() { unpacked, err = s.Unpack(packed, manifestDigest) },
+				work: func() { unpacked, err = s.Unpack(packed, governance.IdentifyBundle(entry).GetManifestDigest()) },
 				done: func() {
 					finish()
 					done(unpacked, err)
@@ -41,10 +42,14 @@ func (s *Service) Retrieve(epoch uint64, stored *pb.Encoding, manifestDigest []b
 	})
 }
 
-// RepairShard obtains and appends this validator's shard of a bundle of epoch, unless the stored one is valid.
+// RepairShard obtains and appends this validator's shard of a decision, unless the stored one is valid or the bundle is redacted.
 // It calls done once, in a later turn of the loop.
-func (s *Service) RepairShard(epoch uint64, stored *pb.Encoding, done func(error)) {
-	encoding := s.getStoredEncoding(epoch, stored)
+func (s *Service) RepairShard(entry *pb.Entry, done func(error)) {
+	if s.isRedacted(entry) {
+		s.config.Scheduler.RunAfter(0, func() { done(nil) })
+		return
+	}
+	encoding := s.getDecidedEncoding(entry)
 	s.startRetrieval(&s.repairs, encoding, done, func(ownShard *pb.Shard, finish func()) {
 		if ownShard != nil {
 			finish()
@@ -66,6 +71,12 @@ func (s *Service) RepairShard(epoch uint64, stored *pb.Encoding, done func(error
 			}
 		})
 	})
+}
+
+func (s *Service) getDecidedEncoding(entry *pb.Entry) codedBundle {
+	encoding := s.getStoredEncoding(entry.GetEpoch(), entry.GetDecision().GetEncoding())
+	encoding.entryIndex = new(entry.GetIndex())
+	return encoding
 }
 
 // startRetrieval waits for one of slots, reads the own shard and calls either run or fail.

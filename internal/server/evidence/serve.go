@@ -1,6 +1,9 @@
 package evidence
 
 import (
+	"bytes"
+
+	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -14,15 +17,38 @@ func (s *Service) handlePullRequest(peer int, request *pb.PullRequest) {
 	} else if root, err := signing.DecodeDigest(request.GetShardRoot()); err == nil {
 		s.serveRequest(peer, s.diskJobs, response, &job{work: func() {
 			// An absent and a corrupt shard both give an empty response.
-			if shard, err := s.config.Store.GetShard(root); err == nil {
+			if shard, err := s.config.Store.GetShard(root); err == nil && !s.isWithheld(shard, request) {
 				response.Shard = shard
 			}
 		}})
 	}
 }
 
+// isWithheld reports whether shard is part of a redacted bundle. It runs in a job.
+// Another attempt of the same bundle can have another root, and is recognized by its manifest prefix.
+// A faulty ingress can forge that prefix, so an entry with the root takes precedence.
+func (s *Service) isWithheld(shard *pb.Shard, request *pb.PullRequest) bool {
+	switch redactions := s.config.Store.GetRedactions(); {
+	case redactions.ContainsShardRoot(shard.GetShardRoot()):
+		return true
+	case !redactions.ContainsManifestPrefix(shard.GetManifestPrefix()):
+		return false
+	case request.EntryIndex == nil:
+		return true
+	}
+	entry := &pb.Entry{}
+	encoded, err := s.config.Store.GetEntries(request.GetEntryIndex(), 1, 0)
+	return err != nil || signing.Unmarshal(encoded[0], entry) != nil || s.isRedacted(entry) ||
+		!bytes.Equal(entry.GetDecision().GetEncoding().GetShardRoot(), shard.GetShardRoot())
+}
+
+func (s *Service) isRedacted(entry *pb.Entry) bool {
+	return s.config.Store.GetRedactions().FindBundle(governance.IdentifyBundle(entry).GetManifestDigest()) != nil
+}
+
+// serveBundle checks the items, not the manifest digest, because a push can take any item from the cache into a new bundle.
 func (s *Service) serveBundle(peer int, r *record, response *pb.PullResponse) {
-	if r == nil || r.verified == nil || r.hasWrongPacking {
+	if r == nil || r.verified == nil || r.hasWrongPacking || s.config.Store.GetRedactions().ContainsAnyItem(r.verified.manifest) {
 		s.sendResponse(peer, response)
 		return
 	}

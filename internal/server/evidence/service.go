@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/hedge"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -33,6 +34,10 @@ type ShardStore interface {
 	AppendShard(shard *pb.Shard)
 	// GetShard is called in a job. It returns an error if the shard is absent or corrupt.
 	GetShard(root signing.Digest) (*pb.Shard, error)
+	// GetEntries is called in a job.
+	GetEntries(first, maxCount uint64, maxBytes int) ([][]byte, error)
+	// GetRedactions must not block.
+	GetRedactions() *storage.Redactions
 }
 
 // Handler receives each event at most once per attempt, until the attempt is released or expires.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -170,6 +171,9 @@ func (v *verification) unpackInput() bool {
 
 // applyResult merges outcome into r, charges it to the account sender and reports the new facts to the Handler.
 func (s *Service) applyResult(r *record, sender int, outcome result) {
+	if outcome.shard != nil && outcome.shard.GetManifestPrefix() == 0 {
+		outcome.shard.ManifestPrefix = storage.GetManifestPrefix(r.attempt.GetSignedProposal().GetProposal().GetManifestDigest())
+	}
 	if r.isRemoved {
 		if outcome.shard != nil && !outcome.isShardStored {
 			s.storeLateShard(r.id, sender, outcome.shard)

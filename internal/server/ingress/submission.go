@@ -64,6 +64,9 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
 	errorKind := ErrInvalid
 	if err == nil {
+		err = in.config.Finalized.GetGovernance().CheckItemsNotRedacted(opened.Manifest)
+	}
+	if err == nil {
 		errorKind = ErrInvalidAttestation
 		submission.encoded, err = in.config.Evidence.Encode(log, opened)
 	}

@@ -66,6 +66,9 @@ func (a *archiver) publishCatalog() {
 	catalog := archive.Catalog(a.config.Speculative.GetCatalog())
 	a.service.SetCatalog(catalog)
 	a.service.CheckSeal()
+	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
+		a.service.LocateRedactions()
+	}
 	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
 	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()
 }
@@ -73,6 +76,7 @@ func (a *archiver) publishCatalog() {
 func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 
 func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
+	a.service.LocateRedactions()
 	if !a.config.IsParticipating() {
 		return
 	}

@@ -48,7 +48,7 @@ func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, er
 		// A replica that lost its snapshots, with or without its low watermark, regains the catalog only as it catches up.
 		r.environment.Scheduler.RunAfter(environment.MaintenanceInterval, func() { r.retrieveBundle(entry, done) })
 	default:
-		r.retrieveHot(entry, func(restored *bundle.Bundle, err error) {
+		r.evidence.Retrieve(entry, func(restored *bundle.Bundle, err error) {
 			if err != nil && entry.GetIndex() < r.getSealedSize() {
 				r.retrieveCold(entry, done)
 			} else {
@@ -65,7 +65,7 @@ func (r *retrieval) askTier(isCold bool) {
 			r.askTier(!isCold)
 		}
 	}
-	retrieve := r.retriever.retrieveHot
+	retrieve := r.retriever.evidence.Retrieve
 	if isCold {
 		retrieve = r.retriever.retrieveCold
 	}
@@ -91,10 +91,6 @@ func (r *retrieval) askTier(isCold bool) {
 
 func getManifestDigest(entry *pb.Entry) []byte {
 	return entry.GetDecision().GetSignedProposal().GetProposal().GetManifestDigest()
-}
-
-func (r *retriever) retrieveHot(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	r.evidence.Retrieve(entry.GetEpoch(), entry.GetDecision().GetEncoding(), getManifestDigest(entry), done)
 }
 
 func (r *retriever) retrieveCold(entry *pb.Entry, done func(*bundle.Bundle, error)) {

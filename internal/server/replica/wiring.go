@@ -87,7 +87,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 }
 
 func (r *Replica) repairShard(entry *pb.Entry, done func(error)) {
-	r.evidence.RepairShard(entry.GetEpoch(), entry.GetDecision().GetEncoding(), done)
+	r.evidence.RepairShard(entry, done)
 }
 
 func (r *Replica) getJudgeConcurrency() int {

@@ -165,14 +165,14 @@ func (b *builder) enterEpoch(epoch uint64) (err error) {
 }
 
 func (b *builder) lacksShard(entry queuedEntry) bool {
-	return entry.encoding != nil && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
+	return entry.encoding != nil && !b.env.isRedacted(entry.encoded) && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
 }
 
 // listMissingShards drops the entries that were read ahead, so that the next call of addItems reads their shards again.
 func (b *builder) listMissingShards() error {
 	missing := &missingShardsError{}
-	for _, queued := range b.readAhead {
-		if queued.epoch == b.segment.Epoch && b.lacksShard(queued) {
+	for position, queued := range b.readAhead {
+		if position == 0 || queued.epoch == b.segment.Epoch && b.lacksShard(queued) {
 			entry, err := decodeEntry(queued.encoded)
 			if err != nil {
 				return err
@@ -199,6 +199,9 @@ func (b *builder) addEntry() error {
 		}
 	}
 	shard := entry.shard.GetData()
+	if b.env.isRedacted(entry.encoded) {
+		shard = make([]byte, b.layout.GetShardSize(entry.encoding.GetPackedSize()))
+	}
 	b.readAhead, b.entries, b.evidence = b.readAhead[1:], append(b.entries, entry.encoded), append(b.evidence, shard)
 	b.segment.EndIndex, b.segment.EndTimeMs = b.segment.EndIndex+1, entry.timeMs
 	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+uint64(len(shard))

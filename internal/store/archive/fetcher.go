@@ -89,13 +89,7 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 	f.lastRequestID++
 	request := &pb.SegmentReadRequest{
 		RequestId: f.lastRequestID, Number: requested.segment.GetNumber(), HeaderRoot: getHeaderRoot(requested.segment),
-		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset,
-	}
-	for _, encoding := range requested.encodings {
-		request.Length += layout.GetShardSize(encoding.GetPackedSize())
-	}
-	if requested.isUnit {
-		request.Length += uint64(layout.GetProofSize(0))
+		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset, Length: layout.getRunSize(requested),
 	}
 	// The nonce keeps a response to an earlier process from matching.
 	seed := binary.BigEndian.Uint64(f.env.Nonce[:])

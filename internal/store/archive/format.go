@@ -114,8 +114,8 @@ func hasValidChecksum(object []byte) bool {
 	return end >= 0 && binary.BigEndian.Uint32(object[end:]) == crc32.Checksum(object[:end], castagnoliTable)
 }
 
-// decodeTrailer returns nil unless object is an intact segment object.
-func decodeTrailer(object []byte) *pb.SegmentTrailer {
+// DecodeTrailer returns nil unless object is an intact segment object.
+func DecodeTrailer(object []byte) *pb.SegmentTrailer {
 	end := len(object) - checksumBytes - 4
 	if end < 0 || !hasValidChecksum(object) {
 		return nil

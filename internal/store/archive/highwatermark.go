@@ -164,7 +164,7 @@ func findLastArchivedHeight(bucket Bucket, logID signing.Digest) (uint64, error)
 			if err != nil {
 				return 0, err
 			}
-			if segment := decodeTrailer(object).GetSegment(); segment != nil {
+			if segment := DecodeTrailer(object).GetSegment(); segment != nil {
 				return segment.GetEndHeight() - 1, nil
 			}
 		}

@@ -170,15 +170,10 @@ func (r *Reader) GetBlock(height uint64) (*pb.Block, error) {
 
 // GetPackedBundle returns the packed evidence of a sealed decision, verified against its shard root.
 func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
-	segment, stripe, content, err := r.findEntryStripe(index)
+	_, evidence, err := r.findEvidenceRun(index)
 	if err != nil {
 		return nil, err
 	}
-	layout, err := r.env.getLayout(segment)
-	if err != nil {
-		return nil, err
-	}
-	evidence := layout.makeEvidenceRun(segment, stripe, content, index, index+1)
 	if len(evidence.encodings) == 0 {
 		return nil, fmt.Errorf("%w: entry %d has no evidence", storage.ErrNotFound, index)
 	}
@@ -187,6 +182,18 @@ func (r *Reader) GetPackedBundle(index uint64) ([]byte, error) {
 		return nil, err
 	}
 	return decoded.contents[0], nil
+}
+
+func (r *Reader) findEvidenceRun(index uint64) (layout, run, error) {
+	segment, stripe, content, err := r.findEntryStripe(index)
+	if err != nil {
+		return layout{}, run{}, err
+	}
+	layout, err := r.env.getLayout(segment)
+	if err != nil {
+		return layout, run{}, err
+	}
+	return layout, layout.makeEvidenceRun(segment, stripe, content, index, index+1), nil
 }
 
 // GetReceipt returns the certificate of an entry under checkpoint, without the excerpt of its configuration.

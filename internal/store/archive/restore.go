@@ -91,9 +91,16 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 		if err := decodeEntryStripe(decoded.contents[0], &content); err != nil {
 			return 0, err
 		}
-		evidence := r.layout.makeEvidenceRun(r.segment, stripe, &content, content.firstIndex, stripe.GetEndIndex())
-		if len(evidence.encodings) > 0 {
-			_, err = r.copyRun(reader, evidence)
+		first := content.firstIndex
+		for end := first; end <= stripe.GetEndIndex(); end++ {
+			if end < stripe.GetEndIndex() && !r.env.isRedacted(content.entries[end-content.firstIndex]) {
+				continue
+			}
+			if evidence := r.layout.makeEvidenceRun(r.segment, stripe, &content, first, end); len(evidence.encodings) > 0 {
+				_, runErr := r.copyRun(reader, evidence)
+				err = cmp.Or(err, runErr)
+			}
+			first = end + 1
 		}
 		return stripe.GetEntries().GetOffset() - stripe.GetEvidenceOffset() + uint64(len(decoded.row)), err
 	}

@@ -52,7 +52,9 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
 	maxLength := max(2*s.env.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
 	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
-	if !isValid || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
+	// A member without a catalog has lost its disk, and with it the redactions.
+	lacksState := s.env.Self < s.env.Log.Committee.GetSize() && len(s.env.getCatalog()) == 0
+	if !isValid || lacksState || s.env.isWithheld(request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {

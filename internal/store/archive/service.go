@@ -67,6 +67,7 @@ type Service struct {
 	reconciler   *reconciler
 	holdings     *holdings
 	lowWatermark *lowWatermark
+	locator      *locator
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -84,6 +85,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	}
 	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
 	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
+	s.locator = &locator{env: env, readers: s.readers}
 	s.SetCatalog(nil)
 	s.SetCorrectionIndexes(nil)
 	return s
@@ -106,6 +108,9 @@ func (s *Service) CheckSeal() {
 		s.sealer.runStep()
 	}
 }
+
+// LocateRedactions narrows the ranges that the store's redactions withhold. The replica calls it several times a second.
+func (s *Service) LocateRedactions() { s.locator.locateRows() }
 
 // SetUploadHandler makes the service call onUpload whenever GetAcknowledgement may have a new result.
 func (s *Service) SetUploadHandler(onUpload func()) { s.sealer.onUpload = onUpload }

@@ -17,6 +17,7 @@ const (
 	encodingRootField, encodingSizeField                                  = 1, 2
 	signedProposalField                                                   = 1
 	proposalClientField, proposalChangeField                              = 2, 4
+	proposalManifestField                                                 = 5
 	changeResourceField                                                   = 2
 )
 
@@ -58,6 +59,10 @@ func findEncoding(entry wire.View) *pb.Encoding {
 		return nil
 	}
 	return &pb.Encoding{ShardRoot: encoding.GetBytes(encodingRootField), PackedSize: encoding.GetVarint(encodingSizeField)}
+}
+
+func findManifestDigest(entry wire.View) []byte {
+	return entry.GetBytes(entryDecisionField).GetBytes(decisionProposalField).GetBytes(signedProposalField).GetBytes(proposalManifestField)
 }
 
 func decodeEntry(encoded []byte) (*pb.Entry, error) {

@@ -36,6 +36,16 @@ type runKey struct {
 
 func (r run) getKey() runKey { return runKey{r.segment.GetNumber(), r.offset, len(r.encodings)} }
 
+func (l layout) getRunSize(r run) (size uint64) {
+	for _, encoding := range r.encodings {
+		size += l.GetShardSize(encoding.GetPackedSize())
+	}
+	if r.isUnit {
+		size += uint64(l.GetProofSize(0))
+	}
+	return size
+}
+
 func makeUnitRun(segment *pb.Segment, extent *pb.Extent) run {
 	return run{segment: segment, offset: extent.GetOffset(), encodings: []*pb.Encoding{extent.GetEncoding()}, isUnit: true}
 }

@@ -106,6 +106,7 @@ func newStore(options *Options) (*Store, error) {
 	store := &Store{
 		logger:    options.Logger,
 		lock:      lock,
+		root:      root,
 		hotBytes:  cmp.Or(options.HotBytes, DefaultHotBytes),
 		files:     files,
 		log:       &writeAheadLog{directory: root.getChild(logDirectoryName), files: files, segmentBytes: options.SegmentBytes, observeSync: options.ObserveSync},
@@ -120,8 +121,11 @@ func newStore(options *Options) (*Store, error) {
 }
 
 func (s *Store) loadDirectory(options Options) (*Recovered, error) {
-	root := directory{options.FS, options.Directory}
+	root := s.root
 	secrets, err := loadIdentity(root, options)
+	if err == nil {
+		err = s.loadRedactions()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -60,10 +60,10 @@ func (s *Store) GetShards(roots []signing.Digest) []*pb.Shard {
 
 // decodeShard returns a shard whose fields alias encoded.
 func decodeShard(encoded wire.View) *pb.Shard {
-	const rootField, indexField, dataField, proofField = 1, 2, 3, 4
+	const rootField, indexField, dataField, proofField, manifestPrefixField = 1, 2, 3, 4, 5
 	return &pb.Shard{
 		ShardRoot: encoded.GetBytes(rootField), Index: uint32(encoded.GetVarint(indexField)),
-		Data: encoded.GetBytes(dataField), Proof: encoded.GetBytes(proofField),
+		Data: encoded.GetBytes(dataField), Proof: encoded.GetBytes(proofField), ManifestPrefix: encoded.GetVarint(manifestPrefixField),
 	}
 }
 

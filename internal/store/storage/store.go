@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/transparency-dev/merkle/compact"
 
@@ -46,6 +47,10 @@ type Store struct {
 	snapshots *snapshotDirectory
 	keyCipher cipher.Block
 	hotBytes  uint64
+	root      directory
+
+	redactions      atomic.Pointer[Redactions]
+	savedRedactions *Redactions // guarded by flushMutex
 
 	// The mutexes are listed in locking order.
 	closeMutex    sync.RWMutex // read-locked by every blocking method
@@ -157,7 +162,7 @@ func (s *Store) flushDerived(minKeyCount int) error {
 				return err
 			}
 		}
-		return s.flushKeys(minKeyCount)
+		return errors.Join(s.flushKeys(minKeyCount), s.saveRedactions())
 	})
 }
 

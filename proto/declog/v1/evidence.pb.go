@@ -28,9 +28,11 @@ type Shard struct {
 	Index     uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// Concatenated 32-byte hashes.
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The first 8 bytes of the manifest digest that the push named. A redaction finds the shards of other attempts by it.
+	ManifestPrefix uint64 `protobuf:"varint,5,opt,name=manifest_prefix,json=manifestPrefix,proto3" json:"manifest_prefix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -89,6 +91,13 @@ func (x *Shard) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Shard) GetManifestPrefix() uint64 {
+	if x != nil {
+		return x.ManifestPrefix
+	}
+	return 0
 }
 
 type EvidenceMessage struct {
@@ -323,7 +332,9 @@ type PullRequest struct {
 	//
 	//	*PullRequest_AttemptId
 	//	*PullRequest_ShardRoot
-	Target        isPullRequest_Target `protobuf_oneof:"target"`
+	Target isPullRequest_Target `protobuf_oneof:"target"`
+	// The decision that has shard_root, if there is one.
+	EntryIndex    *uint64 `protobuf:"varint,4,opt,name=entry_index,json=entryIndex,proto3,oneof" json:"entry_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,13 @@ func (x *PullRequest) GetShardRoot() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *PullRequest) GetEntryIndex() uint64 {
+	if x != nil && x.EntryIndex != nil {
+		return *x.EntryIndex
+	}
+	return 0
 }
 
 type isPullRequest_Target interface {
@@ -473,13 +491,14 @@ var File_declog_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\"f\n" +
+	"\x18declog/v1/evidence.proto\x12\tdeclog.v1\"\x8f\x01\n" +
 	"\x05Shard\x12\x1d\n" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xcd\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12'\n" +
+	"\x0fmanifest_prefix\x18\x05 \x01(\x04R\x0emanifestPrefix\"\xcd\x01\n" +
 	"\x0fEvidenceMessage\x125\n" +
 	"\n" +
 	"push_batch\x18\x01 \x01(\v2\x14.declog.v1.PushBatchH\x00R\tpushBatch\x12;\n" +
@@ -495,15 +514,18 @@ const file_declog_v1_evidence_proto_rawDesc = "" +
 	"\vshard_proof\x18\x04 \x01(\fR\n" +
 	"shardProof\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x18\n" +
-	"\achecker\x18\x05 \x01(\bR\achecker\"x\n" +
+	"\achecker\x18\x05 \x01(\bR\achecker\"\xae\x01\n" +
 	"\vPullRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\fH\x00R\tattemptId\x12\x1f\n" +
 	"\n" +
-	"shard_root\x18\x03 \x01(\fH\x00R\tshardRootB\b\n" +
-	"\x06target\"m\n" +
+	"shard_root\x18\x03 \x01(\fH\x00R\tshardRoot\x12$\n" +
+	"\ventry_index\x18\x04 \x01(\x04H\x01R\n" +
+	"entryIndex\x88\x01\x01B\b\n" +
+	"\x06targetB\x0e\n" +
+	"\f_entry_index\"m\n" +
 	"\fPullResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12&\n" +

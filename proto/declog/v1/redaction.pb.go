@@ -21,13 +21,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Redaction withholds evidence items from all clients, in every bundle that has them. It needs the operators' threshold.
+// Redaction withholds evidence from clients and validators. It needs the operators' threshold.
 type Redaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The decision in whose evidence the items were found.
-	EntryIndex uint64 `protobuf:"varint,1,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
 	// Item.digest of each item.
-	ItemDigests   [][]byte `protobuf:"bytes,2,rep,name=item_digests,json=itemDigests,proto3" json:"item_digests,omitempty"`
+	ItemDigests [][]byte `protobuf:"bytes,2,rep,name=item_digests,json=itemDigests,proto3" json:"item_digests,omitempty"`
+	// The decisions whose evidence has any of the items, in ascending order. Their whole bundles become unreadable.
+	Bundles       []*RedactedBundle `protobuf:"bytes,3,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,13 +62,6 @@ func (*Redaction) Descriptor() ([]byte, []int) {
 	return file_declog_v1_redaction_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Redaction) GetEntryIndex() uint64 {
-	if x != nil {
-		return x.EntryIndex
-	}
-	return 0
-}
-
 func (x *Redaction) GetItemDigests() [][]byte {
 	if x != nil {
 		return x.ItemDigests
@@ -76,10 +69,18 @@ func (x *Redaction) GetItemDigests() [][]byte {
 	return nil
 }
 
+func (x *Redaction) GetBundles() []*RedactedBundle {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
 // RedactedItem is the effect of a redaction on one item, and the detail of the error that refuses a read.
 type RedactedItem struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty in an error if the whole bundle is withheld.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Index of the redaction's entry.
 	RedactionIndex uint64 `protobuf:"varint,2,opt,name=redaction_index,json=redactionIndex,proto3" json:"redaction_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -130,18 +131,283 @@ func (x *RedactedItem) GetRedactionIndex() uint64 {
 	return 0
 }
 
+// RedactedBundle repeats the fields of a decision by which validators recognize its shards.
+type RedactedBundle struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	EntryIndex     uint64                 `protobuf:"varint,1,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	ShardRoot      []byte                 `protobuf:"bytes,3,opt,name=shard_root,json=shardRoot,proto3" json:"shard_root,omitempty"`
+	// Index of the redaction's entry. It is not set in an action.
+	RedactionIndex uint64 `protobuf:"varint,4,opt,name=redaction_index,json=redactionIndex,proto3" json:"redaction_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RedactedBundle) Reset() {
+	*x = RedactedBundle{}
+	mi := &file_declog_v1_redaction_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedactedBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedactedBundle) ProtoMessage() {}
+
+func (x *RedactedBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_redaction_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedactedBundle.ProtoReflect.Descriptor instead.
+func (*RedactedBundle) Descriptor() ([]byte, []int) {
+	return file_declog_v1_redaction_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RedactedBundle) GetEntryIndex() uint64 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *RedactedBundle) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+func (x *RedactedBundle) GetShardRoot() []byte {
+	if x != nil {
+		return x.ShardRoot
+	}
+	return nil
+}
+
+func (x *RedactedBundle) GetRedactionIndex() uint64 {
+	if x != nil {
+		return x.RedactionIndex
+	}
+	return 0
+}
+
+// RedactionList is a validator's file of the redactions that it has seen.
+type RedactionList struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ItemDigests [][]byte               `protobuf:"bytes,1,rep,name=item_digests,json=itemDigests,proto3" json:"item_digests,omitempty"`
+	// In ascending order of entry index.
+	Bundles       []*WithheldBundle `protobuf:"bytes,2,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedactionList) Reset() {
+	*x = RedactionList{}
+	mi := &file_declog_v1_redaction_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedactionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedactionList) ProtoMessage() {}
+
+func (x *RedactionList) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_redaction_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedactionList.ProtoReflect.Descriptor instead.
+func (*RedactionList) Descriptor() ([]byte, []int) {
+	return file_declog_v1_redaction_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RedactionList) GetItemDigests() [][]byte {
+	if x != nil {
+		return x.ItemDigests
+	}
+	return nil
+}
+
+func (x *RedactionList) GetBundles() []*WithheldBundle {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
+// WithheldBundle has a half-open range of the archive that contains the bundle's row.
+type WithheldBundle struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle *RedactedBundle        `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	First  *ArchiveAddress        `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	End    *ArchiveAddress        `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Set once the range is exactly the row in the object with this header root.
+	HeaderRoot    []byte `protobuf:"bytes,4,opt,name=header_root,json=headerRoot,proto3" json:"header_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithheldBundle) Reset() {
+	*x = WithheldBundle{}
+	mi := &file_declog_v1_redaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithheldBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithheldBundle) ProtoMessage() {}
+
+func (x *WithheldBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_redaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithheldBundle.ProtoReflect.Descriptor instead.
+func (*WithheldBundle) Descriptor() ([]byte, []int) {
+	return file_declog_v1_redaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WithheldBundle) GetBundle() *RedactedBundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *WithheldBundle) GetFirst() *ArchiveAddress {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *WithheldBundle) GetEnd() *ArchiveAddress {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *WithheldBundle) GetHeaderRoot() []byte {
+	if x != nil {
+		return x.HeaderRoot
+	}
+	return nil
+}
+
+// ArchiveAddress is a byte of a segment's object. Addresses are ordered by segment, then by offset.
+type ArchiveAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SegmentNumber uint64                 `protobuf:"varint,1,opt,name=segment_number,json=segmentNumber,proto3" json:"segment_number,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveAddress) Reset() {
+	*x = ArchiveAddress{}
+	mi := &file_declog_v1_redaction_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveAddress) ProtoMessage() {}
+
+func (x *ArchiveAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_redaction_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveAddress.ProtoReflect.Descriptor instead.
+func (*ArchiveAddress) Descriptor() ([]byte, []int) {
+	return file_declog_v1_redaction_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ArchiveAddress) GetSegmentNumber() uint64 {
+	if x != nil {
+		return x.SegmentNumber
+	}
+	return 0
+}
+
+func (x *ArchiveAddress) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 var File_declog_v1_redaction_proto protoreflect.FileDescriptor
 
 const file_declog_v1_redaction_proto_rawDesc = "" +
 	"\n" +
-	"\x19declog/v1/redaction.proto\x12\tdeclog.v1\"O\n" +
-	"\tRedaction\x12\x1f\n" +
-	"\ventry_index\x18\x01 \x01(\x04R\n" +
-	"entryIndex\x12!\n" +
-	"\fitem_digests\x18\x02 \x03(\fR\vitemDigests\"O\n" +
+	"\x19declog/v1/redaction.proto\x12\tdeclog.v1\"i\n" +
+	"\tRedaction\x12!\n" +
+	"\fitem_digests\x18\x02 \x03(\fR\vitemDigests\x123\n" +
+	"\abundles\x18\x03 \x03(\v2\x19.declog.v1.RedactedBundleR\abundlesJ\x04\b\x01\x10\x02\"O\n" +
 	"\fRedactedItem\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12'\n" +
-	"\x0fredaction_index\x18\x02 \x01(\x04R\x0eredactionIndexB\x9e\x01\n" +
+	"\x0fredaction_index\x18\x02 \x01(\x04R\x0eredactionIndex\"\xa2\x01\n" +
+	"\x0eRedactedBundle\x12\x1f\n" +
+	"\ventry_index\x18\x01 \x01(\x04R\n" +
+	"entryIndex\x12'\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
+	"\n" +
+	"shard_root\x18\x03 \x01(\fR\tshardRoot\x12'\n" +
+	"\x0fredaction_index\x18\x04 \x01(\x04R\x0eredactionIndex\"g\n" +
+	"\rRedactionList\x12!\n" +
+	"\fitem_digests\x18\x01 \x03(\fR\vitemDigests\x123\n" +
+	"\abundles\x18\x02 \x03(\v2\x19.declog.v1.WithheldBundleR\abundles\"\xc2\x01\n" +
+	"\x0eWithheldBundle\x121\n" +
+	"\x06bundle\x18\x01 \x01(\v2\x19.declog.v1.RedactedBundleR\x06bundle\x12/\n" +
+	"\x05first\x18\x02 \x01(\v2\x19.declog.v1.ArchiveAddressR\x05first\x12+\n" +
+	"\x03end\x18\x03 \x01(\v2\x19.declog.v1.ArchiveAddressR\x03end\x12\x1f\n" +
+	"\vheader_root\x18\x04 \x01(\fR\n" +
+	"headerRoot\"O\n" +
+	"\x0eArchiveAddress\x12%\n" +
+	"\x0esegment_number\x18\x01 \x01(\x04R\rsegmentNumber\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offsetB\x9e\x01\n" +
 	"\rcom.declog.v1B\x0eRedactionProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -157,17 +423,26 @@ func file_declog_v1_redaction_proto_rawDescGZIP() []byte {
 	return file_declog_v1_redaction_proto_rawDescData
 }
 
-var file_declog_v1_redaction_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_redaction_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_declog_v1_redaction_proto_goTypes = []any{
-	(*Redaction)(nil),    // 0: declog.v1.Redaction
-	(*RedactedItem)(nil), // 1: declog.v1.RedactedItem
+	(*Redaction)(nil),      // 0: declog.v1.Redaction
+	(*RedactedItem)(nil),   // 1: declog.v1.RedactedItem
+	(*RedactedBundle)(nil), // 2: declog.v1.RedactedBundle
+	(*RedactionList)(nil),  // 3: declog.v1.RedactionList
+	(*WithheldBundle)(nil), // 4: declog.v1.WithheldBundle
+	(*ArchiveAddress)(nil), // 5: declog.v1.ArchiveAddress
 }
 var file_declog_v1_redaction_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: declog.v1.Redaction.bundles:type_name -> declog.v1.RedactedBundle
+	4, // 1: declog.v1.RedactionList.bundles:type_name -> declog.v1.WithheldBundle
+	2, // 2: declog.v1.WithheldBundle.bundle:type_name -> declog.v1.RedactedBundle
+	5, // 3: declog.v1.WithheldBundle.first:type_name -> declog.v1.ArchiveAddress
+	5, // 4: declog.v1.WithheldBundle.end:type_name -> declog.v1.ArchiveAddress
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_redaction_proto_init() }
@@ -181,7 +456,7 @@ func file_declog_v1_redaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_redaction_proto_rawDesc), len(file_declog_v1_redaction_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

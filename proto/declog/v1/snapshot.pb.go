@@ -128,6 +128,8 @@ type SnapshotState struct {
 	AuthorizationBuckets []*SnapshotBucket `protobuf:"bytes,48,rep,name=authorization_buckets,json=authorizationBuckets,proto3" json:"authorization_buckets,omitempty"`
 	// In ascending order of digest.
 	RedactedItems []*RedactedItem `protobuf:"bytes,49,rep,name=redacted_items,json=redactedItems,proto3" json:"redacted_items,omitempty"`
+	// In ascending order of entry index.
+	RedactedBundles []*RedactedBundle `protobuf:"bytes,77,rep,name=redacted_bundles,json=redactedBundles,proto3" json:"redacted_bundles,omitempty"`
 	// In ascending order of first position. It must remain the last field, because the ledger appends it to the others.
 	Proposals     []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -335,6 +337,13 @@ func (x *SnapshotState) GetAuthorizationBuckets() []*SnapshotBucket {
 func (x *SnapshotState) GetRedactedItems() []*RedactedItem {
 	if x != nil {
 		return x.RedactedItems
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetRedactedBundles() []*RedactedBundle {
+	if x != nil {
+		return x.RedactedBundles
 	}
 	return nil
 }
@@ -1121,7 +1130,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xe7\v\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xad\f\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1151,7 +1160,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x14counted_timestamp_ms\x18+ \x01(\x03R\x12countedTimestampMs\x12E\n" +
 	"\x0eauthorizations\x18/ \x01(\v2\x1d.declog.v1.AuthorizationStateR\x0eauthorizations\x12N\n" +
 	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12>\n" +
-	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x129\n" +
+	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
+	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\x82\x02\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
@@ -1260,11 +1270,12 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*ThrottleState)(nil),         // 16: declog.v1.ThrottleState
 	(*AuthorizationState)(nil),    // 17: declog.v1.AuthorizationState
 	(*RedactedItem)(nil),          // 18: declog.v1.RedactedItem
-	(*SignedAction)(nil),          // 19: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 20: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 21: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 22: declog.v1.VoteTable
-	(*Encoding)(nil),              // 23: declog.v1.Encoding
+	(*RedactedBundle)(nil),        // 19: declog.v1.RedactedBundle
+	(*SignedAction)(nil),          // 20: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 21: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 22: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 23: declog.v1.VoteTable
+	(*Encoding)(nil),              // 24: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -1286,21 +1297,22 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	17, // 16: declog.v1.SnapshotState.authorizations:type_name -> declog.v1.AuthorizationState
 	7,  // 17: declog.v1.SnapshotState.authorization_buckets:type_name -> declog.v1.SnapshotBucket
 	18, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
-	8,  // 19: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	3,  // 20: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	19, // 21: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 22: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	20, // 23: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	21, // 24: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	22, // 25: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 26: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	21, // 27: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	23, // 28: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
+	8,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
+	3,  // 21: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	20, // 22: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 23: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	21, // 24: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	22, // 25: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	23, // 26: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 27: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	22, // 28: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	24, // 29: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
