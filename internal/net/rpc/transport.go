@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"time"
@@ -21,7 +22,7 @@ func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (
 	protocols.SetHTTP2(true)
 	return &http.Transport{
 		TLSClientConfig:     tlsConfig,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialConnection,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxConnsPerHost:     1, // Concurrent first requests share one handshake.
 		IdleConnTimeout:     45 * time.Second,
@@ -29,6 +30,16 @@ func NewTransport(key signing.PrivateKey, accept func(publicKey []byte) error) (
 		Protocols:           &protocols,
 		HTTP2:               NewHTTP2Config(),
 	}, nil
+}
+
+func dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, network, address) // HTTP/2 has its own pings.
+	if err != nil {
+		return nil, err
+	}
+	coalescing := NewCoalescingConnection(connection)
+	coalescing.EnableCoalescing()
+	return coalescing, nil
 }
 
 // NewHTTPClient returns a client that follows no redirect: one validator must not direct it to another address.

@@ -8,6 +8,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -36,6 +37,8 @@ const (
 	maxRequestTime = 2 * time.Minute
 	// transferTimeout bounds the upload of a request and the download of a response.
 	transferTimeout = time.Minute
+	// clientSilenceTimeout precedes a ping. It is long because the Go client sends its own.
+	clientSilenceTimeout = 10 * time.Second
 )
 
 // Backend is one incarnation of the replica. The node replaces it after a storage failure.
@@ -96,10 +99,13 @@ func NewServer(config Config) *Server {
 	service := newService(config, barrier)
 	_, handler := declogv1connect.NewDecisionServiceHandler(service, options)
 	ctx, cancel := context.WithCancel(context.Background())
+	http2Config := rpc.NewHTTP2Config()
+	http2Config.SendPingTimeout = clientSilenceTimeout
 	return &Server{config: config, service: service, barrier: barrier, cancel: cancel, httpServer: &http.Server{
 		Handler:           newAdmission(config, barrier, handler, connect.NewErrorWriter(options)),
-		HTTP2:             rpc.NewHTTP2Config(),
+		HTTP2:             http2Config,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState:         coalesceHTTP2Writes,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      maxRequestTime + transferTimeout,
@@ -152,7 +158,13 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingConnection{Conn: connection, sentBytes: l.sentBytes}, nil
+	return rpc.NewCoalescingConnection(countingConnection{Conn: connection, sentBytes: l.sentBytes}), nil
+}
+
+func coalesceHTTP2Writes(connection net.Conn, state http.ConnState) {
+	if secured := connection.(*tls.Conn); state == http.StateActive && secured.ConnectionState().NegotiatedProtocol == "h2" {
+		secured.NetConn().(*rpc.CoalescingConnection).EnableCoalescing()
+	}
 }
 
 type countingConnection struct {
