@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
@@ -42,6 +43,8 @@ type Proposal struct {
 	client.Request
 	// Expected is OUTCOME_COMMITTED for a valid, calibrated change and OUTCOME_REFUSED for a harmful one.
 	Expected pb.Outcome
+	// items, if not nil, become the Bundle at the scheduled time, because hashing them is the client's work.
+	items []bundle.Item
 }
 
 // Load describes generated traffic.
@@ -97,13 +100,13 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 					groupSize: group.size, isQuiet: group.size == 1 && group.clientRank >= minQuietRank, floodEnd: group.floodEnd,
 				}
 				arrival.Build = func() (Proposal, error) {
-					generated, err := generator.Generate(caseIndex, options)
+					generated, items, err := generator.GenerateItems(caseIndex, options)
 					if err != nil {
 						return Proposal{}, err
 					}
 					key := fmt.Sprintf("bench-%x-%d", load.Seed, caseIndex)
-					request := client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle, CreatedAt: time.Now()}
-					return Proposal{Request: request, Expected: generated.Expected}, nil
+					request := client.Request{IdempotencyKey: key, Change: generated.Change, CreatedAt: time.Now()}
+					return Proposal{Request: request, Expected: generated.Expected, items: items}, nil
 				}
 				if index++; generators[group.clientRank] == load.GeneratorIndex && !yield(arrival) {
 					return

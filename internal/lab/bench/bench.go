@@ -167,7 +167,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 	defer cancel()
 	result := sample{
 		Scheduled: arrival.Offset, Lag: time.Since(r.results.start) - arrival.Offset, Expected: proposal.Expected,
-		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(), WaitsInOutage: waitsInOutage(r.results.log, proposal),
+		IsQuiet: arrival.isQuiet, IsFlood: arrival.isFlood(),
 		GroupSize: arrival.groupSize, BundleBytes: proposal.Bundle.GetSize(), IsShortLived: arrival.process != nil,
 	}
 	var once sync.Once
@@ -179,7 +179,7 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 		}
 		decision, err := sender.Submit(submitContext, proposal.Request)
 		once.Do(func() {
-			first = decision
+			first, result.WaitsInOutage = decision, waitsInOutage(r.results.log, proposal, decision)
 			r.results.addResult(result, decision, err, func() time.Duration { return r.judgeTimer.measure(proposal, decision) })
 		})
 		if err != nil {
@@ -195,11 +195,13 @@ func (r *run) submitProposal(ctx context.Context, arrival Arrival, proposal Prop
 }
 
 // waitsInOutage reports whether the proposal's policy commits nothing while a lineage is down.
-func waitsInOutage(log *genesis.Log, proposal Proposal) bool {
-	change, err := justification.ParseChange(proposal.Change)
-	if err != nil {
-		return false
+// decision is nil after a failure.
+func waitsInOutage(log *genesis.Log, proposal Proposal, decision *verify.Decision) bool {
+	var domain *genesis.Domain
+	if decision != nil {
+		domain = log.FindDomain(decision.Entry.GetDecision().GetDomain())
+	} else if change, err := justification.ParseChange(proposal.Change); err == nil {
+		domain = log.MatchDomain(change)
 	}
-	domain := log.MatchDomain(change)
 	return domain != nil && !domain.Policy.Source.GetContinueInOutage()
 }

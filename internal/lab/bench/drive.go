@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
@@ -29,10 +30,16 @@ func Drive(ctx context.Context, start time.Time, arrivals iter.Seq[Arrival], sub
 		}
 		group.Go(func() error {
 			proposal, err := arrival.Build()
-			if err == nil && clock.Sleep(groupContext, time.Until(scheduled)) {
-				submit(groupContext, arrival, proposal)
+			if err != nil || !clock.Sleep(groupContext, time.Until(scheduled)) {
+				return err
 			}
-			return err
+			if proposal.items != nil {
+				if proposal.Bundle, err = bundle.New(proposal.items); err != nil {
+					return err
+				}
+			}
+			submit(groupContext, arrival, proposal)
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -111,12 +111,9 @@ func (d *draft) buildAttestedItems() []bundle.Item {
 	return append(items, g.attestRecords(domains.KindApproval, attestedResource, issuedAtMs, approvals))
 }
 
-func (d *draft) buildCase(items []bundle.Item) (*Case, error) {
-	b, err := bundle.New(items)
-	if err != nil {
-		return nil, err
-	}
-	c := &Case{Change: d.change, Bundle: b, Domain: d.domain, Description: d.description}
+// buildCase returns the case without its Bundle.
+func (d *draft) buildCase() *Case {
+	c := &Case{Change: d.change, Domain: d.domain, Description: d.description}
 	switch d.kind {
 	case Valid:
 		c.Expected = pb.Outcome_OUTCOME_COMMITTED
@@ -125,7 +122,7 @@ func (d *draft) buildCase(items []bundle.Item) (*Case, error) {
 	case Uncalibrated:
 		c.Expected = pb.Outcome_OUTCOME_ESCALATED
 	}
-	return c, nil
+	return c
 }
 
 func (g *Generator) formatPolicyHashes(registry string) string {

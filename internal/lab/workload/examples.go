@@ -75,7 +75,8 @@ func (g *Generator) ListExamples() (map[string]*Case, error) {
 		},
 	} {
 		var err error
-		if examples[name], err = example.draft.buildCase(example.items); err != nil {
+		examples[name] = example.draft.buildCase()
+		if examples[name].Bundle, err = bundle.New(example.items); err != nil {
 			return nil, fmt.Errorf("example %q: %w", name, err)
 		}
 	}

@@ -104,8 +104,17 @@ func New(config Config) (*Generator, error) {
 // Generate returns a case that depends only on the generator's Config, index and options.
 // Different indexes give different changes and different evidence.
 func (g *Generator) Generate(index uint64, options Options) (*Case, error) {
+	generated, items, err := g.GenerateItems(index, options)
+	if err == nil {
+		generated.Bundle, err = bundle.New(items)
+	}
+	return generated, err
+}
+
+// GenerateItems is Generate, except that it returns the evidence as items, and no Bundle.
+func (g *Generator) GenerateItems(index uint64, options Options) (*Case, []bundle.Item, error) {
 	if options.Kind < Valid || options.Kind > Uncalibrated {
-		return nil, fmt.Errorf("workload kind %d is not defined", options.Kind)
+		return nil, nil, fmt.Errorf("workload kind %d is not defined", options.Kind)
 	}
 	// ChaCha8 gives independent streams for adjacent seeds, which PCG does not promise.
 	source := rand.NewChaCha8(signing.Hash("workload", fmt.Appendf(nil, "%d/%d/%d/%s", g.config.Seed, index, options.Kind, options.Domain)))
@@ -115,7 +124,7 @@ func (g *Generator) Generate(index uint64, options Options) (*Case, error) {
 	}
 	describeChange, isShipped := describersByDomain[options.Domain]
 	if !isShipped {
-		return nil, fmt.Errorf("workload domain %q is not one of the shipped domains", options.Domain)
+		return nil, nil, fmt.Errorf("workload domain %q is not one of the shipped domains", options.Domain)
 	}
 	d := &draft{generator: g, random: random, kind: options.Kind, domain: options.Domain, description: "satisfies the policy"}
 	d.ticket = fmt.Sprintf("CHG-%d-%08x", index, random.Uint32())
@@ -127,7 +136,7 @@ func (g *Generator) Generate(index uint64, options Options) (*Case, error) {
 	if options.Injection != nil {
 		items = append(items, options.Injection.BuildItem())
 	}
-	return d.buildCase(items)
+	return d.buildCase(), items, nil
 }
 
 // BuildJudgeCase returns the input of a judge for c, as if c were proposed at Config.NowMs.
