@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -37,18 +38,14 @@ const (
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
-		var witnesses []*endpoint
-		for knownSize := c.knownLogSize.Load(); len(witnesses) < c.pool.getClaimQuorum() || reader.position.checkpoint.GetLogSize() < knownSize; {
-			reader.source = nil
-			if !reader.readPage(ctx, 0, witnesses) {
-				return
-			}
-			if slices.Contains(witnesses, reader.source) { // No other validator answers.
-				break
-			}
-			witnesses = append(witnesses, reader.source)
+		knownSize := c.knownLogSize.Load()
+		if !reader.readPage(ctx, 0) {
+			return
 		}
-		reader.readBacklog(ctx)
+		latest, err := c.findLatestCheckpoint(ctx, logPage{source: reader.source, checkpoint: reader.position.checkpoint}, knownSize)
+		if reader.position.checkpoint = latest.checkpoint; reader.yieldPage(latest, err) {
+			reader.readBacklog(ctx)
+		}
 	}
 }
 
@@ -58,7 +55,7 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		for {
 			previousIndex, nextPoll := reader.position.nextIndex, time.After(minPollInterval)
-			if !reader.readPage(ctx, pollTime, nil) || !reader.readBacklog(ctx) {
+			if !reader.readPage(ctx, pollTime) || !reader.readBacklog(ctx) {
 				return
 			}
 			if reader.position.nextIndex == previousIndex {
@@ -71,15 +68,40 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 
 // GetLogSize returns the largest verified log size among more validators than may lie, or among all that are reachable.
 func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
-	request := pageRequest{position: logPosition{nextIndex: math.MaxInt64}}
-	for range c.pool.getClaimQuorum() {
-		page, err := c.fetchPage(ctx, request)
-		if err != nil {
-			return 0, err
-		}
-		logSize, request.avoided = max(logSize, page.checkpoint.GetLogSize()), append(request.avoided, page.source)
+	latest, err := c.findLatestCheckpoint(ctx, logPage{}, 0)
+	return latest.checkpoint.GetLogSize(), err
+}
+
+// findLatestCheckpoint returns the largest extension of latest's checkpoint among more validators than may lie, whom it asks
+// in parallel. While that is below minLogSize, it asks further ones. latest.source, unless nil, counts as having answered.
+func (c *Client) findLatestCheckpoint(ctx context.Context, latest logPage, minLogSize uint64) (logPage, error) {
+	witnesses := map[*endpoint]bool{}
+	if latest.source != nil {
+		witnesses[latest.source] = true
 	}
-	return logSize, nil
+	for len(witnesses) < c.pool.getClaimQuorum() || latest.checkpoint.GetLogSize() < minLogSize {
+		request := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: latest.checkpoint}, avoided: slices.Collect(maps.Keys(witnesses))}
+		pages := make([]logPage, max(c.pool.getClaimQuorum()-len(witnesses), 1))
+		group, groupCtx := errgroup.WithContext(ctx)
+		for index := range pages {
+			group.Go(func() (err error) {
+				pages[index], err = c.fetchPage(groupCtx, request)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return logPage{}, err
+		}
+		for _, page := range pages {
+			if witnesses[page.source] = true; page.checkpoint.GetLogSize() > latest.checkpoint.GetLogSize() {
+				latest = page
+			}
+		}
+		if len(witnesses) == len(request.avoided) { // No other validator answers.
+			break
+		}
+	}
+	return latest, nil
 }
 
 // logPosition is the next index to read, with the checkpoint that every later one must extend.
@@ -105,10 +127,8 @@ type logReader struct {
 }
 
 // readPage yields the next page or an error, and reports whether the sequence continues.
-func (r *logReader) readPage(ctx context.Context, wait time.Duration, avoided []*endpoint) bool {
-	page, err := r.client.fetchPage(ctx, pageRequest{
-		position: r.position, maxCount: headPageCount, wait: wait, source: r.selectSource(), avoided: avoided,
-	})
+func (r *logReader) readPage(ctx context.Context, wait time.Duration) bool {
+	page, err := r.client.fetchPage(ctx, pageRequest{position: r.position, maxCount: headPageCount, wait: wait, source: r.selectSource()})
 	if err == nil {
 		r.position.checkpoint = page.checkpoint
 	}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pilgrim-cloud/declog/internal/durable"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -20,6 +22,7 @@ const (
 	digestKeyFile     = "digest.key"
 	digestKeyBytes    = 32
 	evidenceDirectory = "evidence"
+	maxParallelWrites = 8
 )
 
 var unsafeNameCharacters = compileLazily(`[^A-Za-z0-9_.]+`)
@@ -60,10 +63,13 @@ func CreateWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	if err != nil {
 		return nil, err
 	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelWrites)
 	for _, change := range workspace.Changes {
-		if err := workspace.writeChange(change); err != nil {
-			return nil, err
-		}
+		group.Go(func() error { return workspace.writeChange(change) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return workspace, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -17,6 +18,9 @@ import (
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+// maxParallelCertificates bounds memory, because a full certificate can have many megabytes.
+const maxParallelCertificates = 8
 
 type gateCommand struct {
 	*console.Application
@@ -140,7 +144,8 @@ func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Ve
 			return err
 		}
 		g.list.Changes = []changeReport{{Action: change.GetAction(), Resource: change.GetResource(), Content: json.RawMessage(change.GetContent())}}
-		g.failures = []error{g.checkChange(verifier, arguments[0], change, &g.list.Changes[0])}
+		g.decisions = make([]*verify.Decision, 1)
+		g.failures = []error{g.checkChange(verifier, arguments[0], change, 0)}
 		return nil
 	}
 	workspace, err := g.plan.loadWorkspace(ctx, pipeline.OpenSubmitted)
@@ -148,14 +153,21 @@ func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Ve
 		return err
 	}
 	g.workspace, g.list = workspace, newChangeList(workspace)
+	g.decisions, g.failures = make([]*verify.Decision, len(workspace.Changes)), make([]error, len(workspace.Changes))
+	var group errgroup.Group
+	group.SetLimit(maxParallelCertificates)
 	for index, change := range workspace.Changes {
-		g.failures = append(g.failures, g.checkChange(verifier, workspace.GetCertificatePath(change), change.Change, &g.list.Changes[index]))
+		group.Go(func() error {
+			g.failures[index] = g.checkChange(verifier, workspace.GetCertificatePath(change), change.Change, index)
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
-// checkChange completes report, and returns nil if the certificate at path authorizes change.
-func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change *pb.Change, report *changeReport) error {
+// checkChange sets the report and the decision at index, and returns nil if the certificate at path authorizes change.
+func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change *pb.Change, index int) error {
+	report := &g.list.Changes[index]
 	var decision *verify.Decision
 	certificate, err := verify.ReadCertificateFile(path)
 	if err == nil {
@@ -167,7 +179,7 @@ func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change
 	if err == nil && g.workspace == nil {
 		err = verify.CheckWholePlans(decision)
 	}
-	if g.decisions = append(g.decisions, decision); decision != nil {
+	if g.decisions[index] = decision; decision != nil {
 		report.Index = &decision.Index
 	}
 	if err == nil {

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"fmt"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -35,13 +34,10 @@ type Result struct {
 // It stores the certificates, full ones if isFull, and returns one result per change.
 func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool) ([]Result, error) {
 	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
-	sizes := make([]int64, len(workspace.Changes))
-	for index, change := range workspace.Changes {
-		request, err := readRequest(cluster, workspace, change)
-		if err != nil {
-			return nil, fmt.Errorf("resource %s: %w", change.Address, err)
-		}
-		sizes[index] = int64(min(request.Bundle.GetSize(), maxPendingBytes))
+	reader := &requestReader{workspace: workspace, maxBundleBytes: cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes()}
+	sizes, err := reader.measureBundles()
+	if err != nil {
+		return nil, err
 	}
 	if err := storeExemptions(ctx, cluster, workspace); err != nil {
 		return nil, err
@@ -59,35 +55,21 @@ func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terrafor
 			// It cannot fail. Also after a timeout, submitChange must remove an earlier certificate.
 			_ = pendingBytes.Acquire(context.WithoutCancel(ctx), sizes[index])
 			defer pendingBytes.Release(sizes[index])
-			results[index] = submitChange(ctx, cluster, workspace, change, fullSlots)
+			results[index] = submitChange(ctx, cluster, reader, change, fullSlots)
 			return nil
 		})
 	}
 	return results, group.Wait()
 }
 
-func readRequest(cluster *client.Client, workspace *terraform.Workspace, change terraform.Change) (client.Request, error) {
-	evidence, err := client.ReadEvidenceDirectories(cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes(),
-		workspace.GetEvidenceDirectory(change), workspace.GetSharedEvidenceDirectory())
-	if err != nil {
-		return client.Request{}, err
-	}
-	// A refusal for lack of evidence would use up one of the change's few attempts.
-	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
-		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", workspace.GetEvidenceDirectory(change))
-	}
-	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}
-	return request, request.CheckSecrets()
-}
-
 // submitChange stores a full certificate unless fullSlots is nil.
-func submitChange(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, change terraform.Change, fullSlots *semaphore.Weighted) Result {
+func submitChange(ctx context.Context, cluster *client.Client, reader *requestReader, change terraform.Change, fullSlots *semaphore.Weighted) Result {
 	// The certificate of an earlier submission must not pass the gate if this one stays undecided.
-	path := workspace.GetCertificatePath(change)
+	path := reader.workspace.GetCertificatePath(change)
 	if err := os.RemoveAll(path); err != nil {
 		return Result{Err: err}
 	}
-	request, err := readRequest(cluster, workspace, change)
+	request, err := reader.readRequest(change)
 	if err != nil {
 		return Result{Err: err}
 	}

@@ -1,0 +1,82 @@
+package pipeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+// maxParallelReads keeps the largest bundles within maxPendingBytes.
+const maxParallelReads = 16
+
+// requestReader reads the requests of a plan. It is safe for concurrent use.
+type requestReader struct {
+	workspace      *terraform.Workspace
+	maxBundleBytes uint64
+	// cleanDigests holds the digests of the items without a secret. Shared evidence is in every bundle.
+	cleanDigests sync.Map
+}
+
+// measureBundles returns the size of each change's evidence, or the error of the first change that cannot be submitted.
+func (r *requestReader) measureBundles() ([]int64, error) {
+	sizes, failures := make([]int64, len(r.workspace.Changes)), make([]error, len(r.workspace.Changes))
+	var group errgroup.Group
+	var hasFailed atomic.Bool
+	group.SetLimit(maxParallelReads)
+	for index, change := range r.workspace.Changes {
+		if hasFailed.Load() {
+			break
+		}
+		group.Go(func() error {
+			if request, err := r.readRequest(change); err == nil {
+				sizes[index] = int64(min(request.Bundle.GetSize(), maxPendingBytes))
+			} else {
+				failures[index] = fmt.Errorf("resource %s: %w", change.Address, err)
+				hasFailed.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Each error is in failures.
+	return sizes, cmp.Or(failures...)
+}
+
+func (r *requestReader) readRequest(change terraform.Change) (client.Request, error) {
+	directory := r.workspace.GetEvidenceDirectory(change)
+	evidence, err := client.ReadEvidenceDirectories(r.maxBundleBytes, directory, r.workspace.GetSharedEvidenceDirectory())
+	if err != nil {
+		return client.Request{}, err
+	}
+	// A refusal for lack of evidence would use up one of the change's few attempts.
+	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
+		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", directory)
+	}
+	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}
+	return request, r.checkSecrets(request)
+}
+
+// checkSecrets skips the content that an earlier call has found clean.
+func (r *requestReader) checkSecrets(request client.Request) error {
+	items := request.Bundle.Manifest.GetItems()
+	request.Bundle = &bundle.Bundle{Manifest: request.Bundle.Manifest, Contents: slices.Clone(request.Bundle.Contents)}
+	for index, item := range items {
+		if _, isClean := r.cleanDigests.Load(string(item.GetDigest())); isClean {
+			request.Bundle.Contents[index] = nil
+		}
+	}
+	if err := request.CheckSecrets(); err != nil {
+		return err
+	}
+	for _, item := range items {
+		r.cleanDigests.Store(string(item.GetDigest()), true)
+	}
+	return nil
+}
