@@ -1,7 +1,6 @@
 package ballot
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -23,14 +22,11 @@ const (
 type Group struct {
 	// Start and End are the half-open range of the statements' indexes.
 	Start, End int
-	digest     []byte
+	Digest     signing.Digest
 }
 
 // MatchesIDs reports whether the validator signed the group's statements for ids, one ID per statement.
-func (g Group) MatchesIDs(ids []signing.Digest) bool {
-	digest := HashAttemptIDs(ids)
-	return bytes.Equal(digest[:], g.digest)
-}
+func (g Group) MatchesIDs(ids []signing.Digest) bool { return HashAttemptIDs(ids) == g.Digest }
 
 // encodeGroups returns the value of Ballot.attempt_ids_digest for statements sorted by position.
 func encodeGroups(statements []Statement) []byte {
@@ -57,20 +53,20 @@ func (r *Reader) ReadGroups(ballot *pb.Ballot) ([]Record, []Group, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	groups, err := r.decodeGroups(ballot.GetAttemptIdsDigest())
+	groups, err := r.decodeGroups(ballot.GetAttemptIdsDigest(), len(records))
 	return records, groups, err
 }
 
-func (r *Reader) decodeGroups(encoded []byte) ([]Group, error) {
+func (r *Reader) decodeGroups(encoded []byte, statementCount int) ([]Group, error) {
 	r.groups = r.groups[:0]
-	for start := 0; start < len(r.records); {
+	for start := 0; start < statementCount; {
 		if len(encoded) < digestBytes {
 			return nil, fmt.Errorf("decode attempt_ids_digest: %w", errTruncated)
 		}
-		group := Group{Start: start, End: len(r.records), digest: encoded[:digestBytes]}
+		group := Group{Start: start, End: statementCount, Digest: signing.Digest(encoded)}
 		if encoded = encoded[digestBytes:]; len(encoded) > 0 {
 			count, length := binary.Uvarint(encoded)
-			if limit := len(r.records) - start - 1; count == 0 || count > uint64(limit) {
+			if limit := statementCount - start - 1; count == 0 || count > uint64(limit) {
 				return nil, fmt.Errorf("group %d of attempt_ids_digest has %d statements, expected 1 to %d", len(r.groups), count, limit)
 			}
 			group.End, encoded = start+int(count), encoded[length:]

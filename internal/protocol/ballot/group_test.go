@@ -16,10 +16,9 @@ func TestGroupsFollowTheKeys(t *testing.T) {
 		statements = append(statements, Statement{Position: Position{Height: 1, Offset: uint32(index)}, AttemptID: ids[index], GroupKey: signing.Digest{key}})
 	}
 	var reader Reader
-	require.Value(reader.Read(encodeStatements(statements)))
 	encoded := encodeGroups(statements)
 	var ends []int
-	for _, group := range require.Value(reader.decodeGroups(encoded)) {
+	for _, group := range require.Value(reader.decodeGroups(encoded, len(statements))) {
 		if ends = append(ends, group.End); !group.MatchesIDs(ids[group.Start:group.End]) || group.MatchesIDs(ids) {
 			t.Errorf("the digest of statements %d to %d is not that of their attempt IDs", group.Start, group.End)
 		}
@@ -36,7 +35,7 @@ func TestGroupsFollowTheKeys(t *testing.T) {
 		"empty last group":      slices.Concat(digest, []byte{6}, digest),
 		"count of a last group": slices.Concat(digest, []byte{6}),
 	} {
-		if groups, err := reader.decodeGroups(malformed); err == nil {
+		if groups, err := reader.decodeGroups(malformed, len(statements)); err == nil {
 			t.Errorf("%s: decoded %d groups, expected an error", name, len(groups))
 		}
 	}

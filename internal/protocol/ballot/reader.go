@@ -15,7 +15,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-var errTruncated = errors.New("encoding ends inside a value")
+var (
+	errTruncated         = errors.New("encoding ends inside a value")
+	errTooManyStatements = fmt.Errorf("ballot has more than %d statements", MaxStatements)
+)
 
 // span is a half-open range of indexes.
 type span struct{ start, end uint32 }
@@ -38,7 +41,8 @@ type Citation struct {
 	// LocationHash is HashLocation of the location.
 	LocationHash byte
 
-	location span
+	// tableIndex is the index of the location in the ballot's table.
+	tableIndex uint32
 }
 
 // HashLocation returns a one-byte hash for lookups. It is not part of any format.
@@ -63,29 +67,18 @@ type Reader struct {
 
 // Read decodes the value of Ballot.statements. Any malformed part fails the whole list.
 func (r *Reader) Read(encoded []byte) ([]Record, error) {
-	if len(encoded) > MaxBytes {
-		return nil, fmt.Errorf("statements have %d bytes, limit is %d", len(encoded), MaxBytes)
-	}
-	*r = Reader{encoded: encoded, locations: r.locations[:0], records: r.records[:0], citations: r.citations[:0], groups: r.groups}
-	if len(encoded) > 0 {
-		r.readLocations()
-	}
+	r.beginStatements(encoded)
 	var position Position
 	for r.cursor < len(encoded) {
 		if len(r.records) == MaxStatements {
-			return nil, fmt.Errorf("ballot has more than %d statements", MaxStatements)
+			r.setError(errTooManyStatements)
+			break
 		}
-		r.records = append(r.records, Record{})
-		record := &r.records[len(r.records)-1]
-		if encoded[r.cursor] == flagStored && position.Offset < math.MaxUint32 { // More than half of all statements.
-			r.cursor++
-			position.Offset++
-			record.Position, record.Stored = position, true
-			continue
-		}
-		record.Position = position
-		r.readRecord(record)
-		position = record.Position
+		flags := encoded[r.cursor]
+		r.cursor++
+		r.readPosition(flags, &position)
+		r.records = append(r.records, Record{Position: position})
+		r.readContent(flags, &r.records[len(r.records)-1])
 	}
 	if r.err != nil {
 		return nil, fmt.Errorf("decode ballot statements: %w", r.err)
@@ -105,12 +98,23 @@ func (r *Reader) GetConfirmations(record *Record) []Citation {
 
 // GetLocation returns the citation's location, which is valid UTF-8.
 func (r *Reader) GetLocation(citation *Citation) []byte {
-	return r.encoded[citation.location.start:citation.location.end]
+	location := &r.locations[citation.tableIndex]
+	return r.encoded[location.start:location.end]
 }
 
 // GetRationaleDigest returns the digest of the rationale of the record's vote, or an empty slice.
 func (r *Reader) GetRationaleDigest(record *Record) []byte {
 	return r.encoded[record.rationale.start:record.rationale.end]
+}
+
+// beginStatements discards the previous ballot and reads the location table.
+func (r *Reader) beginStatements(encoded []byte) {
+	*r = Reader{encoded: encoded, locations: r.locations[:0], records: r.records[:0], citations: r.citations[:0], groups: r.groups}
+	if len(encoded) > MaxBytes {
+		r.setError(fmt.Errorf("statements have %d bytes, limit is %d", len(encoded), MaxBytes))
+	} else if len(encoded) > 0 {
+		r.readLocations()
+	}
 }
 
 func (r *Reader) readLocations() {
@@ -124,11 +128,8 @@ func (r *Reader) readLocations() {
 	}
 }
 
-// readRecord decodes one statement into record, which holds the previous statement's position.
-func (r *Reader) readRecord(record *Record) {
-	flags := r.encoded[r.cursor]
-	r.cursor++
-	r.readPosition(flags, &record.Position)
+// readContent decodes what follows the position of a statement.
+func (r *Reader) readContent(flags byte, record *Record) {
 	record.Stored, record.Checked = flags&flagStored != 0, flags&flagChecked != 0
 	record.Verdict = pb.Verdict(flags >> verdictShift & verdictMask)
 	switch record.Verdict {
@@ -200,11 +201,10 @@ func (r *Reader) readItemAndLocation(verdict pb.Verdict, obligation uint32) {
 		r.setError(fmt.Errorf("citation has location index %d, but the table has %d locations", index, len(r.locations)))
 		return
 	}
-	location := &r.locations[index]
 	// A composite literal would be built on the stack and then copied, which stalls on store forwarding.
 	r.citations = append(r.citations, Citation{})
 	citation := &r.citations[len(r.citations)-1]
-	citation.Verdict, citation.Obligation, citation.Item, citation.LocationHash, citation.location = verdict, obligation, item, location.hash, location.span
+	citation.Verdict, citation.Obligation, citation.Item, citation.LocationHash, citation.tableIndex = verdict, obligation, item, r.locations[index].hash, index
 }
 
 func (r *Reader) readSpan(length uint32) span {

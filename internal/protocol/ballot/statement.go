@@ -18,6 +18,11 @@ const (
 	flagConfirmations = 1 << 5
 	flagHeight        = 1 << 6 // A height delta follows, and the offset delta counts from 0.
 	flagOffset        = 1 << 7 // An offset delta follows; without one the delta is 1.
+
+	flagsVerdict     = verdictMask << verdictShift
+	flagsEndorsement = byte(pb.Verdict_VERDICT_ENDORSE) << verdictShift
+	// With any of flagsContent, further bytes follow the position.
+	flagsContent = flagsVerdict | flagRationale | flagConfirmations
 )
 
 const (

@@ -143,7 +143,7 @@ func TestMalformedVotesAndUnknownConfirmationsAreIgnored(t *testing.T) {
 	}
 	h.executeBlock(20)
 	requireEqual(t, "verdict", h.requirePending(id).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
-	requireEqual(t, "citation count", len(h.requirePending(id).proposal.votes.citations), 0)
+	requireEqual(t, "bytes of citation rows", len(h.requirePending(id).proposal.votes.rows), 0)
 }
 
 func TestConfirmationIsRequestedOnlyWhenItBlocks(t *testing.T) {

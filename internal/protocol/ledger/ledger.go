@@ -138,6 +138,7 @@ func New(log *genesis.Log) *Ledger {
 		decidedKeys:       newDigestWindow(log.Parameters.GetMaxProposalLifetimeMs()),
 		cooldown:          cooldown{exact: newDigestWindow(log.Parameters.GetCooldownMs())},
 		positions:         newPositionTable(),
+		staged:            stagedStatements{columns: statementColumns{verifiedGroups: map[signing.Digest][]uint32{}}},
 		outage:            outageState{reports: make([]validatorset.Set, len(log.Validators)), blocking: drift.Scores{}},
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},

@@ -28,7 +28,14 @@ type positionTable struct {
 	blocks    map[uint64]*blockPositions
 	byteCount int
 	// pinned resolves the position of each pending attempt whose bucket went early.
-	pinned map[ballot.Position]*Attempt
+	pinned map[ballot.Position]*positionSlot
+}
+
+type positionSlot struct {
+	// attempt is the pending attempt that was admitted at the position, or nil.
+	attempt *Attempt
+	// columnNumber is one more than the index in statementColumns.columns, or 0. Ledger.writerMutex guards it.
+	columnNumber uint32
 }
 
 type positionBucket struct {
@@ -42,15 +49,15 @@ type blockPositions struct {
 	bucket *positionBucket
 	// start is the index of the first attempt ID in the bucket's data.
 	start int
-	// pending has an element per offset: the pending attempt that was admitted there, or nil.
-	pending []*Attempt
+	// slots is indexed by offset.
+	slots []positionSlot
 }
 
 // ResolvesBlock reports whether all positions at height resolve. Otherwise only those of pending attempts do.
 func (l *Ledger) ResolvesBlock(height uint64) bool { return l.positions.blocks[height] != nil }
 
 func newPositionTable() positionTable {
-	return positionTable{blocks: map[uint64]*blockPositions{}, pinned: map[ballot.Position]*Attempt{}}
+	return positionTable{blocks: map[uint64]*blockPositions{}, pinned: map[ballot.Position]*positionSlot{}}
 }
 
 func (t *positionTable) addBlock(height uint64, attempts []BatchAttempt, nowMs int64) {
@@ -67,7 +74,7 @@ func (t *positionTable) addBlock(height uint64, attempts []BatchAttempt, nowMs i
 }
 
 func (t *positionTable) indexBlock(b *positionBucket, height uint64, start, attemptCount int) {
-	t.blocks[height] = &blockPositions{bucket: b, start: start, pending: make([]*Attempt, attemptCount)}
+	t.blocks[height] = &blockPositions{bucket: b, start: start, slots: make([]positionSlot, attemptCount)}
 	b.heights = append(b.heights, height)
 	t.byteCount += blockHeaderBytes + attemptCount*digestBytes
 }
@@ -91,7 +98,7 @@ func (t *positionTable) restoreBucket(source bucket) error {
 }
 
 func (b *blockPositions) hasOffset(offset uint32) bool {
-	return b != nil && uint64(offset) < uint64(len(b.pending))
+	return b != nil && uint64(offset) < uint64(len(b.slots))
 }
 
 func (b *blockPositions) getAttemptID(offset uint32) *signing.Digest {
@@ -100,16 +107,16 @@ func (b *blockPositions) getAttemptID(offset uint32) *signing.Digest {
 
 func (t *positionTable) pinAttempt(attempt *Attempt) {
 	if block := t.blocks[attempt.Position.Height]; block.hasOffset(attempt.Position.Offset) {
-		block.pending[attempt.Position.Offset] = attempt
+		block.slots[attempt.Position.Offset].attempt = attempt
 		block.bucket.pendingCount++
 	} else {
-		t.pinned[attempt.Position] = attempt
+		t.pinned[attempt.Position] = &positionSlot{attempt: attempt}
 	}
 }
 
 func (t *positionTable) unpinAttempt(attempt *Attempt, nowMs int64) {
 	if block := t.blocks[attempt.Position.Height]; block.hasOffset(attempt.Position.Offset) {
-		block.pending[attempt.Position.Offset] = nil
+		block.slots[attempt.Position.Offset].attempt = nil
 		block.bucket.pendingCount--
 		block.bucket.usedAtMs = nowMs
 	} else {
@@ -123,9 +130,9 @@ func (t *positionTable) prune(nowMs int64) {
 			return false
 		}
 		for _, height := range b.heights {
-			for _, attempt := range t.blocks[height].pending {
-				if attempt != nil {
-					t.pinned[attempt.Position] = attempt
+			for _, slot := range t.blocks[height].slots {
+				if slot.attempt != nil {
+					t.pinned[slot.attempt.Position] = new(slot)
 				}
 			}
 			delete(t.blocks, height)

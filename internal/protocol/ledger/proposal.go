@@ -17,7 +17,9 @@ type Attempt struct {
 	// isVerified is set if the ledger itself has found the attempt authentic.
 	isVerified bool
 	// stagedNumber is one more than the index in stagedStatements.attempts, or 0. Ledger.writerMutex guards it.
-	stagedNumber        uint32
+	stagedNumber uint32
+	// admittedAtMs is by the evidence clock.
+	admittedAtMs        int64
 	StoredBy, CheckedBy validatorset.Set
 
 	ID, ProposalID signing.Digest
@@ -28,9 +30,7 @@ type Attempt struct {
 	Position ballot.Position
 
 	// ingresses holds the validators that ordered the attempt and have not replaced it.
-	ingresses validatorset.Set
-	// admittedAtMs is by the evidence clock.
-	admittedAtMs         int64
+	ingresses            validatorset.Set
 	order, evidenceTimer link
 }
 
@@ -134,7 +134,7 @@ func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID] = p
 	p.configuration.proposalCount++
 	if p.needsVotes() {
-		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable()
+		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable(len(l.validators))
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
@@ -151,7 +151,6 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 		l.closeAttempt(attempt)
 	}
 	p.attempts, p.available = nil, nil
-	p.votes.releaseMemory()
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
 	p.confirmTimer.remove()

@@ -3,39 +3,36 @@ package ledger
 import (
 	"slices"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// maxCachedProposals is about the number of pending proposals whose state fits in the cache of one core.
-const maxCachedProposals = 512
-
-// stagedStatements holds copies of the attempts and vote tables that a block's statements change. Staging writes nothing
+// stagedStatements holds what a block's statements make of the attempts and vote tables. Staging writes nothing
 // that a reader of the ledger sees, so it can run concurrently with readers, and before the block is certified.
 type stagedStatements struct {
-	attempts []stagedAttempt
-	votes    []stagedVotes
-	// available lists the attempts in the order in which they become available.
-	available  []*Attempt
+	attempts   []stagedAttempt
+	votes      []stagedVotes
 	timedVotes []timedVote
+	// rows backs the citation tables in votes.
+	rows []byte
 
-	// The remaining fields are buffers for one ballot or group.
-	reader       ballot.Reader
-	attemptIDs   []signing.Digest
-	targets      []*Attempt
+	// The remaining fields are buffers of stageStatements.
+	columns      statementColumns
+	workingRows  []byte
+	rowCache     rowCache
 	preloadedSum uint64
 }
 
 type stagedAttempt struct {
 	attempt             *Attempt
-	isAvailable         bool
 	storedBy, checkedBy validatorset.Set
 }
 
 type stagedVotes struct {
 	proposal *proposal
+	// firstVoteNumber starts the proposal's linked list in statementColumns.votes.
+	firstVoteNumber uint32
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
 	table     voteTable
@@ -43,152 +40,123 @@ type stagedVotes struct {
 
 // stageStatements replaces l.staged with the effects of the batch's validly signed ballots.
 func (l *Ledger) stageStatements(batch *Batch) {
-	l.staged.discardChanges()
+	s := &l.staged
+	s.discardChanges()
 	for _, record := range batch.Ballots {
 		if record.IsValid {
-			l.stageBallot(record.Ballot)
+			s.columns.addBallot(record.Ballot, &l.positions, l.attempts)
 		}
 	}
+	s.preloadState()
+	for index := range s.columns.columns {
+		if column := &s.columns.columns[index]; column.attempt != nil {
+			s.stageColumn(column)
+		}
+	}
+	s.linkVotes()
+	for index := range s.votes {
+		s.tallyVotes(&s.votes[index])
+	}
+	for index := range s.attempts {
+		s.attempts[index].attempt.stagedNumber = 0
+	}
+	// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
+	slices.SortFunc(s.attempts, func(a, b stagedAttempt) int { return compareAttempts(a.attempt, b.attempt) })
+	s.columns.removeBallots()
 }
 
-// stageBallot takes each group whose positions name the attempts that the validator signed over.
-func (l *Ledger) stageBallot(source *pb.Ballot) {
-	s := &l.staged
-	records, groups, err := s.reader.ReadGroups(source)
-	if err != nil {
-		return
-	}
-	for _, group := range groups {
-		members := records[group.Start:group.End]
-		if len(members) > ballot.MaxGroupStatements || !l.resolvePositions(members) || !group.MatchesIDs(s.attemptIDs) {
-			continue
-		}
-		if len(l.pending) > maxCachedProposals {
-			s.preloadVotes(members)
-		}
-		for index, attempt := range s.targets {
-			if attempt != nil {
-				l.stageStatement(int(source.GetValidator()), &members[index], attempt)
-			}
-		}
-	}
-}
-
-// preloadVotes loads the memory that the votes will read. These loads do not depend on each other, so their cache
-// misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
-func (s *stagedStatements) preloadVotes(records []ballot.Record) {
+// preloadState loads the memory that staging will read. The loads of one loop do not depend on each other, so their
+// cache misses overlap. Go has no prefetch instruction, and the sum keeps the compiler from removing them.
+func (s *stagedStatements) preloadState() {
+	const cacheLineBytes = 64
 	var sum uint64
-	for index, attempt := range s.targets {
-		if attempt == nil || records[index].Verdict == pb.Verdict_VERDICT_UNSPECIFIED || attempt.proposal.stagedNumber != 0 {
-			continue
+	for index := range s.columns.columns {
+		if attempt := s.columns.columns[index].attempt; attempt != nil {
+			p := attempt.proposal
+			sum += uint64(p.stagedNumber) + p.votes.endorsedBy[0] + uint64(len(p.votes.rows)) + uint64(p.widenedAtMs)
 		}
-		t := &attempt.proposal.votes
-		sum += t.excluded[0] + t.endorsedBy[0]
-		for row := range min(len(t.tags), typicalCitationCount) {
-			sum += uint64(t.citations[row].item) + t.supports[row].CitedBy[0]
-		}
-		if last := len(t.locations) - 1; last >= 0 {
-			sum += uint64(t.locations[0]) + uint64(t.locations[last])
+	}
+	for index := range s.columns.columns {
+		if column := &s.columns.columns[index]; column.affectsVotes {
+			for rows, start := column.attempt.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
+				sum += uint64(rows[start])
+			}
 		}
 	}
 	s.preloadedSum = sum
 }
 
-// resolvePositions fills attemptIDs and targets, the pending attempt or nil, with one element per record.
-// It reports whether every position resolves, and one of them to a pending attempt.
-func (l *Ledger) resolvePositions(records []ballot.Record) (hasPending bool) {
-	s, positions := &l.staged, &l.positions
-	clear(s.targets)
-	ids, targets := slices.Grow(s.attemptIDs[:0], len(records))[:len(records)], slices.Grow(s.targets[:0], len(records))[:len(records)]
-	s.attemptIDs, s.targets = ids, targets
-	var height uint64
-	var block *blockPositions
-	for index := range records {
-		position := &records[index].Position
-		if position.Height != height {
-			height, block = position.Height, positions.blocks[position.Height]
+// stageColumn merges a column with those of other positions of its attempt, and of other attempts of its proposal.
+func (s *stagedStatements) stageColumn(column *statementColumn) {
+	attempt, p := column.attempt, column.attempt.proposal
+	if !column.storedBy.IsEmpty() || !column.checkedBy.IsEmpty() {
+		if attempt.stagedNumber == 0 {
+			s.attempts = append(s.attempts, stagedAttempt{attempt: attempt, storedBy: attempt.StoredBy, checkedBy: attempt.CheckedBy})
+			attempt.stagedNumber = uint32(len(s.attempts))
 		}
-		var attempt *Attempt
-		if block.hasOffset(position.Offset) {
-			if ids[index], attempt = *block.getAttemptID(position.Offset), block.pending[position.Offset]; attempt == nil {
-				attempt = l.attempts[ids[index]] // The position is an alias, or its attempt is not pending.
-			}
-		} else if attempt = positions.pinned[*position]; attempt != nil {
-			ids[index] = attempt.ID
-		} else {
-			return false
-		}
-		targets[index], hasPending = attempt, hasPending || attempt != nil
+		staged := &s.attempts[attempt.stagedNumber-1]
+		staged.storedBy.AddAll(&column.storedBy)
+		staged.checkedBy.AddAll(&column.checkedBy)
 	}
-	return hasPending
+	if column.affectsVotes && p.needsVotes() {
+		if p.stagedNumber == 0 {
+			s.votes = append(s.votes, stagedVotes{proposal: p})
+			p.stagedNumber = uint32(len(s.votes))
+		}
+		column.stagedNumber, column.admittedAtMs, column.isWidened = p.stagedNumber, attempt.admittedAtMs, p.widenedAtMs != 0
+	}
 }
 
-func (l *Ledger) stageStatement(validator int, record *ballot.Record, attempt *Attempt) {
-	s := &l.staged
-	if record.Stored || record.Checked {
-		staged := s.stageAttempt(attempt)
-		if record.Stored {
-			staged.storedBy.Add(validator)
+// linkVotes builds the list of each proposal's votes, in the order of the block.
+func (s *stagedStatements) linkVotes() {
+	for index := len(s.columns.votes) - 1; index >= 0; index-- {
+		vote := &s.columns.votes[index]
+		column := &s.columns.columns[vote.columnIndex]
+		if column.stagedNumber == 0 {
+			continue
 		}
-		if record.Checked {
-			staged.checkedBy.Add(validator)
-		}
-		if !staged.isAvailable && l.hasDurableEvidence(&staged.storedBy, &staged.checkedBy) {
-			staged.isAvailable, s.available = true, append(s.available, attempt)
+		staged := &s.votes[column.stagedNumber-1]
+		vote.nextNumber, staged.firstVoteNumber = staged.firstVoteNumber, uint32(index+1)
+		if vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
+			s.timedVotes = append(s.timedVotes, timedVote{validator: int(vote.validator), admittedAtMs: column.admittedAtMs})
 		}
 	}
-	if (record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || len(s.reader.GetConfirmations(record)) > 0) && attempt.proposal.needsVotes() {
-		if staged := s.stageVotes(attempt.proposal); staged.table.applyRecord(validator, &s.reader, record) {
+	slices.Reverse(s.timedVotes)
+}
+
+// tallyVotes applies a proposal's list of votes to a copy of its table.
+func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
+	table := &staged.table
+	*table, staged.proposal.stagedNumber = staged.proposal.votes, 0
+	table.rows, table.abstentions = append(s.workingRows[:0], table.rows...), slices.Clone(table.abstentions)
+	clear(s.rowCache.citations[:])
+	for number := staged.firstVoteNumber; number != 0; {
+		vote := &s.columns.votes[number-1]
+		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache) {
 			staged.isChanged = true
 		}
-		if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && attempt.proposal.measuresLatencyOf(validator) {
-			s.timedVotes = append(s.timedVotes, timedVote{validator: validator, admittedAtMs: attempt.admittedAtMs})
-		}
+		number = vote.nextNumber
 	}
-}
-
-// stageAttempt returns the attempt's copy, which is valid until the next call.
-func (s *stagedStatements) stageAttempt(attempt *Attempt) *stagedAttempt {
-	if attempt.stagedNumber == 0 {
-		s.attempts = append(s.attempts, stagedAttempt{attempt: attempt, isAvailable: attempt.isAvailable, storedBy: attempt.StoredBy, checkedBy: attempt.CheckedBy})
-		attempt.stagedNumber = uint32(len(s.attempts))
-	}
-	return &s.attempts[attempt.stagedNumber-1]
-}
-
-// stageVotes returns the copy of the proposal's votes, which is valid until the next call.
-func (s *stagedStatements) stageVotes(p *proposal) *stagedVotes {
-	if p.stagedNumber == 0 {
-		s.votes = slices.Grow(s.votes, 1)[:len(s.votes)+1] // Keeps the element's memory from earlier blocks.
-		p.stagedNumber = uint32(len(s.votes))
-		staged := &s.votes[p.stagedNumber-1]
-		staged.proposal, staged.isChanged = p, false
-		staged.table.copyFrom(&p.votes)
-	}
-	return &s.votes[p.stagedNumber-1]
+	start := len(s.rows)
+	s.workingRows, s.rows = table.rows, append(s.rows, table.rows...)
+	table.rows = s.rows[start:]
 }
 
 func (s *stagedStatements) discardChanges() {
-	for index := range s.attempts {
-		staged := &s.attempts[index]
-		staged.attempt.stagedNumber, staged.attempt = 0, nil
-	}
-	for index := range s.votes {
-		staged := &s.votes[index]
-		staged.proposal.stagedNumber, staged.proposal = 0, nil
-	}
-	clear(s.available)
-	s.attempts, s.votes, s.available, s.timedVotes = s.attempts[:0], s.votes[:0], s.available[:0], s.timedVotes[:0]
+	clear(s.attempts)
+	clear(s.votes)
+	s.attempts, s.votes, s.timedVotes, s.rows = s.attempts[:0], s.votes[:0], s.timedVotes[:0], s.rows[:0]
 }
 
 // applyStatements makes the staged changes visible.
 func (l *Ledger) applyStatements() {
+	l.result.Available = make([]signing.Digest, 0, len(l.staged.attempts))
 	for index := range l.staged.attempts {
 		staged := &l.staged.attempts[index]
 		staged.attempt.StoredBy, staged.attempt.CheckedBy = staged.storedBy, staged.checkedBy
-	}
-	for _, attempt := range l.staged.available {
-		l.markAvailable(attempt)
+		if !staged.attempt.isAvailable && l.hasDurableEvidence(&staged.storedBy, &staged.checkedBy) {
+			l.markAvailable(staged.attempt)
+		}
 	}
 	for index := range l.staged.votes {
 		staged := &l.staged.votes[index]
@@ -196,10 +164,11 @@ func (l *Ledger) applyStatements() {
 		if staged.isChanged {
 			l.markChanged(p)
 		}
-		if len(staged.table.supports) > len(p.votes.supports) && p.confirmAtMs != 0 {
+		if len(staged.table.rows) > len(p.votes.rows) && p.confirmAtMs != 0 {
 			p.confirmAtMs = min(p.confirmAtMs, l.steadyMs+confirmationDelayMs)
 		}
-		p.votes.copyFrom(&staged.table)
+		staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
+		p.votes = staged.table
 	}
 	for _, vote := range l.staged.timedVotes {
 		l.recordVoteLatency(vote)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -21,14 +22,16 @@ func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
 		w.WriteSet(3, &row.validators)
 		w.EndMessage(rowStart)
 	}
-	for index := range t.citations {
-		key, support, rowStart := &t.citations[index], &t.supports[index], w.BeginMessage(4)
-		w.WriteUint64(1, uint64(key.verdict))
+	for _, row := range t.listRows() {
+		key, rowStart := row.getKey(), w.BeginMessage(4)
+		w.WriteUint64(1, uint64(key.getVerdict()))
 		citationStart := w.BeginMessage(2)
-		w.WriteUint64(1, uint64(key.obligation))
-		w.WriteUint64(2, uint64(key.item))
-		w.WriteBytes(3, t.locations[key.locationStart:key.locationEnd])
+		w.WriteUint64(1, uint64(key.getObligation()))
+		w.WriteUint64(2, uint64(key.getItem()))
+		w.WriteBytes(3, row.getLocation())
 		w.EndMessage(citationStart)
+		var support policy.CitationSupport
+		row.decodeSupport(&support)
 		w.WriteSet(3, &support.CitedBy)
 		w.WriteSet(4, &support.ConfirmedBy)
 		w.EndMessage(rowStart)
@@ -45,9 +48,9 @@ func (t *voteTable) restoreMessage(table *pb.VoteTable, bitmaps *bitmapDecoder) 
 	for _, row := range table.GetCitations() {
 		source := row.GetCitation()
 		location := []byte(source.GetLocation())
-		citation := &ballot.Citation{Verdict: row.GetVerdict(), Obligation: source.GetObligation(), Item: source.GetItem(), LocationHash: ballot.HashLocation(location)}
-		index := t.addCitation(citation, location)
-		t.supports[index].CitedBy, t.supports[index].ConfirmedBy = bitmaps.decodeSet(row.GetCitedBy()), bitmaps.decodeSet(row.GetConfirmedBy())
+		added := t.addRow(buildCitationKey(row.GetVerdict(), source.GetObligation(), source.GetItem(), ballot.HashLocation(location)), location)
+		copy(added.getCitedBy(), bitmaps.decodeSet(row.GetCitedBy()).Encode())
+		copy(added.getConfirmedBy(), bitmaps.decodeSet(row.GetConfirmedBy()).Encode())
 	}
 }
 

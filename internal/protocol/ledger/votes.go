@@ -9,6 +9,9 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
+// typicalCitationCount is the number of rows up to which findValidVoters does not allocate.
+const typicalCitationCount = 12
+
 // voteTable holds the votes on one proposal. Only a validator's one final vote adds citations, which bounds its size.
 type voteTable struct {
 	obligationCount uint32
@@ -30,35 +33,26 @@ type abstention struct {
 	validators        validatorset.Set
 }
 
-// copyFrom reuses the table's own memory for the rows that votes modify. It shares the slices that only grow,
-// so only one of the two tables may take further votes.
-func (t *voteTable) copyFrom(source *voteTable) {
-	supports, abstentions := t.supports[:0], t.abstentions[:0]
-	supports, abstentions = append(supports, source.supports...), append(abstentions, source.abstentions...)
-	*t = *source
-	t.supports, t.abstentions = supports, abstentions
-}
-
-// applyRecord applies the vote and the confirmations of a statement, and reports whether they can affect the
+// applyVote applies the vote and the confirmations of a statement, and reports whether they can affect the
 // proposal's evaluation.
-func (t *voteTable) applyRecord(validator int, reader *ballot.Reader, record *ballot.Record) (isChanged bool) {
+func (t *voteTable) applyVote(validator int, vote *ballot.IndexedVote, index *ballot.Index, cache *rowCache) (isChanged bool) {
 	if t.excluded.Contains(validator) {
 		return false
 	}
-	if record.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
-		if record.Verdict == pb.Verdict_VERDICT_ABSTAIN {
-			isChanged = t.applyAbstention(validator, record)
-		} else {
+	if verdict := vote.GetVerdict(); verdict != pb.Verdict_VERDICT_UNSPECIFIED && !t.endorsedBy.Contains(validator) && !t.rejectedBy.Contains(validator) {
+		if verdict == pb.Verdict_VERDICT_ABSTAIN {
+			isChanged = t.applyAbstention(validator, vote)
+		} else if citations := index.GetCitations(vote); t.applyVerdict(validator, verdict, citations) {
+			t.addCitations(validator, citations, index, cache)
 			t.irrelevantCount--
-			isChanged = t.applyFinalVote(validator, reader, record) && (record.Verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0)
+			isChanged = verdict == pb.Verdict_VERDICT_REJECT || t.irrelevantCount < 0
 		}
 	}
-	for _, citation := range reader.GetConfirmations(record) {
-		if index := t.findCitation(&citation, reader.GetLocation(&citation)); index >= 0 {
-			if support := &t.supports[index]; !support.CitedBy.Contains(validator) && !support.ConfirmedBy.Contains(validator) {
-				support.ConfirmedBy.Add(validator)
-				isChanged = true
-			}
+	for _, citation := range index.GetConfirmations(vote) {
+		_, row := t.findRow(resolveCitation(citation, index))
+		if row != nil && !row.getCitedBy().hasValidator(validator) && !row.getConfirmedBy().hasValidator(validator) {
+			row.getConfirmedBy().addValidator(validator)
+			isChanged = true
 		}
 	}
 	return isChanged
@@ -71,23 +65,22 @@ func (t *voteTable) excludeValidators(validators validatorset.Set) {
 		t.endorsedBy.Remove(validator)
 		t.rejectedBy.Remove(validator)
 		t.removeAbstention(validator)
-		for index := range t.supports {
-			t.supports[index].CitedBy.Remove(validator)
-			t.supports[index].ConfirmedBy.Remove(validator)
+		for _, row := range t.listRows() {
+			row.getCitedBy().removeValidator(validator)
+			row.getConfirmedBy().removeValidator(validator)
 		}
 	}
 }
 
-// applyFinalVote ignores an endorsement or a rejection whose form could not pass the justification check.
-func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record *ballot.Record) bool {
-	citations := reader.GetCitations(record)
-	if record.Verdict == pb.Verdict_VERDICT_ENDORSE {
-		if len(citations) != int(t.obligationCount) || slices.ContainsFunc(citations, func(c ballot.Citation) bool { return c.Item == 0 }) {
+// applyVerdict ignores an endorsement or a rejection whose form could not pass the justification check.
+func (t *voteTable) applyVerdict(validator int, verdict pb.Verdict, citations []ballot.IndexedCitation) bool {
+	if verdict == pb.Verdict_VERDICT_ENDORSE {
+		if len(citations) != int(t.obligationCount) || slices.ContainsFunc(citations, func(c ballot.IndexedCitation) bool { return c.GetItem() == 0 }) {
 			return false
 		}
 		t.endorsedBy.Add(validator)
 	} else {
-		if len(citations) != 1 || citations[0].Obligation > t.obligationCount {
+		if len(citations) != 1 || citations[0].GetObligation() > t.obligationCount {
 			return false
 		}
 		t.rejectedBy.Add(validator)
@@ -95,33 +88,24 @@ func (t *voteTable) applyFinalVote(validator int, reader *ballot.Reader, record 
 	if len(t.abstentions) > 0 {
 		t.removeAbstention(validator)
 	}
-	for index := range citations {
-		citation := &citations[index]
-		location := reader.GetLocation(citation)
-		row := t.findCitation(citation, location)
-		if row < 0 {
-			row = t.addCitation(citation, location)
-		}
-		t.supports[row].CitedBy.Add(validator)
-	}
 	return true
 }
 
 // applyAbstention keeps a validator's first abstention, except that the judge's own answer replaces a failure to get one.
 // The result therefore does not depend on how often, or in which order, the validator's ballots are ordered.
-func (t *voteTable) applyAbstention(validator int, record *ballot.Record) bool {
-	reason := record.AbstentionReason
-	if reason == pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED || pb.AbstentionReason_name[int32(reason)] == "" || record.MissingObligation > t.obligationCount {
+func (t *voteTable) applyAbstention(validator int, vote *ballot.IndexedVote) bool {
+	reason, missingObligation := vote.GetAbstention()
+	if reason == pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED || pb.AbstentionReason_name[int32(reason)] == "" || missingObligation > t.obligationCount {
 		return false
 	}
 	if index := t.findAbstention(validator); index >= 0 && (!isAwaitingJudge(t.abstentions[index].reason) || isAwaitingJudge(reason)) {
 		return false
 	}
 	t.removeAbstention(validator)
-	index := slices.IndexFunc(t.abstentions, func(a abstention) bool { return a.reason == reason && a.missingObligation == record.MissingObligation })
+	index := slices.IndexFunc(t.abstentions, func(a abstention) bool { return a.reason == reason && a.missingObligation == missingObligation })
 	if index < 0 {
 		index = len(t.abstentions)
-		t.abstentions = append(t.abstentions, abstention{reason: reason, missingObligation: record.MissingObligation})
+		t.abstentions = append(t.abstentions, abstention{reason: reason, missingObligation: missingObligation})
 	}
 	t.abstentions[index].validators.Add(validator)
 	return true
@@ -170,7 +154,12 @@ func (t *voteTable) getAnswered() validatorset.Set {
 }
 
 func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
-	return policy.FindValidVoters(t.endorsedBy, t.rejectedBy, t.supports, int(t.obligationCount), t.byzantineCount)
+	supports := make([]policy.CitationSupport, 0, typicalCitationCount)
+	for _, row := range t.listRows() {
+		supports = append(supports, policy.CitationSupport{})
+		row.decodeSupport(&supports[len(supports)-1])
+	}
+	return policy.FindValidVoters(t.endorsedBy, t.rejectedBy, supports, int(t.obligationCount), t.byzantineCount)
 }
 
 // hasDissent reports whether a rejection is valid, or whether so many validators have answered without an endorsement
@@ -182,11 +171,11 @@ func (t *voteTable) hasDissent() bool {
 
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 	var unconfirmed []ballot.Confirmation
-	for index := range t.supports {
-		support, key := &t.supports[index], &t.citations[index]
-		if !support.IsConfirmed(t.byzantineCount) && !support.CitedBy.Union(support.ConfirmedBy).Contains(validator) {
-			citation := &pb.Citation{Obligation: key.obligation, Item: key.item, Location: string(t.locations[key.locationStart:key.locationEnd])}
-			unconfirmed = append(unconfirmed, ballot.Confirmation{Verdict: key.verdict, Citation: citation})
+	for _, row := range t.listRows() {
+		var support policy.CitationSupport
+		if row.decodeSupport(&support); !support.IsConfirmed(t.byzantineCount) && !support.CitedBy.Union(support.ConfirmedBy).Contains(validator) {
+			citation := &pb.Citation{Obligation: support.Obligation, Item: row.getKey().getItem(), Location: string(row.getLocation())}
+			unconfirmed = append(unconfirmed, ballot.Confirmation{Verdict: support.Verdict, Citation: citation})
 		}
 	}
 	return unconfirmed
