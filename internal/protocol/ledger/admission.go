@@ -168,7 +168,10 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	}
 	attempt := l.attempts[ordered.ID]
 	if attempt == nil {
-		attempt = &Attempt{
+		if attempt = &p.firstAttempt; attempt.proposal != nil {
+			attempt = new(Attempt)
+		}
+		*attempt = Attempt{
 			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, HeaderSize: len(ordered.encoded.Attempt), Position: position,
 			proposal: p, isVerified: rival != nil,
 		}
@@ -202,10 +205,9 @@ func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ing
 }
 
 func (l *Ledger) createProposal(candidate *candidate, ordered *BatchAttempt, position ballot.Position) *proposal {
-	p := &proposal{
-		identity: candidate.identity, signed: ordered.Attempt.GetSignedProposal(), encodedSigned: ordered.encoded.SignedProposal,
-		configuration: l.current, domain: l.current.findDomain(candidate.domain), firstPosition: position,
-	}
+	p := l.spareProposals.takeValue()
+	p.identity, p.signed, p.encodedSigned = candidate.identity, ordered.Attempt.GetSignedProposal(), ordered.encoded.SignedProposal
+	p.configuration, p.domain, p.firstPosition = l.current, l.current.findDomain(candidate.domain), position
 	if p.bypassReason = l.findBypassReason(p.domain); p.needsVotes() && l.isAtAttemptLimit(p.changeID) {
 		p.bypassReason = pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT
 	}

@@ -154,27 +154,31 @@ func (l *Ledger) confirmSignature(p *proposal) bool {
 	return err == nil
 }
 
-// listUnauthenticated returns, by position, the attempts that have waited at least ageMs for their checks.
-func (l *Ledger) listUnauthenticated(ageMs int64) (attempts []*Attempt) {
-	l.unauthenticated = slices.DeleteFunc(l.unauthenticated, func(attempt *Attempt) bool {
-		isSettled := len(attempt.proposal.attempts) == 0 || l.isAuthentic(attempt)
-		if !isSettled && l.evidenceMs-attempt.admittedAtMs >= ageMs {
+// takeUnauthenticated dequeues up to maxCount attempts that have waited at least ageMs for their checks. The caller must examine them.
+// The queue is also in order of age, because an attempt is examined before its evidence timeout restarts.
+func (l *Ledger) takeUnauthenticated(ageMs int64, maxCount int) (attempts []*Attempt) {
+	for len(l.unauthenticated) > 0 && len(attempts) < maxCount {
+		if attempt := l.unauthenticated[0]; !l.isAuthentic(attempt) && len(attempt.proposal.attempts) > 0 {
+			if l.evidenceMs-attempt.admittedAtMs < ageMs {
+				break
+			}
 			attempts = append(attempts, attempt)
 		}
-		return isSettled
-	})
+		l.unauthenticated[0], l.unauthenticated = nil, l.unauthenticated[1:]
+	}
 	return attempts
 }
 
 func (l *Ledger) authenticateOlderThan(ageMs int64) {
-	l.authenticateAttempts(l.listUnauthenticated(ageMs))
+	l.authenticateAttempts(l.takeUnauthenticated(ageMs, len(l.unauthenticated)))
 }
 
 // authenticateOverdue examines the overdue attempts only for as long as it finds forged ones. Under overload all checks
 // are late, and examining every attempt on every validator would add to that overload.
 func (l *Ledger) authenticateOverdue() {
 	l.authenticateOlderThan(l.log.Parameters.GetEvidenceTimeoutMs())
-	for sample := range slices.Chunk(l.listUnauthenticated(authenticationDelayMs), authenticationSampleSize) {
+	for {
+		sample := l.takeUnauthenticated(authenticationDelayMs, authenticationSampleSize)
 		if l.authenticateAttempts(sample); !slices.ContainsFunc(sample, func(attempt *Attempt) bool { return !attempt.isVerified }) {
 			return
 		}

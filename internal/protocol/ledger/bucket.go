@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/signing"
@@ -40,9 +39,6 @@ func (b *bucket) getDigest() signing.Digest {
 	return b.digest
 }
 
-// shortDigest is a digest's prefix. Matching another client's key or change takes a second preimage of 128 bits.
-type shortDigest [16]byte
-
 // bucketsPerWindow bounds by how much a digest outlives its window: one bucket's share of the duration.
 const bucketsPerWindow = 64
 
@@ -51,46 +47,15 @@ type digestWindow struct {
 	durationMs int64
 	buckets    []*bucket
 	byteCount  int
-	// shards is indexed by the first byte of a digest.
-	shards *[256]countShard
-}
-
-// countShard is small enough to be copied within a block. Without that, the tombstones of deleted keys would make a map
-// grow to more than twice the size that its keys need.
-type countShard struct {
-	counts       map[shortDigest]uint32
-	deletedCount int
-}
-
-func (s *countShard) addKey(key shortDigest) {
-	if s.counts == nil {
-		s.counts = map[shortDigest]uint32{}
-	}
-	s.counts[key]++
-}
-
-func (s *countShard) removeKey(key shortDigest) {
-	if count := s.counts[key]; count > 1 {
-		s.counts[key] = count - 1
-		return
-	}
-	delete(s.counts, key)
-	if s.deletedCount++; s.deletedCount > len(s.counts) {
-		previous := s.counts
-		*s = countShard{}
-		if len(previous) > 0 {
-			s.counts = make(map[shortDigest]uint32, len(previous))
-			maps.Copy(s.counts, previous)
-		}
-	}
+	counts     *digestCounts
 }
 
 func newDigestWindow(durationMs int64) digestWindow {
-	return digestWindow{durationMs: durationMs, shards: new([256]countShard)}
+	return digestWindow{durationMs: durationMs, counts: new(digestCounts)}
 }
 
 func (w *digestWindow) getCount(digest signing.Digest) uint32 {
-	return w.shards[digest[0]].counts[shortDigest(digest[:])]
+	return w.counts.getCount(shortDigest(digest[:]))
 }
 
 func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
@@ -99,7 +64,7 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 	}
 	key, newest := shortDigest(digest[:]), w.buckets[len(w.buckets)-1]
 	newest.data, newest.usedAtMs = append(newest.data, key[:]...), max(newest.usedAtMs, nowMs)
-	w.shards[key[0]].addKey(key)
+	w.counts.addKey(key)
 	w.byteCount += len(key)
 }
 
@@ -112,7 +77,7 @@ func (w *digestWindow) prune(nowMs int64) {
 func (w *digestWindow) removeBucket(index int) *bucket {
 	removed := w.buckets[index]
 	for record := range slices.Chunk(removed.data, len(shortDigest{})) {
-		w.shards[record[0]].removeKey(shortDigest(record))
+		w.counts.removeKey(shortDigest(record))
 	}
 	w.byteCount -= len(removed.data)
 	w.buckets = slices.Delete(w.buckets, index, index+1)
@@ -124,7 +89,7 @@ func (w *digestWindow) restoreBucket(b bucket) error {
 		return fmt.Errorf("digest bucket has %d bytes, expected a multiple of %d", len(b.data), len(shortDigest{}))
 	}
 	for record := range slices.Chunk(b.data, len(shortDigest{})) {
-		w.shards[record[0]].addKey(shortDigest(record))
+		w.counts.addKey(shortDigest(record))
 	}
 	w.buckets, w.byteCount = append(w.buckets, &b), w.byteCount+len(b.data)
 	return nil

@@ -5,7 +5,7 @@ package ledger
 // would let Byzantine validators present the worst cases in a row.
 func (l *Ledger) decideCanaries() {
 	for _, d := range l.domains {
-		for p := range iterateList[*proposal](&d.canaries) {
+		for p := range d.canaries.listValues() {
 			if len(p.attempts) == 0 {
 				continue
 			}

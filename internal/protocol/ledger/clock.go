@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"container/list"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -45,10 +44,10 @@ type domain struct {
 	maxWeight uint64
 	// voteMs advances with steadyMs while enough weight is responsive to reach the domain's threshold.
 	voteMs int64
-	// judgeTimers holds each *proposal before its judge timeout and deadlineTimers the others, in order of timeout.
-	judgeTimers, deadlineTimers list.List
-	// canaries holds each canary *proposal that takes votes, in order of admission.
-	canaries list.List
+	// judgeTimers holds each proposal before its judge timeout and deadlineTimers the others, in order of timeout.
+	judgeTimers, deadlineTimers linkedList[proposal]
+	// canaries holds each canary proposal that takes votes, in order of admission.
+	canaries linkedList[proposal]
 }
 
 func newDomain(source *genesis.Domain) *domain {
@@ -178,24 +177,20 @@ func (l *Ledger) fireTimers() {
 	l.authenticateOverdue()
 	l.dropUnavailable()
 	l.expireDormant()
-	l.markLatePanels(0)
+	l.wideningTimers.visitDue(0, l.steadyMs, l.markChanged)
+	l.confirmationTimers.visitDue(0, l.steadyMs, l.markChanged)
 	for _, d := range l.domains {
-		for p := range iterateList[*proposal](&d.judgeTimers) {
+		for p := range d.judgeTimers.listValues() {
 			if !l.isPastJudgeTimeout(p) {
 				break
 			}
 			p.voteTimer.moveTo(&d.deadlineTimers, p)
 			l.markChanged(p)
 		}
-		for p := range iterateList[*proposal](&d.deadlineTimers) {
+		for p := range d.deadlineTimers.listValues() {
 			if !l.isPastDeadline(p) {
 				break
 			}
-			l.markChanged(p)
-		}
-	}
-	for p := range iterateList[*proposal](&l.blocked) {
-		if p.confirmAtMs <= l.steadyMs {
 			l.markChanged(p)
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"container/list"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
@@ -24,8 +23,8 @@ func (l *Ledger) markChanged(p *proposal) {
 	}
 }
 
-func (l *Ledger) markAllChanged(proposals *list.List) {
-	for p := range iterateList[*proposal](proposals) {
+func (l *Ledger) markAllChanged(proposals *linkedList[proposal]) {
+	for p := range proposals.listValues() {
 		l.markChanged(p)
 	}
 }
@@ -89,21 +88,23 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 	}
 	p.votes.irrelevantCount = min(l.updateStage(p, tally), p.countEndorsementsBelowThreshold())
 	if !l.needsConfirmation(p, tally) {
-		p.confirmAtMs = 0
-		p.confirmTimer.remove()
+		l.setConfirmationTimer(p, 0)
 		return
 	}
-	if p.confirmAtMs == 0 {
-		p.confirmTimer.moveTo(&l.blocked, p)
-		// A panel has too few votes to come for them to be worth the delay.
-		if !tally.Outstanding.Subtract(p.votes.rejectedBy).IsEmpty() && !p.canWiden() {
-			p.confirmAtMs = l.steadyMs + confirmationDelayMs
-		}
+	// A panel has too few votes to come for them to be worth the delay.
+	if p.confirmAtMs == 0 && !tally.Outstanding.Subtract(p.votes.rejectedBy).IsEmpty() && !p.canWiden() {
+		l.setConfirmationTimer(p, l.steadyMs+confirmationDelayMs)
 	}
 	if p.confirmAtMs <= l.steadyMs {
-		p.confirmAtMs = l.steadyMs + confirmationRepeatMs
+		l.setConfirmationTimer(p, l.steadyMs+confirmationRepeatMs)
 		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
 	}
+}
+
+// setConfirmationTimer replaces the proposal's timer. A confirmAtMs of 0 cancels it.
+func (l *Ledger) setConfirmationTimer(p *proposal, confirmAtMs int64) {
+	p.confirmAtMs = confirmAtMs
+	l.confirmationTimers.setTimer(p, &p.confirmationTimer, confirmAtMs)
 }
 
 // countEndorsementsBelowThreshold returns how many further endorsements reach the threshold of no stage,

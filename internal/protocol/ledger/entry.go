@@ -61,14 +61,16 @@ func (l *Ledger) appendLeaf(entry *pb.Entry, leaf []byte, id, keyID signing.Dige
 	l.result.Entries = append(l.result.Entries, Entry{Entry: entry, Encoded: leaf[1:], LeafHash: leafHash[:], ProposalID: id, KeyID: keyID})
 }
 
-// buildDecision returns the value of Entry.Entry in one allocation, apart from abstentions.
+// decisionMessages holds the value of Entry.Entry in one allocation, apart from abstentions.
+type decisionMessages struct {
+	entry    pb.Entry
+	decision pb.Decision
+	votes    pb.VoteTable
+	bitmaps  [validatorset.MaxValidators / 8]byte
+}
+
 func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
-	messages := new(struct {
-		entry    pb.Entry
-		decision pb.Decision
-		votes    pb.VoteTable
-		bitmaps  [validatorset.MaxValidators / 8]byte
-	})
+	messages := l.spareEntries.takeValue()
 	bitmaps := messages.bitmaps[:0]
 	encodeSet := func(set *validatorset.Set) []byte {
 		start := len(bitmaps)

@@ -340,8 +340,8 @@ func requireIDs(t testing.TB, name string, actual []signing.Digest, expected ...
 }
 
 func (w *digestWindow) countKeys() (keyCount int) {
-	for _, shard := range w.shards {
-		keyCount += len(shard.counts)
+	for _, table := range w.counts {
+		keyCount += table.keyCount
 	}
 	return keyCount
 }

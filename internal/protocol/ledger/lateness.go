@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/policy"
@@ -146,42 +145,6 @@ func (l *Ledger) scheduleWidening(p *proposal, silent validatorset.Set) (irrelev
 
 // setWideningTimer replaces the proposal's timer. A widenAtMs of 0 cancels it.
 func (l *Ledger) setWideningTimer(p *proposal, widenAtMs int64) {
-	if p.widenAtMs != 0 {
-		heap.Remove(&l.wideningTimers, p.timerIndex)
-	}
-	if p.widenAtMs = widenAtMs; widenAtMs != 0 {
-		heap.Push(&l.wideningTimers, p)
-	}
-}
-
-// markLatePanels marks the proposals whose timer has fired, in the subtree of the heap at index.
-func (l *Ledger) markLatePanels(index int) {
-	if index < len(l.wideningTimers) && l.wideningTimers[index].widenAtMs <= l.steadyMs {
-		l.markChanged(l.wideningTimers[index])
-		l.markLatePanels(2*index + 1)
-		l.markLatePanels(2*index + 2)
-	}
-}
-
-// wideningTimers is a heap by widenAtMs.
-type wideningTimers []*proposal
-
-func (t wideningTimers) Len() int { return len(t) }
-
-func (t wideningTimers) Less(a, b int) bool { return t[a].widenAtMs < t[b].widenAtMs }
-
-func (t wideningTimers) Swap(a, b int) {
-	t[a], t[b] = t[b], t[a]
-	t[a].timerIndex, t[b].timerIndex = a, b
-}
-
-func (t *wideningTimers) Push(value any) {
-	p := value.(*proposal)
-	p.timerIndex, *t = len(*t), append(*t, p)
-}
-
-func (t *wideningTimers) Pop() any {
-	last := (*t)[len(*t)-1]
-	*t = slices.Delete(*t, len(*t)-1, len(*t))
-	return last
+	p.widenAtMs = widenAtMs
+	l.wideningTimers.setTimer(p, &p.wideningTimer, widenAtMs)
 }

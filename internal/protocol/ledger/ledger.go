@@ -5,7 +5,6 @@
 package ledger
 
 import (
-	"container/list"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -74,18 +73,16 @@ type ledgerState struct {
 	// proposals holds the pending and the dormant proposals by idempotency key.
 	proposals     map[signing.Digest]*proposal
 	pending       map[signing.Digest]*proposal
-	dormant       map[*proposal]struct{}
 	drawsByChange map[signing.Digest]uint32
 
 	attempts          map[signing.Digest]*Attempt
 	attemptsByIngress []uint32
-	// attemptOrder holds every pending *Attempt by position, and evidenceTimers the unavailable ones by timeout.
-	attemptOrder, evidenceTimers list.List
+	// attemptOrder holds every pending attempt by position, and evidenceTimers the unavailable ones by timeout.
+	attemptOrder, evidenceTimers linkedList[Attempt]
 	// unauthenticated holds, by position, each attempt that is not known to be authentic, and some that have become so or closed.
 	unauthenticated []*Attempt
-	// blocked holds each *proposal whose decision waits for confirmations.
-	blocked        list.List
-	wideningTimers wideningTimers
+	// confirmationTimers holds the proposals whose decisions wait for confirmations, and dormant the dormant ones by expiry.
+	confirmationTimers, wideningTimers, dormant timerHeap
 
 	// The remaining fields carry nothing from one block to the next.
 	result  *Result
@@ -93,9 +90,11 @@ type ledgerState struct {
 	writer  wire.Writer
 
 	// Prepare writes the following fields. preparedBatch is the batch whose statements it has staged on the current state, or nil.
-	preparedBatch *Batch
-	staged        stagedStatements
-	authenticity  authenticityCache
+	preparedBatch  *Batch
+	staged         stagedStatements
+	authenticity   authenticityCache
+	spareProposals spareValues[proposal]
+	spareEntries   spareValues[decisionMessages]
 }
 
 // Result holds the effects of one block. An attempt can appear in Admitted and then in Closed;
@@ -143,7 +142,6 @@ func New(log *genesis.Log) *Ledger {
 		throttle:          restoreThrottle(nil),
 		proposals:         map[signing.Digest]*proposal{},
 		pending:           map[signing.Digest]*proposal{},
-		dormant:           map[*proposal]struct{}{},
 		drawsByChange:     map[signing.Digest]uint32{},
 		attempts:          map[signing.Digest]*Attempt{},
 		attemptsByIngress: make([]uint32, len(log.Validators)),
@@ -163,6 +161,8 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 	if l.legacy == nil && height == l.checkpoint.GetHeight()+1 {
 		l.stageStatements(batch)
 		l.verifyRivals(batch)
+		l.spareProposals.reserveValues(len(batch.Attempts))
+		l.spareEntries.reserveValues(len(l.staged.votes))
 		l.preparedBatch = batch
 	}
 }
@@ -251,7 +251,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 func (l *Ledger) FindAttempt(id signing.Digest) *Attempt { return l.attempts[id] }
 
 // ListAttempts iterates over the pending attempts in ascending order of position.
-func (l *Ledger) ListAttempts() iter.Seq[*Attempt] { return iterateList[*Attempt](&l.attemptOrder) }
+func (l *Ledger) ListAttempts() iter.Seq[*Attempt] { return l.attemptOrder.listValues() }
 
 // IsPending reports whether the proposal has a pending attempt.
 func (l *Ledger) IsPending(proposalID signing.Digest) bool {
@@ -287,35 +287,3 @@ func (l *Ledger) GetHeader() *pb.BlockHeader { return l.header }
 
 // GetFrontier returns the roots of the perfect subtrees that cover the log, from left to right.
 func (l *Ledger) GetFrontier() [][]byte { return slices.Clone(l.frontier.Hashes()) }
-
-// iterateList iterates over a list whose values have type T. The loop body may remove the current element.
-func iterateList[T any](values *list.List) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for element := values.Front(); element != nil; {
-			next := element.Next()
-			if !yield(element.Value.(T)) {
-				return
-			}
-			element = next
-		}
-	}
-}
-
-// link is a value's membership in at most one list. The zero value is in none.
-type link struct {
-	list    *list.List
-	element *list.Element
-}
-
-// moveTo removes value from its current list and appends it to target.
-func (k *link) moveTo(target *list.List, value any) {
-	k.remove()
-	*k = link{list: target, element: target.PushBack(value)}
-}
-
-func (k *link) remove() {
-	if k.list != nil {
-		k.list.Remove(k.element)
-		*k = link{}
-	}
-}

@@ -49,5 +49,5 @@ func (l *Ledger) chargeOrphan(report *BatchAttempt, position ballot.Position, fo
 	}
 	p := l.createProposal(&reported, report, position)
 	p.stage = newStage(reported.domain.FindPanel(attempt.GetPanel()), attempt)
-	l.dormant[p] = struct{}{}
+	l.markDormant(p)
 }

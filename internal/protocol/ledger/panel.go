@@ -19,8 +19,8 @@ type stage struct {
 	// widenedAtMs is the evidence clock's time of the last widening, or 0.
 	widenedAtMs int64
 	// widenAtMs is the steady clock's time at which they may be late, or 0 if the proposal is not in wideningTimers.
-	widenAtMs  int64
-	timerIndex int
+	widenAtMs     int64
+	wideningTimer timerNumber
 }
 
 // newStage returns the first stage of a proposal. The union bound covers every stage, so an ingress may ask for any.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -31,7 +30,7 @@ type Attempt struct {
 
 	// ingresses holds the validators that ordered the attempt and have not replaced it.
 	ingresses            validatorset.Set
-	order, evidenceTimer link
+	order, evidenceTimer link[Attempt]
 }
 
 // IsAvailable reports whether an ordering quorum has stored its shards and more than f validators have checked them.
@@ -83,17 +82,21 @@ type proposal struct {
 	// domain is nil if the change matches no single domain.
 	domain *domain
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
-	confirmAtMs int64
+	confirmAtMs                    int64
+	confirmationTimer, expiryTimer timerNumber
 	stage
 
 	identity
 	// signed is the admitted signature with the earliest expiry, and encodedSigned its encoding.
-	signed                  *pb.SignedProposal
-	encodedSigned           []byte
-	firstPosition           ballot.Position
-	attempts                []*Attempt
-	voteTimer, confirmTimer link
-	canaryOrder             link
+	signed                 *pb.SignedProposal
+	encodedSigned          []byte
+	firstPosition          ballot.Position
+	attempts               []*Attempt
+	voteTimer, canaryOrder link[proposal]
+
+	// firstAttempt and attemptsArray spare most proposals two allocations.
+	attemptsArray [1]*Attempt
+	firstAttempt  Attempt
 }
 
 func (p *proposal) needsVotes() bool {
@@ -124,14 +127,16 @@ func (l *Ledger) listProposals() []*proposal {
 			proposals = append(proposals, attempt.proposal)
 		}
 	}
-	proposals = slices.AppendSeq(proposals, maps.Keys(l.dormant))
+	for _, expiry := range l.dormant {
+		proposals = append(proposals, expiry.proposal)
+	}
 	slices.SortFunc(proposals, compareProposals)
 	return proposals
 }
 
 // addProposal registers a proposal that has no attempt yet.
 func (l *Ledger) addProposal(p *proposal) {
-	l.proposals[p.keyID] = p
+	l.proposals[p.keyID], p.attempts = p, p.attemptsArray[:0]
 	p.configuration.proposalCount++
 	if p.needsVotes() {
 		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable(len(l.validators))
@@ -153,12 +158,12 @@ func (l *Ledger) removeProposal(p *proposal, isPenalized bool) {
 	p.attempts, p.available = nil, nil
 	p.canaryOrder.remove()
 	p.voteTimer.remove()
-	p.confirmTimer.remove()
+	l.setConfirmationTimer(p, 0)
 	l.setWideningTimer(p, 0)
 	p.configuration.proposalCount--
 	delete(l.proposals, p.keyID)
 	delete(l.pending, p.id)
-	delete(l.dormant, p)
+	l.dormant.setTimer(p, &p.expiryTimer, 0)
 	if p.needsVotes() {
 		if l.drawsByChange[p.changeID]--; l.drawsByChange[p.changeID] == 0 {
 			delete(l.drawsByChange, p.changeID)
@@ -174,7 +179,7 @@ func (l *Ledger) addAttempt(attempt *Attempt) {
 	p := attempt.proposal
 	p.attempts = append(p.attempts, attempt)
 	l.pending[p.id] = p
-	delete(l.dormant, p)
+	l.dormant.setTimer(p, &p.expiryTimer, 0)
 	l.attempts[attempt.ID] = attempt
 	attempt.order.moveTo(&l.attemptOrder, attempt)
 	l.positions.pinAttempt(attempt)
@@ -204,16 +209,21 @@ func (l *Ledger) dropAttempt(attempt *Attempt) {
 	case len(p.attempts) > 0:
 	case p.needsVotes():
 		delete(l.pending, p.id)
-		l.dormant[p] = struct{}{}
+		l.markDormant(p)
 	default:
 		l.removeProposal(p, false)
 	}
 }
 
+// markDormant schedules the expiry of a proposal without attempts.
+func (l *Ledger) markDormant(p *proposal) {
+	l.dormant.setTimer(p, &p.expiryTimer, p.signed.GetExpiresAtMs())
+}
+
 // dropUnavailable drops the attempts that have reached the evidence timeout.
 func (l *Ledger) dropUnavailable() {
 	var expired []*Attempt
-	for attempt := range iterateList[*Attempt](&l.evidenceTimers) {
+	for attempt := range l.evidenceTimers.listValues() {
 		if l.evidenceMs-attempt.admittedAtMs < l.log.Parameters.GetEvidenceTimeoutMs() {
 			break
 		}
@@ -233,11 +243,7 @@ func (l *Ledger) isStale(p *proposal) bool {
 // expireDormant moves the changes of stale dormant proposals to the cooldown.
 func (l *Ledger) expireDormant() {
 	var expired []*proposal
-	for p := range l.dormant {
-		if l.isStale(p) {
-			expired = append(expired, p)
-		}
-	}
+	l.dormant.visitDue(0, l.timeMs, func(p *proposal) { expired = append(expired, p) })
 	slices.SortFunc(expired, compareProposals)
 	for _, p := range expired {
 		l.removeProposal(p, true)

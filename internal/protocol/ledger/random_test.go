@@ -135,7 +135,7 @@ func (h *harness) requireDrained() {
 	for name, size := range map[string]int{
 		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange),
 		"attempts": len(l.attempts), "attemptsByIngress": int(slices.Max(l.attemptsByIngress)),
-		"timers": len(l.unauthenticated) + l.attemptOrder.Len() + l.evidenceTimers.Len() + l.blocked.Len() + l.wideningTimers.Len(), "decidedKeys": l.decidedKeys.countKeys(), "cooldown": l.cooldown.exact.countKeys(),
+		"timers": len(l.unauthenticated) + len(slices.Collect(l.ListAttempts())) + len(slices.Collect(l.evidenceTimers.listValues())) + l.confirmationTimers.Len() + l.wideningTimers.Len(), "decidedKeys": l.decidedKeys.countKeys(), "cooldown": l.cooldown.exact.countKeys(),
 		"positions": l.positions.byteCount + len(l.positions.blocks) + len(l.positions.pinned),
 	} {
 		requireEqual(h.t, "size of "+name, size, 0)

@@ -177,7 +177,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		signed:   signed, encodedSigned: signing.Marshal(signed), configuration: pinned,
 		domain: pinned.findDomain(matched), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
-		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(), confirmAtMs: message.GetConfirmAtMs(),
+		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(),
 		stage: stage{panel: matched.FindPanel(message.GetPanel()), stageIndex: int(message.GetStageIndex()), widenedAtMs: message.GetWidenedAtMs()},
 	}
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {
@@ -210,10 +210,10 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	if bitmaps.err != nil {
 		return nil, bitmaps.err
 	}
-	l.dormant[p] = struct{}{}
-	if p.confirmAtMs != 0 {
-		p.confirmTimer.moveTo(&l.blocked, p)
+	if len(attempts) == 0 {
+		l.markDormant(p)
 	}
+	l.setConfirmationTimer(p, message.GetConfirmAtMs())
 	l.setWideningTimer(p, message.GetWidenAtMs())
 	return attempts, nil
 }

@@ -165,7 +165,7 @@ func (l *Ledger) applyStatements() {
 			l.markChanged(p)
 		}
 		if len(staged.table.rows) > len(p.votes.rows) && p.confirmAtMs != 0 {
-			p.confirmAtMs = min(p.confirmAtMs, l.steadyMs+confirmationDelayMs)
+			l.setConfirmationTimer(p, min(p.confirmAtMs, l.steadyMs+confirmationDelayMs))
 		}
 		staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
 		p.votes = staged.table
