@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
-	maxSpareBytes = 1 << 20
+	maxSpareBytes = 8 << 20
 	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
 	// fdatasync (journal/storage.md). Each restart leaves up to one step unused.
 	preallocationBytes = 4 << 20
