@@ -172,8 +172,8 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 			attempt = new(Attempt)
 		}
 		*attempt = Attempt{
-			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, HeaderSize: len(ordered.encoded.Attempt), Position: position,
-			proposal: p, isVerified: rival != nil,
+			ID: ordered.ID, ProposalID: p.id, Header: ordered.Attempt, Encoded: ordered.encoded.Attempt, encodedSigned: ordered.encoded.SignedProposal,
+			Position: position, proposal: p, isVerified: rival != nil,
 		}
 		l.addAttempt(attempt)
 	}

@@ -116,7 +116,8 @@ func startCountingHarness(t *testing.T) (*harness, *countingVerifier) {
 }
 
 func TestLateChecksCauseBoundedVerificationPerBlock(t *testing.T) {
-	const genuineCount, forgedCount, ledgerCount = 3 * authenticationSampleSize, 20, 2
+	// The harness executes a block on two ledgers, and once more when it restores the block's snapshot.
+	const genuineCount, forgedCount, ledgerCount = 3 * authenticationSampleSize, 20, 3
 	h, verifier := startCountingHarness(t)
 	for index := range genuineCount + forgedCount {
 		attempt := h.newAttempt(newProposal(fmt.Sprint("key-", index), fmt.Sprint("network/", index)), 60_000)

@@ -7,7 +7,6 @@ package ledger
 import (
 	"fmt"
 	"iter"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -24,9 +23,6 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// minSnapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
-const minSnapshotIntervalEntries = 1 << 14
-
 // Ledger is the replicated state after the last executed block.
 type Ledger struct {
 	// writerMutex excludes Prepare and Execute from each other. Readers do not take it.
@@ -39,6 +35,8 @@ type ledgerState struct {
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint
 	frontier   *compact.Range
+	// snapshotLogSize is the log size at the last snapshot, or at the change of version.
+	snapshotLogSize uint64
 	// legacy is nil from the first block of version 2 on; see handover.go.
 	legacy *version1.Ledger
 
@@ -90,9 +88,11 @@ type ledgerState struct {
 	writer  wire.Writer
 
 	// Prepare writes the following fields. preparedBatch is the batch whose statements it has staged on the current state, or nil.
-	preparedBatch  *Batch
-	staged         stagedStatements
-	authenticity   authenticityCache
+	preparedBatch *Batch
+	staged        stagedStatements
+	authenticity  authenticityCache
+	// previousState is the result of prepareSnapshot.
+	previousState  *encodedState
 	spareProposals spareValues[proposal]
 	spareEntries   spareValues[decisionMessages]
 }
@@ -163,6 +163,7 @@ func (l *Ledger) Prepare(height uint64, batch *Batch) {
 		l.verifyRivals(batch)
 		l.spareProposals.reserveValues(len(batch.Attempts))
 		l.spareEntries.reserveValues(len(l.staged.votes))
+		l.prepareSnapshot()
 		l.preparedBatch = batch
 	}
 }
@@ -184,6 +185,19 @@ func (l *Ledger) Execute(header *pb.BlockHeader, batch *Batch) *Result {
 
 // executeBlock requires writerMutex.
 func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
+	isSnapshotDue := l.isSnapshotDue()
+	l.prepareSnapshot()
+	result := l.applyBlock(header, batch)
+	if isSnapshotDue || l.successor != nil {
+		result.Snapshot = l.takeSnapshot(batch)
+	}
+	l.updateCheckpoint(result.Snapshot)
+	result.Checkpoint, l.previousState = l.checkpoint, nil
+	return result
+}
+
+// applyBlock changes all state except the checkpoint.
+func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	result := &Result{}
 	l.header, l.result = header, result
 
@@ -210,21 +224,8 @@ func (l *Ledger) executeBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	isPending := func(id signing.Digest) bool { return l.attempts[id] != nil }
 	result.Closed = slices.DeleteFunc(result.Closed, isPending)
 	result.Ignored = slices.DeleteFunc(result.Ignored, func(ignored Ignored) bool { return isPending(ignored.AttemptID) })
-
-	if l.isSnapshotDue() {
-		result.Snapshot, l.archive.sealRequests = l.buildSnapshot(), validatorset.Set{}
-	}
-	l.updateCheckpoint(result.Snapshot)
-	result.Checkpoint, l.result, l.preparedBatch, l.authenticity = l.checkpoint, nil, nil, nil
+	l.result, l.preparedBatch, l.authenticity = nil, nil, nil
 	return result
-}
-
-// isSnapshotDue is called at the end of a block, before the checkpoint is updated.
-func (l *Ledger) isSnapshotDue() bool {
-	// A snapshot encodes each undecided proposal. With a power of two above their number, that is at most one per entry.
-	intervalEntries := max(minSnapshotIntervalEntries, uint64(1)<<bits.Len(uint(len(l.proposals))))
-	return l.header.GetHeight()%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.successor != nil || l.checkpoint.GetEndsSegment() ||
-		l.frontier.End()/intervalEntries != l.checkpoint.GetLogSize()/intervalEntries
 }
 
 // updateCheckpoint replaces the checkpoint with that of l.header. snapshot is nil unless that block made one.
@@ -244,6 +245,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	}
 	if snapshot != nil {
 		l.checkpoint.SnapshotHeight, l.checkpoint.SnapshotDigest = snapshot.Height, slices.Clone(snapshot.Digest[:])
+		l.snapshotLogSize, l.archive.sealRequests = snapshot.LogSize, validatorset.Set{}
 	}
 }
 

@@ -23,8 +23,8 @@ type Attempt struct {
 
 	ID, ProposalID signing.Digest
 	Header         *pb.Attempt
-	// HeaderSize is the length of the encoding of Header.
-	HeaderSize int
+	// Encoded is the encoding of Header, and encodedSigned that of its SignedProposal.
+	Encoded, encodedSigned []byte
 	// Position is where the attempt was admitted. It resolves for as long as the attempt is pending.
 	Position ballot.Position
 

@@ -29,6 +29,11 @@ func Restore(log *genesis.Log, parts [][]byte) (*Ledger, *Snapshot, error) {
 	if err := l.restoreAnyVersion(state, buckets); err != nil {
 		return nil, nil, fmt.Errorf("snapshot of block %d: %w", state.GetHeader().GetHeight(), err)
 	}
+	if block := state.GetNextBlock(); block != nil {
+		batch := DecodeBatch(block.GetPayload())
+		batch.VerifySignatures(l.log)
+		l.applyBlock(block.GetHeader(), batch)
+	}
 	snapshot := l.wrapSnapshotParts(parts)
 	l.updateCheckpoint(snapshot)
 	return l, snapshot, nil
@@ -69,7 +74,7 @@ func decodeSnapshot(log *genesis.Log, parts [][]byte) (*pb.SnapshotState, []buck
 }
 
 func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err error) {
-	l.header = state.GetHeader()
+	l.header, l.snapshotLogSize = state.GetHeader(), state.GetLogSize()
 	if l.frontier, err = rangeFactory.NewRange(0, state.GetLogSize(), state.GetFrontier()); err != nil {
 		return fmt.Errorf("frontier: %w", err)
 	}
@@ -167,7 +172,15 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 
 // restoreProposal registers a proposal as dormant, and returns its attempts for restoreAttempts.
 func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, error) {
+	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
+	attempts, err := decodeAttempts(message.GetAttempts(), bitmaps)
+	if err != nil {
+		return nil, err
+	}
 	signed, pinned := message.GetSignedProposal(), l.findConfiguration(message.GetConfigurationSequence())
+	if signed == nil && len(attempts) > 0 {
+		signed = attempts[0].Header.GetSignedProposal()
+	}
 	if pinned == nil {
 		return nil, fmt.Errorf("state lacks configuration %d", message.GetConfigurationSequence())
 	}
@@ -187,24 +200,12 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		return nil, fmt.Errorf("policy %.32x has no profile, but the proposal takes votes", message.GetPolicyDigest())
 	}
 	l.addProposal(p)
-	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
 	p.votes.restoreMessage(message.GetVotes(), bitmaps)
 	p.votes.excluded = bitmaps.decodeSet(message.GetExcluded())
-	var attempts []*Attempt
-	for index, source := range message.GetAttempts() {
-		header := &pb.Attempt{
-			SignedProposal: &pb.SignedProposal{Proposal: signed.GetProposal(), ExpiresAtMs: source.GetExpiresAtMs(), Signature: source.GetSignature()},
-			Encoding:       source.GetEncoding(), PolicyDigest: p.getPolicyDigest(), ConfigurationSequence: pinned.Sequence,
-			Panel: source.GetPanel(), StageIndex: source.GetStageIndex(), UndecidedAtMs: source.GetUndecidedAtMs(), UndecidedSignature: source.GetUndecidedSignature(),
-		}
-		encoded := signing.Marshal(header)
-		attempts = append(attempts, &Attempt{
-			ID: signing.HashEncodedAttempt(encoded), ProposalID: p.id, Header: header, HeaderSize: len(encoded), proposal: p, isVerified: source.GetVerified(),
-			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
-			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
-		})
+	for index, attempt := range attempts {
+		attempt.proposal, attempt.ProposalID = p, p.id
 		if uint32(index+1) == message.GetAvailableAttempt() {
-			p.available = attempts[index]
+			p.available = attempt
 		}
 	}
 	if bitmaps.err != nil {
@@ -215,6 +216,21 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 	}
 	l.setConfirmationTimer(p, message.GetConfirmAtMs())
 	l.setWideningTimer(p, message.GetWidenAtMs())
+	return attempts, nil
+}
+
+func decodeAttempts(messages []*pb.SnapshotAttempt, bitmaps *bitmapDecoder) (attempts []*Attempt, err error) {
+	for index, source := range messages {
+		header, parts, err := ballot.DecodeAttempt(source.GetEncoded())
+		if err != nil {
+			return nil, fmt.Errorf("attempt %d: %w", index, err)
+		}
+		attempts = append(attempts, &Attempt{
+			ID: signing.HashEncodedAttempt(parts.Attempt), Header: header, Encoded: parts.Attempt, encodedSigned: parts.SignedProposal, isVerified: source.GetVerified(),
+			Position: ballot.Position{Height: source.GetHeight(), Offset: source.GetOffset()}, admittedAtMs: source.GetAdmittedAtMs(),
+			ingresses: bitmaps.decodeSet(source.GetIngresses()), StoredBy: bitmaps.decodeSet(source.GetStoredBy()), CheckedBy: bitmaps.decodeSet(source.GetCheckedBy()),
+		})
+	}
 	return attempts, nil
 }
 

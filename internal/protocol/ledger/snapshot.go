@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,8 @@ import (
 const MaxSnapshotPartBytes = 4 << 20
 
 const (
+	// minSnapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
+	minSnapshotIntervalEntries = 1 << 14
 	// proposalsPerSnapshotChunk proposals are encoded and hashed by one goroutine. Each chunk starts a new part.
 	proposalsPerSnapshotChunk = 2048
 	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form.
@@ -61,12 +64,66 @@ func decodeSnapshotIndex(first []byte) (*pb.SnapshotIndex, []signing.Digest, err
 	return index, digests, nil
 }
 
-func (l *Ledger) buildSnapshot() *Snapshot {
+// isSnapshotDue reports whether the next block makes a snapshot, whatever it contains.
+func (l *Ledger) isSnapshotDue() bool {
+	// A snapshot encodes each undecided proposal, which is thus at most one per entry.
+	intervalEntries := uint64(max(minSnapshotIntervalEntries, len(l.proposals)))
+	return (l.checkpoint.GetHeight()+1)%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.checkpoint.GetEndsSegment() ||
+		l.frontier.End()-l.snapshotLogSize >= intervalEntries
+}
+
+// prepareSnapshot encodes the state before a block that makes a snapshot. That state and the block determine the state after it,
+// and need not wait for the block's certificate. A state without proposals is encoded after the block: it is small,
+// and may be that of an earlier epoch or version.
+func (l *Ledger) prepareSnapshot() {
+	if l.previousState == nil && len(l.proposals) > 0 && l.isSnapshotDue() {
+		l.previousState = l.encodeParts()
+	}
+}
+
+// takeSnapshot is called at the end of a block that makes a snapshot.
+func (l *Ledger) takeSnapshot(batch *Batch) *Snapshot {
+	if l.previousState == nil || l.successor != nil { // The next epoch's committee cannot execute a block of this one.
+		return l.buildSnapshot()
+	}
+	suffix := signing.Marshal(&pb.SnapshotState{NextBlock: &pb.Block{Header: l.header, Payload: batch.payload}})
+	l.previousState.stateParts = append(l.previousState.stateParts, splitIntoParts(suffix)...)
+	return l.assembleSnapshot(l.previousState)
+}
+
+func (l *Ledger) buildSnapshot() *Snapshot { return l.assembleSnapshot(l.encodeParts()) }
+
+// encodedState holds the hashed parts of a snapshot, except the index.
+type encodedState struct{ stateParts, bucketParts []snapshotPart }
+
+type snapshotPart struct {
+	data   []byte
+	digest signing.Digest
+}
+
+func splitIntoParts(encoded []byte) (parts []snapshotPart) {
+	for data := range slices.Chunk(encoded, MaxSnapshotPartBytes) {
+		parts = append(parts, snapshotPart{data: data, digest: HashSnapshotPart(data)})
+	}
+	return parts
+}
+
+func (l *Ledger) assembleSnapshot(state *encodedState) *Snapshot {
+	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:], StatePartCount: uint32(len(state.stateParts))}
+	parts := make([][]byte, 1)
+	for _, part := range slices.Concat(state.stateParts, state.bucketParts) {
+		parts, index.PartDigests = append(parts, part.data), append(index.PartDigests, part.digest[:])
+	}
+	parts[0] = signing.Marshal(index)
+	return l.wrapSnapshotParts(parts)
+}
+
+func (l *Ledger) encodeParts() *encodedState {
 	state := l.buildState()
-	var buckets []*bucket
+	var buckets []snapshotPart
 	addBucket := func(messages *[]*pb.SnapshotBucket, b *bucket) {
 		*messages = append(*messages, &pb.SnapshotBucket{OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs, UsedAtSteadyClockMs: b.usedAtSteadyMs})
-		buckets = append(buckets, b)
+		buckets = append(buckets, snapshotPart{data: slices.Clip(b.data), digest: b.getDigest()})
 	}
 	for _, b := range l.decidedKeys.buckets {
 		addBucket(&state.KeyBuckets, b)
@@ -86,16 +143,7 @@ func (l *Ledger) buildSnapshot() *Snapshot {
 	for _, b := range l.authorizations.pages.listBuckets() {
 		addBucket(&state.AuthorizationBuckets, b)
 	}
-
-	stateParts := l.encodeState(state)
-	index := &pb.SnapshotIndex{Version: signing.ProtocolVersion, LogId: l.log.ID[:], StatePartCount: uint32(len(stateParts))}
-	parts := make([][]byte, 1)
-	for _, b := range append(stateParts, buckets...) {
-		digest := b.getDigest()
-		parts, index.PartDigests = append(parts, slices.Clip(b.data)), append(index.PartDigests, digest[:])
-	}
-	parts[0] = signing.Marshal(index)
-	return l.wrapSnapshotParts(parts)
+	return &encodedState{stateParts: l.encodeState(state), bucketParts: buckets}
 }
 
 func (l *Ledger) wrapSnapshotParts(parts [][]byte) *Snapshot {
@@ -130,10 +178,10 @@ func (l *Ledger) buildState() *pb.SnapshotState {
 }
 
 // encodeState appends the proposals, which can be many thousands, to the result of buildState, and returns hashed parts.
-// Every validator stops ordering for this at the same block, so it uses all cores.
-func (l *Ledger) encodeState(state *pb.SnapshotState) []*bucket {
+// It has less than one round, so it uses all cores.
+func (l *Ledger) encodeState(state *pb.SnapshotState) []snapshotPart {
 	proposals := l.listProposals()
-	chunks := make([][]*bucket, len(proposals)/proposalsPerSnapshotChunk+1)
+	chunks := make([][]snapshotPart, len(proposals)/proposalsPerSnapshotChunk+1)
 	var group sync.WaitGroup
 	for index := range chunks {
 		group.Go(func() {
@@ -149,7 +197,7 @@ func (l *Ledger) encodeState(state *pb.SnapshotState) []*bucket {
 	return slices.Concat(chunks...)
 }
 
-func encodeProposals(prefix []byte, proposals []*proposal) (parts []*bucket) {
+func encodeProposals(prefix []byte, proposals []*proposal) []snapshotPart {
 	byteCount := len(proposals) * typicalVoteStateBytes
 	for _, p := range proposals {
 		byteCount += len(p.encodedSigned)
@@ -158,26 +206,22 @@ func encodeProposals(prefix []byte, proposals []*proposal) (parts []*bucket) {
 	for _, p := range proposals {
 		p.writeMessage(&w)
 	}
-	for data := range slices.Chunk(w.Encoded, MaxSnapshotPartBytes) {
-		parts = append(parts, &bucket{data: data, digest: HashSnapshotPart(data), hashedLength: len(data)})
-	}
-	return parts
+	return splitIntoParts(w.Encoded)
 }
 
 // writeMessage encodes an element of SnapshotState.proposals. The numbers are those of snapshot.proto.
 func (p *proposal) writeMessage(w *wire.Writer) {
 	proposalStart := w.BeginMessage(100)
-	w.WriteBytes(1, p.encodedSigned)
+	if len(p.attempts) == 0 || !bytes.Equal(p.encodedSigned, p.attempts[0].encodedSigned) {
+		w.WriteBytes(1, p.encodedSigned)
+	}
 	w.WriteBytes(2, p.getPolicyDigest())
 	w.WriteUint64(3, p.firstPosition.Height)
 	w.WriteUint64(4, uint64(p.firstPosition.Offset))
 	w.WriteUint64(5, uint64(p.bypassReason))
 	p.votes.writeMessage(w, 6)
 	for _, attempt := range p.attempts {
-		signed, attemptStart := attempt.Header.GetSignedProposal(), w.BeginMessage(7)
-		w.WriteUint64(1, uint64(signed.GetExpiresAtMs()))
-		w.WriteBytes(2, signed.GetSignature())
-		writeEncoding(w, 3, attempt.Header.GetEncoding())
+		attemptStart := w.BeginMessage(7)
 		w.WriteUint64(4, attempt.Position.Height)
 		w.WriteUint64(5, uint64(attempt.Position.Offset))
 		w.WriteUint64(6, uint64(attempt.admittedAtMs))
@@ -185,10 +229,7 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 		w.WriteSet(8, &attempt.StoredBy)
 		w.WriteSet(9, &attempt.CheckedBy)
 		w.WriteBool(10, attempt.isVerified)
-		w.WriteUint64(11, uint64(attempt.Header.GetPanel()))
-		w.WriteUint64(12, uint64(attempt.Header.GetStageIndex()))
-		w.WriteUint64(13, uint64(attempt.Header.GetUndecidedAtMs()))
-		w.WriteBytes(14, attempt.Header.GetUndecidedSignature())
+		w.WriteBytes(15, attempt.Encoded)
 		w.EndMessage(attemptStart)
 	}
 	w.WriteUint64(8, uint64(slices.Index(p.attempts, p.available)+1))

@@ -29,10 +29,10 @@ func TestSnapshotsFollowIntervalAndShareBuckets(t *testing.T) {
 	second := h.executeBlock(20).Snapshot
 	digests, err := ListSnapshotParts(second.Digest, second.Parts[0])
 	require.ErrorIs(t, err, nil)
-	requireEqual(t, "part count", len(digests), 4)
+	requireEqual(t, "part count", len(digests), 5)
 	for index, part := range second.Parts[1:] {
 		requireEqual(t, "part digest", HashSnapshotPart(part), digests[index])
-		requireEqual(t, "sharing of a bucket", &part[0] == &first.Parts[index+1][0], index > 0)
+		requireEqual(t, "sharing of a bucket", &part[0] == &first.Parts[index+1][0], index > 1)
 	}
 	if _, err := ListSnapshotParts(first.Digest, second.Parts[0]); err == nil {
 		t.Error("ListSnapshotParts accepted the index of another snapshot")
@@ -40,16 +40,16 @@ func TestSnapshotsFollowIntervalAndShareBuckets(t *testing.T) {
 }
 
 func TestLargeStateIsSplitIntoParts(t *testing.T) {
-	h := startHarness(t, newFixture(32, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 3 })))
-	var result *Result
+	h := startHarness(t, newFixture(32, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 4 })))
 	for block := range 2 {
 		for index := range 160 {
 			proposal := newProposal(fmt.Sprint(block, index), "network")
 			proposal.Change.Content = `{"text":"` + strings.Repeat("x", 16_000) + `"}`
 			h.queueAttempt(index%32, h.newAttempt(proposal, 60_000))
 		}
-		result = h.executeBlock(20)
+		h.executeBlock(20)
 	}
+	result := h.executeBlock(20)
 	requireEqual(t, "size of the first state part", len(result.Snapshot.Parts[1]), MaxSnapshotPartBytes)
 	requireEqual(t, "restored pending count", h.restored.CountPending(), 320)
 }
@@ -78,7 +78,7 @@ func TestRestoreRefusesDamagedSnapshots(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	h := startHarness(f, newFixture(4))
 	seed := buildBusySnapshot(h).Parts
-	f.Add(seed[1], seed[2], seed[3], seed[4])
+	f.Add(slices.Concat(seed[1], seed[2]), seed[3], seed[4], seed[5])
 	_, payload := h.buildBlock(500)
 	f.Fuzz(func(t *testing.T, state, keys, cooldown, positions []byte) {
 		parts := [][]byte{nil, state, keys, cooldown, positions}
@@ -95,6 +95,24 @@ func FuzzRestore(f *testing.F) {
 		result := restored.Execute(&pb.BlockHeader{Height: snapshot.Height + 1}, DecodeBatch(payload))
 		requireEqual(t, "height", result.Checkpoint.GetHeight(), snapshot.Height+1)
 	})
+}
+
+func TestPrepareEncodesThePendingProposals(t *testing.T) {
+	h := newHarness(t)
+	h.startVoting("pending", "a")
+	h.queueVote(everyone, h.startVoting("committed", "b"), newEndorsement(""))
+	header, payload := h.buildBlock(20)
+	batch := DecodeBatch(payload)
+	batch.VerifySignatures(h.Log)
+	h.ledger.Prepare(header.GetHeight(), batch)
+	prepared := h.ledger.previousState.stateParts[0].data
+	snapshot := h.ledger.Execute(header, batch).Snapshot
+	requireEqual(t, "first state part", &snapshot.Parts[1][0], &prepared[0])
+
+	restored, _, err := Restore(h.Log, snapshot.Parts)
+	require.NoError(t, err)
+	requireEqual(t, "restored log size", restored.GetCheckpoint().GetLogSize(), 1)
+	requireEqual(t, "digest of the restored state", restored.buildSnapshot().Digest, h.ledger.buildSnapshot().Digest)
 }
 
 func TestEachChunkOfProposalsIsAPart(t *testing.T) {

@@ -160,7 +160,7 @@ func getCreditBytes(state *execution.SpeculativeLedger, result *ledger.Result) i
 	creditBytes := blockCreditBytes
 	for _, id := range result.Available {
 		if attempt := state.FindAttempt(id); attempt != nil {
-			creditBytes += attempt.HeaderSize
+			creditBytes += len(attempt.Encoded)
 		}
 	}
 	for _, entry := range result.Entries {

@@ -130,8 +130,10 @@ type SnapshotState struct {
 	RedactedItems []*RedactedItem `protobuf:"bytes,49,rep,name=redacted_items,json=redactedItems,proto3" json:"redacted_items,omitempty"`
 	// In ascending order of entry index.
 	RedactedBundles []*RedactedBundle `protobuf:"bytes,77,rep,name=redacted_bundles,json=redactedBundles,proto3" json:"redacted_bundles,omitempty"`
-	// In ascending order of first position. It must remain the last field, because the ledger appends it to the others.
-	Proposals     []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// In ascending order of first position. The ledger appends this field and the next to the others, so they must remain the last.
+	Proposals []*SnapshotProposal `protobuf:"bytes,100,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// If set, the snapshot denotes the state after this block, which follows the one with header. It has no parent_certificate.
+	NextBlock     *Block `protobuf:"bytes,101,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *SnapshotState) GetRedactedBundles() []*RedactedBundle {
 func (x *SnapshotState) GetProposals() []*SnapshotProposal {
 	if x != nil {
 		return x.Proposals
+	}
+	return nil
+}
+
+func (x *SnapshotState) GetNextBlock() *Block {
+	if x != nil {
+		return x.NextBlock
 	}
 	return nil
 }
@@ -778,8 +787,9 @@ func (x *SnapshotBucket) GetUsedAtSteadyClockMs() int64 {
 }
 
 type SnapshotProposal struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	SignedProposal *SignedProposal        `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if it is that of the first attempt, except in version 1.
+	SignedProposal *SignedProposal `protobuf:"bytes,1,opt,name=signed_proposal,json=signedProposal,proto3" json:"signed_proposal,omitempty"`
 	// Empty if the change matches no single domain.
 	PolicyDigest []byte `protobuf:"bytes,2,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	FirstHeight  uint64 `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
@@ -969,14 +979,14 @@ func (x *SnapshotProposal) GetWidenedAtMs() int64 {
 	return 0
 }
 
-// SnapshotAttempt omits the parts of the attempt's header that SnapshotProposal holds.
 type SnapshotAttempt struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ExpiresAtMs int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Signature   []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	Encoding    *Encoding              `protobuf:"bytes,3,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	Height      uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	Offset      uint32                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in version 1, in place of encoded: the parts of the Attempt that SnapshotProposal lacks.
+	ExpiresAtMs int64     `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Signature   []byte    `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Encoding    *Encoding `protobuf:"bytes,3,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Height      uint64    `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Offset      uint32    `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	// By the evidence clock.
 	AdmittedAtMs int64 `protobuf:"varint,6,opt,name=admitted_at_ms,json=admittedAtMs,proto3" json:"admitted_at_ms,omitempty"`
 	// Validator bitmaps.
@@ -984,13 +994,11 @@ type SnapshotAttempt struct {
 	StoredBy  []byte `protobuf:"bytes,8,opt,name=stored_by,json=storedBy,proto3" json:"stored_by,omitempty"`
 	CheckedBy []byte `protobuf:"bytes,9,opt,name=checked_by,json=checkedBy,proto3" json:"checked_by,omitempty"`
 	// Set if the ledger itself has verified the client's signature and the domain.
-	Verified           bool   `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
-	Panel              uint32 `protobuf:"varint,11,opt,name=panel,proto3" json:"panel,omitempty"`
-	StageIndex         uint32 `protobuf:"varint,12,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
-	UndecidedAtMs      int64  `protobuf:"varint,13,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
-	UndecidedSignature []byte `protobuf:"bytes,14,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Verified bool `protobuf:"varint,10,opt,name=verified,proto3" json:"verified,omitempty"`
+	// An encoded Attempt.
+	Encoded       []byte `protobuf:"bytes,15,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAttempt) Reset() {
@@ -1093,30 +1101,9 @@ func (x *SnapshotAttempt) GetVerified() bool {
 	return false
 }
 
-func (x *SnapshotAttempt) GetPanel() uint32 {
+func (x *SnapshotAttempt) GetEncoded() []byte {
 	if x != nil {
-		return x.Panel
-	}
-	return 0
-}
-
-func (x *SnapshotAttempt) GetStageIndex() uint32 {
-	if x != nil {
-		return x.StageIndex
-	}
-	return 0
-}
-
-func (x *SnapshotAttempt) GetUndecidedAtMs() int64 {
-	if x != nil {
-		return x.UndecidedAtMs
-	}
-	return 0
-}
-
-func (x *SnapshotAttempt) GetUndecidedSignature() []byte {
-	if x != nil {
-		return x.UndecidedSignature
+		return x.Encoded
 	}
 	return nil
 }
@@ -1130,7 +1117,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12(\n" +
 	"\x10state_part_count\x18\x03 \x01(\rR\x0estatePartCount\x12!\n" +
-	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xad\f\n" +
+	"\fpart_digests\x18\x04 \x03(\fR\vpartDigests\"\xde\f\n" +
 	"\rSnapshotState\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12\x1a\n" +
@@ -1162,7 +1149,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x15authorization_buckets\x180 \x03(\v2\x19.declog.v1.SnapshotBucketR\x14authorizationBuckets\x12>\n" +
 	"\x0eredacted_items\x181 \x03(\v2\x17.declog.v1.RedactedItemR\rredactedItems\x12D\n" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
-	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\"\x82\x02\n" +
+	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12/\n" +
+	"\n" +
+	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\x82\x02\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
@@ -1215,7 +1204,7 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x05panel\x18\x10 \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\x11 \x01(\rR\n" +
 	"stageIndex\x12\"\n" +
-	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\xe0\x03\n" +
+	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\xf0\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
@@ -1228,12 +1217,8 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"checked_by\x18\t \x01(\fR\tcheckedBy\x12\x1a\n" +
 	"\bverified\x18\n" +
-	" \x01(\bR\bverified\x12\x14\n" +
-	"\x05panel\x18\v \x01(\rR\x05panel\x12\x1f\n" +
-	"\vstage_index\x18\f \x01(\rR\n" +
-	"stageIndex\x12&\n" +
-	"\x0fundecided_at_ms\x18\r \x01(\x03R\rundecidedAtMs\x12/\n" +
-	"\x13undecided_signature\x18\x0e \x01(\fR\x12undecidedSignatureB\x9d\x01\n" +
+	" \x01(\bR\bverified\x12\x18\n" +
+	"\aencoded\x18\x0f \x01(\fR\aencodedJ\x04\b\v\x10\x0fB\x9d\x01\n" +
 	"\rcom.declog.v1B\rSnapshotProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -1271,11 +1256,12 @@ var file_declog_v1_snapshot_proto_goTypes = []any{
 	(*AuthorizationState)(nil),    // 17: declog.v1.AuthorizationState
 	(*RedactedItem)(nil),          // 18: declog.v1.RedactedItem
 	(*RedactedBundle)(nil),        // 19: declog.v1.RedactedBundle
-	(*SignedAction)(nil),          // 20: declog.v1.SignedAction
-	(*SignedProposal)(nil),        // 21: declog.v1.SignedProposal
-	(EscalationReason)(0),         // 22: declog.v1.EscalationReason
-	(*VoteTable)(nil),             // 23: declog.v1.VoteTable
-	(*Encoding)(nil),              // 24: declog.v1.Encoding
+	(*Block)(nil),                 // 20: declog.v1.Block
+	(*SignedAction)(nil),          // 21: declog.v1.SignedAction
+	(*SignedProposal)(nil),        // 22: declog.v1.SignedProposal
+	(EscalationReason)(0),         // 23: declog.v1.EscalationReason
+	(*VoteTable)(nil),             // 24: declog.v1.VoteTable
+	(*Encoding)(nil),              // 25: declog.v1.Encoding
 }
 var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	10, // 0: declog.v1.SnapshotState.header:type_name -> declog.v1.BlockHeader
@@ -1299,20 +1285,21 @@ var file_declog_v1_snapshot_proto_depIdxs = []int32{
 	18, // 18: declog.v1.SnapshotState.redacted_items:type_name -> declog.v1.RedactedItem
 	19, // 19: declog.v1.SnapshotState.redacted_bundles:type_name -> declog.v1.RedactedBundle
 	8,  // 20: declog.v1.SnapshotState.proposals:type_name -> declog.v1.SnapshotProposal
-	3,  // 21: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
-	20, // 22: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
-	13, // 23: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
-	21, // 24: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
-	22, // 25: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
-	23, // 26: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
-	9,  // 27: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
-	22, // 28: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
-	24, // 29: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 21: declog.v1.SnapshotState.next_block:type_name -> declog.v1.Block
+	3,  // 22: declog.v1.SnapshotTimeHistory.expiry_ranges:type_name -> declog.v1.SnapshotExpiryRange
+	21, // 23: declog.v1.SnapshotDrain.signed_action:type_name -> declog.v1.SignedAction
+	13, // 24: declog.v1.SnapshotConfiguration.version:type_name -> declog.v1.ConfigurationVersion
+	22, // 25: declog.v1.SnapshotProposal.signed_proposal:type_name -> declog.v1.SignedProposal
+	23, // 26: declog.v1.SnapshotProposal.bypass_reason:type_name -> declog.v1.EscalationReason
+	24, // 27: declog.v1.SnapshotProposal.votes:type_name -> declog.v1.VoteTable
+	9,  // 28: declog.v1.SnapshotProposal.attempts:type_name -> declog.v1.SnapshotAttempt
+	23, // 29: declog.v1.SnapshotProposal.abort_reason:type_name -> declog.v1.EscalationReason
+	25, // 30: declog.v1.SnapshotAttempt.encoding:type_name -> declog.v1.Encoding
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_snapshot_proto_init() }
