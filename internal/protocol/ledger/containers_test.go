@@ -23,7 +23,7 @@ func TestDigestCountsAgreeWithMap(t *testing.T) {
 		}
 	}
 	requireEqual(t, "key count", counts[0].keyCount, 0)
-	requireEqual(t, "slot count of the empty table", len(counts[0].slots), 8)
+	requireEqual(t, "slot count of the empty table", len(counts[0].slots), 0)
 }
 
 func TestTimerHeapVisitsExactlyTheDueProposals(t *testing.T) {

@@ -62,7 +62,9 @@ func (c *digestCounts) removeKey(key shortDigest) {
 			table.slots[free], table.slots[index], free = table.slots[index], countSlot{}, index
 		}
 	}
-	if table.keyCount--; 8*(table.keyCount+1) < len(table.slots) {
+	if table.keyCount--; table.keyCount == 0 {
+		table.slots = nil
+	} else if 8*(table.keyCount+1) < len(table.slots) {
 		table.resizeSlots()
 	}
 }
