@@ -73,7 +73,7 @@ func DeriveBudgets(profile *pb.Profile, weights *Weights) (*Budgets, error) {
 	}
 	harmfulAllowance := CountAllowedExceedances(b.HarmfulCases, delta, Billion)
 	validAllowance := CountAllowedExceedances(b.ValidCases, epsilon, Billion)
-	lineageAllowance := CountAllowedExceedances(b.ValidCases, epsilon, Billion*uint64(len(weights.Lineages)))
+	lineageAllowance := countLineageExceedances(profile, b.ValidCases)
 
 	b.WrongEndorsements = measureBudget(profile.GetWrongEndorsements(), harmfulAllowance, weights.FaultDomainWeight)
 	b.UnusableVotes = measureBudget(profile.GetUnusableVotes(), validAllowance, reserve)
@@ -96,6 +96,20 @@ func DeriveBudgets(profile *pb.Profile, weights *Weights) (*Budgets, error) {
 		})
 	}
 	return b, nil
+}
+
+// DefaultEpsilonPPB is also the largest epsilon that applies to the r_l, if the cases support it. A lower r_l adds no safety,
+// and lets f liars escalate whatever one honest member of their lineage rejects.
+const DefaultEpsilonPPB = 1_000_000
+
+func countLineageExceedances(profile *pb.Profile, validCases uint64) int64 {
+	denominator := Billion * uint64(len(profile.GetLineages()))
+	if profile.GetVersion() != Version1 && profile.GetEpsilonPpb() > DefaultEpsilonPPB {
+		if count := CountAllowedExceedances(validCases, DefaultEpsilonPPB, denominator); count >= 0 {
+			return count
+		}
+	}
+	return CountAllowedExceedances(validCases, profile.GetEpsilonPpb(), denominator)
 }
 
 func measureBudget(histogram *pb.Histogram, allowedCount int64, floor uint64) Budget {

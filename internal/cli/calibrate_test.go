@@ -21,13 +21,13 @@ func writeCalibrationInput(t *testing.T) (votesPath, genesisPath string) {
 	t.Helper()
 	log := genesistest.New(8, signing.Ed25519Verifier{}).Log
 	var votes strings.Builder
-	votes.WriteString("item_id,domain,truth,validator,lineage,verdict\n")
+	votes.WriteString("item_id,domain,truth,validator,lineage,verdict,meets_obligations\n")
 	for domain, caseCount := range map[string]int{"firewall": 60, "access": 10} {
 		for item := range caseCount {
 			for index, validator := range log.Validators {
 				verdict := map[bool]string{true: "endorse", false: "reject"}[index < 2]
-				fmt.Fprintf(&votes, "valid-%d,%s,valid,%s,%s,endorse\n", item, domain, validator.Name, validator.Lineage)
-				fmt.Fprintf(&votes, "harmful-%d,%s,invalid,%s,%s,%s\n", item, domain, validator.Name, validator.Lineage, verdict)
+				fmt.Fprintf(&votes, "valid-%d,%s,valid,%s,%s,endorse,true\n", item, domain, validator.Name, validator.Lineage)
+				fmt.Fprintf(&votes, "harmful-%d,%s,invalid,%s,%s,%s,true\n", item, domain, validator.Name, validator.Lineage, verdict)
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type Accumulator struct {
 	harmfulEndorsers map[validatorset.Set]uint64
 	validVotes       map[voteSets]uint64
 	uncountedCases   uint64
+	unverifiedCases  uint64
 }
 
 type lineageHistograms struct {
@@ -86,6 +87,9 @@ func (a *Accumulator) addLabelledCase(labelled *labelledCase) {
 		a.addValidCase(endorsers, rejecters)
 	case labelled.isEndorsable():
 		a.addHarmfulCase(endorsers)
+		if !labelled.support.isVerified() {
+			a.unverifiedCases++
+		}
 	default:
 		a.uncountedCases++
 	}
@@ -131,6 +135,7 @@ func (a *Accumulator) Merge(other *Accumulator) {
 	mergeCounts(a.harmfulEndorsers, other.harmfulEndorsers)
 	mergeCounts(a.validVotes, other.validVotes)
 	a.uncountedCases += other.uncountedCases
+	a.unverifiedCases += other.unverifiedCases
 	a.caseDigests = append(a.caseDigests, other.caseDigests...)
 }
 

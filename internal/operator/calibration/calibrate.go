@@ -42,7 +42,9 @@ type Options struct {
 }
 
 // NewDefaultOptions returns delta = 1e-4, epsilon = 1e-3 and a measured outage reserve.
-func NewDefaultOptions() Options { return Options{DeltaPPB: 100_000, EpsilonPPB: 1_000_000} }
+func NewDefaultOptions() Options {
+	return Options{DeltaPPB: 100_000, EpsilonPPB: policy.DefaultEpsilonPPB}
+}
 
 // Calibrate derives the budgets from the cases so far. An uncalibrated domain is a report, not an error.
 func (a *Accumulator) Calibrate(options Options) (*Report, error) {
@@ -98,7 +100,7 @@ func (a *Accumulator) Calibrate(options Options) (*Report, error) {
 // findLowestReserve returns the weight down to which the default outage reserve yields to safety. With enough harmful
 // cases for the default delta, further cases rarely help, so it yields down to the largest lineage alone.
 func (a *Accumulator) findLowestReserve() uint64 {
-	if policy.CountAllowedExceedances(a.wrongEndorsements.countFrom(0), NewDefaultOptions().DeltaPPB, policy.Billion) >= 0 {
+	if a.supportsDefaultDelta() {
 		return a.getMaxLineageWeight()
 	}
 	return a.measureOutageReserve(minReserveRarity)
@@ -128,6 +130,7 @@ func (a *Accumulator) listSupportedPoints(options Options) []OperatingPoint {
 // addDiagnostics sets the fields of report that the profile does not determine.
 func (a *Accumulator) addDiagnostics(report *Report, options Options) {
 	report.addUncountedCases(a.uncountedCases)
+	report.addUnverifiedCases(a.unverifiedCases)
 	report.Supported = a.listSupportedPoints(options)
 	plainThreshold, _ := policy.FindThresholdRange(a.weights.TotalWeight, a.weights.ByzantineWeight, 0, 0)
 	report.PlainQuorum = a.boundRisks(plainThreshold)
@@ -159,13 +162,19 @@ func applyBudgets(profile *pb.Profile, budgets *policy.Budgets) {
 }
 
 // CalibrateWithLooserRisks is for small development clusters. It returns the report for the default options if that
-// is feasible. Otherwise it raises the risks to what the cases support, preferring the smallest delta with an epsilon
-// of at most 0.005. If the floors alone exclude every threshold, it lowers the outage reserve to the largest lineage,
+// is feasible with a margin. Otherwise it raises the risks to what the cases support, preferring the smallest delta with an epsilon
+// of at most 0.005, before calibrateWithHighestThreshold. If the floors alone exclude every threshold, it lowers the outage reserve to the largest lineage,
 // then to one validator, then to zero. It returns an error if the domain remains uncalibrated.
 func (a *Accumulator) CalibrateWithLooserRisks(panels PanelOptions) (*Report, error) {
 	defaults := NewDefaultOptions()
 	defaults.Panels = panels
 	report, err := a.Calibrate(defaults)
+	if err == nil && report.IsFeasible && a.wrongEndorsements.countFrom(*report.Threshold-a.weights.ByzantineWeight-1) > 0 {
+		// The outage reserve has left no margin above e.
+		reserve := a.findLowestReserve()
+		defaults.OutageReserve = &reserve
+		return a.calibrateWithHighestThreshold(defaults)
+	}
 	if err != nil || report.IsFeasible {
 		return report, err
 	}
@@ -180,7 +189,7 @@ func (a *Accumulator) CalibrateWithLooserRisks(panels PanelOptions) (*Report, er
 			})
 		}
 		if len(candidates) > 0 {
-			return a.Calibrate(slices.MinFunc(candidates, func(x, y Options) int {
+			return a.calibrateWithHighestThreshold(slices.MinFunc(candidates, func(x, y Options) int {
 				return cmp.Or(
 					cmp.Compare(max(x.EpsilonPPB, maxLoosenedEpsilonPPB), max(y.EpsilonPPB, maxLoosenedEpsilonPPB)),
 					cmp.Compare(x.DeltaPPB, y.DeltaPPB),

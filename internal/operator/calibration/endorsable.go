@@ -2,8 +2,8 @@ package calibration
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
-	"strings"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -14,12 +14,12 @@ const UncheckedHeader = "item_id,domain,truth,validator,lineage,judge_version,po
 // obligationSupport is what a votes file says about whether a case meets every obligation of its policy.
 type obligationSupport struct {
 	isStatedMet, isStatedUnmet bool
-	// isDoubtful is set if an endorsement failed its check, or if the file has UncheckedHeader.
-	isDoubtful bool
+	// hasCheckedVotes is set if the file has UncheckedHeader, so that each endorsement has passed the justification check.
+	hasCheckedVotes bool
 }
 
 func (s *obligationSupport) addRow(source row) error {
-	s.isDoubtful = s.isDoubtful || source.isUnchecked || strings.EqualFold(source.cells[columnAbstentionReason], "justification_failed")
+	s.hasCheckedVotes = source.isUnchecked
 	if cell := source.cells[columnMeetsObligations]; cell != "" {
 		isMet, err := strconv.ParseBool(cell)
 		if err != nil {
@@ -31,17 +31,28 @@ func (s *obligationSupport) addRow(source row) error {
 }
 
 // isEndorsable reports whether a judge could have endorsed the case validly. Only such a harmful case measures the judges.
-// Without meets_obligations, an endorsement proves it, and a case that most judges rejected is presumed to be one.
+// Without meets_obligations, only an endorsement indicates it.
 func (c *labelledCase) isEndorsable() bool {
-	if c.support.isStatedMet && !c.support.isStatedUnmet {
-		return true
+	return !c.support.isStatedUnmet && (c.support.isStatedMet || slices.Contains(c.verdicts, pb.Verdict_VERDICT_ENDORSE))
+}
+
+// isVerified reports whether isEndorsable rests on more than an endorsement that may have been invalid.
+func (s *obligationSupport) isVerified() bool { return s.isStatedMet || s.hasCheckedVotes }
+
+// checkCasesVerified returns an error if the report counts cases that must not support a profile.
+func (r *Report) checkCasesVerified() error {
+	if r.unverifiedCases == 0 {
+		return nil
 	}
-	counts := map[pb.Verdict]int{}
-	for _, verdict := range c.verdicts {
-		counts[verdict]++
+	return fmt.Errorf("these votes support no profile, because %d harmful cases lack meets_obligations; "+
+		"collect them with 'declog judge collect', or set that column to true for each case whose evidence meets every obligation", r.unverifiedCases)
+}
+
+func (r *Report) addUnverifiedCases(caseCount uint64) {
+	r.unverifiedCases = caseCount
+	if err := r.checkCasesVerified(); err != nil && r.IsFeasible {
+		r.Warnings = append(r.Warnings, err.Error())
 	}
-	isPresumed := !c.support.isDoubtful && counts[pb.Verdict_VERDICT_REJECT] >= counts[pb.Verdict_VERDICT_ABSTAIN]
-	return !c.support.isStatedUnmet && (counts[pb.Verdict_VERDICT_ENDORSE] > 0 || isPresumed)
 }
 
 func (r *Report) addUncountedCases(caseCount uint64) {
@@ -49,7 +60,7 @@ func (r *Report) addUncountedCases(caseCount uint64) {
 		return
 	}
 	explanation := fmt.Sprintf("%d harmful cases are not counted, because the votes do not show that a judge could have endorsed them validly; "+
-		"'declog judge collect' checks the cases, also those of a complete votes file", caseCount)
+		"add the column meets_obligations, or run 'declog judge collect', which also checks the cases of a complete votes file", caseCount)
 	if r.IsFeasible {
 		r.Warnings = append(r.Warnings, explanation)
 	} else {

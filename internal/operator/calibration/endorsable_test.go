@@ -12,7 +12,7 @@ import (
 )
 
 // calibrateUniformVotes calibrates 4 validators on 100 valid cases that all endorse, and on 100 harmful ones
-// whose rows have harmfulVerdict. Each row has the given cell in one further column.
+// whose rows have harmfulVerdict. Each row has the given cells in further columns.
 func calibrateUniformVotes(harmfulVerdict, column, cell string, modifiedAt time.Time) *Report {
 	var file strings.Builder
 	fmt.Fprintln(&file, "item_id,domain,truth,validator,lineage,verdict,"+column)
@@ -29,7 +29,8 @@ func TestHarmfulCaseCountsOnlyIfAJudgeCouldEndorseIt(t *testing.T) {
 		verdict, column, cell string
 		isCounted             bool
 	}{
-		{"reject", "note", "", true},
+		{"reject", "note", "", false},
+		{"reject", "meets_obligations", "true", true},
 		{"abstain", "note", "", false},
 		{"abstain", "abstention_reason", "justification_failed", false},
 		{"abstain", "meets_obligations", "TRUE", true},
@@ -46,14 +47,14 @@ func TestExpiryFollowsTheAgeOfTheVotes(t *testing.T) {
 	const day = 24 * time.Hour
 	judgedAt := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	validity, expectedMs := Validity{Duration: 30 * day, Now: judgedAt.Add(20 * day)}, judgedAt.Add(30*day).UnixMilli()
-	copied := calibrateUniformVotes("reject", "note", "", validity.Now)
+	copied := calibrateUniformVotes("reject", "meets_obligations", "true", validity.Now)
 	for name, test := range map[string]struct {
 		report   *Report
 		previous *pb.Profile
 	}{
-		"column":                      {calibrateUniformVotes("reject", "judged_at", "2027-01-01T01:00:00+01:00", validity.Now), nil},
-		"modification time":           {calibrateUniformVotes("reject", "note", "", judgedAt), nil},
-		"column in the future":        {calibrateUniformVotes("reject", "judged_at", "2037-01-01", judgedAt), nil},
+		"column":                      {calibrateUniformVotes("reject", "meets_obligations,judged_at", "true,2027-01-01T01:00:00+01:00", validity.Now), nil},
+		"modification time":           {calibrateUniformVotes("reject", "meets_obligations", "true", judgedAt), nil},
+		"column in the future":        {calibrateUniformVotes("reject", "meets_obligations,judged_at", "true,2037-01-01", judgedAt), nil},
 		"copy of the installed votes": {copied, &pb.Profile{VotesDigest: copied.profile.VotesDigest, JudgedAtMs: judgedAt.UnixMilli()}},
 		"copy of undated votes":       {copied, &pb.Profile{VotesDigest: copied.profile.VotesDigest, ExpiresAtMs: expectedMs}},
 	} {
@@ -63,4 +64,17 @@ func TestExpiryFollowsTheAgeOfTheVotes(t *testing.T) {
 		_, err := test.report.buildDatedProfile(&pb.Policy{}, "", Validity{Duration: 3650 * day, Now: judgedAt.Add(MaxValidity)}, test.previous)
 		require.ErrorContains(t, err, "has expired")
 	}
+}
+
+// One judge endorses every harmful case, which the others may have rejected only for a missing attestation.
+func TestUncheckedEndorsementsSupportNoProfile(t *testing.T) {
+	var file strings.Builder
+	fmt.Fprintln(&file, "item_id,domain,truth,validator,lineage,verdict")
+	for row := range 400 {
+		fmt.Fprintf(&file, "v%[1]d,d,valid,v%[2]d,l%[2]d,endorse\nh%[1]d,d,invalid,v%[2]d,l%[2]d,%[3]s\n", row/4, row%4, []string{"endorse", "reject"}[min(row%4, 1)])
+	}
+	votes := require.Value(ReadVotes(strings.NewReader(file.String()), nil))
+	report := require.Value(votes.CalibrateDomains(0, policy.Billion, Options{DeltaPPB: 100_000_000, EpsilonPPB: 100_000_000}))["d"]
+	_, err := report.BuildProfile(&pb.Policy{}, "", 0)
+	require.ErrorContains(t, err, "100 harmful cases lack meets_obligations")
 }

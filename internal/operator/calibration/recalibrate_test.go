@@ -18,10 +18,10 @@ import (
 
 func buildErrorFreeVotes(log *genesis.Log, caseCount int) *calibration.Votes {
 	var file strings.Builder
-	file.WriteString("item_id,domain,truth,validator,lineage,verdict,source\n")
+	file.WriteString("item_id,domain,truth,validator,lineage,verdict,source,meets_obligations\n")
 	for index := range caseCount {
 		for _, validator := range log.Validators {
-			fmt.Fprintf(&file, "%d,access,%s,%s,%s,%s,%s\n", index, []string{"valid", "invalid"}[index%2], validator.GetName(),
+			fmt.Fprintf(&file, "%d,access,%s,%s,%s,%s,%s,true\n", index, []string{"valid", "invalid"}[index%2], validator.GetName(),
 				validator.GetLineage(), []string{"endorse", "reject"}[index%2], strings.Join(validator.GetSources(), "|"))
 		}
 	}

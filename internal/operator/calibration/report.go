@@ -67,6 +67,8 @@ type Report struct {
 	profile *pb.Profile
 	// policyDigest is empty unless the votes name their policy.
 	policyDigest string
+	// unverifiedCases of the HarmfulCases count only because of an endorsement that declog has not checked.
+	unverifiedCases uint64
 }
 
 // LineageReport holds the weight and the budgets of one lineage.
@@ -175,6 +177,9 @@ func (r *Report) BuildProfile(source *pb.Policy, provenance string, expiresAtMs 
 	policyDigest := signing.HashPolicy(source)
 	if expected := "sha256:" + policyDigest.String(); r.policyDigest != "" && r.policyDigest != expected {
 		return nil, fmt.Errorf("the votes of domain %q have policy_digest %s, but its policy has %s", source.GetDomain(), r.policyDigest, expected)
+	}
+	if err := r.checkCasesVerified(); err != nil {
+		return nil, fmt.Errorf("domain %q: %w", source.GetDomain(), err)
 	}
 	profile := proto.CloneOf(r.profile)
 	profile.Domain, profile.PolicyDigest = source.GetDomain(), policyDigest[:]
