@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -26,21 +25,10 @@ const (
 )
 
 // checkCommitResumes submits a valid change, and fails unless its client has a verified commit within commitDeadline.
-// With max_pending_per_ingress 1, a backlog can keep that change out for longer. The commit of another one then counts.
 func (s *simulation) checkCommitResumes() time.Duration {
-	earlierHeight := uint64(len(s.checker.finalizedIDs))
 	submittedAt, probe := s.now, s.submit(requestOptions{hedgeDelay: 500 * time.Millisecond})
 	s.runUntil(commitDeadline, 50*time.Millisecond, func() error {
-		isNewCommit := func(r *request) bool {
-			entry := r.receipt.GetEntry()
-			return entry.GetDecision().GetOutcome() == pb.Outcome_OUTCOME_COMMITTED && entry.GetHeight() > earlierHeight
-		}
-		if s.log.Parameters.GetMaxPendingPerIngress() == 1 && errors.Is(probe.lastError, ledger.ErrTooManyPending) {
-			if index := slices.IndexFunc(s.requests, isNewCommit); index >= 0 {
-				probe = s.requests[index]
-			}
-		}
-		if !isNewCommit(probe) {
+		if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED {
 			return fmt.Errorf("no commit after the heal: %v has last error %w", probe, probe.lastError)
 		}
 		return nil

@@ -96,6 +96,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	l.result.Admitted = make([]signing.Digest, 0, len(batch.Attempts))
 	candidates := batch.listCandidates(l.log)
 	var forgers validatorset.Set
+	var limit pendingLimit
 	for offset := range batch.Attempts {
 		ordered, candidate := &batch.Attempts[offset], &candidates[offset]
 		position := ballot.Position{Height: l.header.GetHeight(), Offset: uint32(offset)}
@@ -103,7 +104,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 			l.chargeOrphan(ordered, position, &forgers)
 			continue
 		}
-		err := l.admitAttempt(ordered, candidate, position)
+		err := l.admitAttempt(ordered, candidate, position, &limit)
 		switch {
 		case errors.Is(err, errBallotSignature):
 			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: ordered.ID, Ingress: UnknownIngress, Err: err})
@@ -115,7 +116,7 @@ func (l *Ledger) admitAttempts(batch *Batch) {
 	}
 }
 
-func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, position ballot.Position) error {
+func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, position ballot.Position, limit *pendingLimit) error {
 	if candidate.err != nil {
 		return candidate.err
 	}
@@ -153,6 +154,9 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 		p = nil
 	}
 	replaced, err := l.findReplacedAttempt(p, signed, ingress)
+	if err == nil && replaced == nil {
+		err = limit.checkIngress(l, ingress, p == nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -197,9 +201,6 @@ func (l *Ledger) findReplacedAttempt(p *proposal, signed *pb.SignedProposal, ing
 			}
 			return p.attempts[index], nil
 		}
-	}
-	if limit := l.log.Parameters.GetMaxPendingPerIngress(); l.attemptsByIngress[ingress] >= limit {
-		return nil, fmt.Errorf("%w: validator %d has reached max_pending_per_ingress %d", ErrTooManyPending, ingress, limit)
 	}
 	return nil, nil
 }
