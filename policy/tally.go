@@ -73,6 +73,8 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 	missesMinimum := func(lineage int) bool {
 		return r.missesMinimum(r.committee.Stage, lineage, &tally.Endorsers, tally.WaivedLineage)
 	}
+	isConcerned := func(lineage int) bool { return exceedsRejections(lineage) || missesMinimum(lineage) }
+	tally.IsPastDeadline = tally.IsPastDeadline || r.isEscalationCertain(&tally, isConcerned)
 	if reached := slices.IndexFunc(stages, func(stage *Stage) bool { return r.reachesThreshold(stage, &tally.Endorsers) }); reached >= 0 {
 		if r.containsLineage(exceedsRejections) {
 			return r.attachStage(r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT, exceedsRejections), stages[reached], &tally.Endorsers)
@@ -88,7 +90,7 @@ func (r *Rule) EvaluateTally(tally Tally) Result {
 			return r.attachStage(r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, missesMinimum), stages[reached], &tally.Endorsers)
 		}
 	}
-	return r.evaluateDeadline(&tally, func(lineage int) bool { return exceedsRejections(lineage) || missesMinimum(lineage) })
+	return r.evaluateDeadline(&tally, isConcerned)
 }
 
 // awaitsDissent reports whether the stage's outstanding members of a lineage without a minimum could block the commit.
@@ -115,6 +117,21 @@ func (r *Rule) evaluateDeadline(tally *Tally, isConcerned func(lineage int) bool
 	default:
 		return r.buildEscalation(pb.EscalationReason_ESCALATION_REASON_DEADLINE, isConcerned)
 	}
+}
+
+// isEscalationCertain reports whether no further vote, not even of an unresponsive validator, can commit or refuse the proposal,
+// and the lineages that the escalation would name have no outstanding member.
+func (r *Rule) isEscalationCertain(tally *Tally, isConcerned func(lineage int) bool) bool {
+	if tally.Rejecters.IsEmpty() && tally.Abstainers.IsEmpty() {
+		return false
+	}
+	best := *tally
+	best.Outstanding = r.committee.Members.Subtract(tally.Endorsers).Subtract(tally.Abstainers)
+	return r.SumWeight(best.Outstanding) <= r.TotalWeight-r.Threshold &&
+		!slices.ContainsFunc(r.ListStages(tally.Panel), func(stage *Stage) bool { return r.MayCommit(stage, best) }) &&
+		!r.containsLineage(func(lineage int) bool {
+			return isConcerned(lineage) && !r.Lineages[lineage].Members.Intersect(tally.Outstanding).IsEmpty()
+		})
 }
 
 func (r *Rule) reachesThreshold(stage *Stage, endorsers *validatorset.Set) bool {

@@ -97,6 +97,35 @@ func TestSilentLineageBlocksACommitUnlessWaived(t *testing.T) {
 	}
 }
 
+func TestSplitVoteEscalatesOnceNoVoteCanChangeTheOutcome(t *testing.T) {
+	validators, profile := buildStagedProfile()
+	rule := require.Value(NewRule(profile, validators, 5)) // 49 endorsements commit, and 16 rejections refuse.
+	for name, test := range map[string]struct {
+		endorserCount, rejecterCount, abstainerCount int
+		expected                                     pb.Outcome
+	}{
+		"all have answered":                    {48, 15, 1, pb.Outcome_OUTCOME_ESCALATED},
+		"the unresponsive cannot matter":       {40, 7, 9, pb.Outcome_OUTCOME_ESCALATED},
+		"an unresponsive validator may commit": {48, 7, 8, pb.Outcome_OUTCOME_UNSPECIFIED},
+		"an unresponsive validator may refuse": {46, 15, 2, pb.Outcome_OUTCOME_UNSPECIFIED},
+	} {
+		var tally Tally
+		for rank := range test.endorserCount + test.rejecterCount + test.abstainerCount {
+			switch validator := slices.Collect(rule.Lineages[rank%8].Members.All())[rank/8]; {
+			case rank < test.endorserCount:
+				tally.Endorsers.Add(validator)
+			case rank < test.endorserCount+test.rejecterCount:
+				tally.Rejecters.Add(validator)
+			default:
+				tally.Abstainers.Add(validator)
+			}
+		}
+		if result := rule.EvaluateTally(tally); result.Outcome != test.expected {
+			t.Errorf("%s: result is %+v, expected %v", name, result, test.expected)
+		}
+	}
+}
+
 // drawStagedRule returns a rule with random weights, budgets and minimums, and a tally with only a panel and a waiver.
 func drawStagedRule(t *testing.T, random *rand.Rand) (*Rule, Tally) {
 	drawn, validators, _ := drawPanelRule(t, random)

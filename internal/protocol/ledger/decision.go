@@ -108,13 +108,13 @@ func (l *Ledger) setConfirmationTimer(p *proposal, confirmAtMs int64) {
 }
 
 // countEndorsementsBelowThreshold returns how many further endorsements reach the threshold of no stage,
-// and so neither decide the proposal nor make confirmations necessary.
+// and so neither decide the proposal nor make confirmations necessary. Other answers count, because they can make an escalation certain.
 func (p *proposal) countEndorsementsBelowThreshold() int {
 	threshold := p.domain.Rule.Threshold
 	for _, stage := range p.domain.Rule.ListStages(p.panel) {
 		threshold = min(threshold, stage.Threshold)
 	}
-	return int((threshold-1)/p.domain.maxWeight) - p.votes.endorsedBy.Count()
+	return int((threshold-1)/p.domain.maxWeight) - p.votes.getAnswered().Count()
 }
 
 // needsConfirmation reports whether unconfirmed citations matter to a proposal whose tally says to wait.

@@ -57,17 +57,25 @@ func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {
 	require.ErrorIs(t, next.CheckAdmission(h.entries[1].Entry.GetDecision().GetSignedProposal(), h.entries[1].ProposalID), ErrDuplicateKey)
 }
 
+// queueUndecidedVotes leaves the proposal two endorsements short of q. Validator 0 has yet to vote, and validator 63 is unresponsive.
+func (h *harness) queueUndecidedVotes(id signing.Digest) {
+	h.online.Remove(63)
+	h.runFor(h.Log.Parameters.GetResponsiveWindowMs() + maxClockStepMs)
+	h.queueVote(newSpan(1, 48), id, newEndorsement(""))
+	h.queueVote(newSpan(48, 63), id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+}
+
 func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
 	h := newHarness(t)
 	undecidable := h.startVoting("undecidable", "a")
+	h.queueUndecidedVotes(undecidable)
 	h.admitProposal("without evidence", "b")
 	h.orderReplacement()
-	h.queueVote(newSpan(1, len(h.Validators)), undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
 	h.runFor(2 * h.Log.Parameters.GetLeaderTimeoutMs())
 	if h.ledger.GetNextMembership() != nil {
 		t.Fatal("the epoch ended while a vote was outstanding")
 	}
-	h.queueVote(newSpan(0, 1), undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.queueVote(newSpan(0, 1), undecidable, newEndorsement(""))
 	result := h.executeBlock(0)
 	requireEqual(t, "entry count", len(result.Entries), 2)
 	requireEqual(t, "reason", result.Entries[0].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
@@ -76,8 +84,9 @@ func TestDrainWaitsNeitherForDeadlinesNorForMissingEvidence(t *testing.T) {
 func TestNextEpochResolvesAnEscalationOfTheDrain(t *testing.T) {
 	h := newHarness(t)
 	undecidable := h.startVoting("undecidable", "a")
+	h.queueUndecidedVotes(undecidable)
 	h.orderReplacement()
-	h.queueVote(everyone, undecidable, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.queueVote(newSpan(0, 1), undecidable, newEndorsement(""))
 	result := h.executeBlock(0)
 	escalation := result.Entries[0].Entry
 	requireEqual(t, "reason", escalation.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)

@@ -208,11 +208,9 @@ func TestAttemptOutsideTheScopeIsIgnored(t *testing.T) {
 func TestQuarantinedValidatorsNeitherCountNorConfirm(t *testing.T) {
 	h := newHarness(t)
 	pending := h.startVoting("pending", "a")
-	h.queueVote(newSpan(0, 48), pending, newEndorsement(""))
+	h.queueVote(newSpan(0, 40), pending, newEndorsement(""))
 	h.executeBlock(0)
 	h.applyAction(h.draftCalibratedChange(newQuarantine("lineage-0")))
-	h.queueVote(newSpan(48, 52), pending, newEndorsement(""))
-	h.executeBlock(0)
 	requireEqual(t, "verdict from before the quarantine", h.requirePending(pending).GetVerdict(0), pb.Verdict_VERDICT_UNSPECIFIED)
 	h.queueVote(everyone, pending, newEndorsement(""))
 	// The proposal keeps the profile of its admission, and with it the lineage's minimum.
