@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
@@ -19,6 +20,9 @@ func describeDrift(statuses []health.DriftStatus, domain string) string {
 	evidence := fmt.Sprintf("%d of %d bits in %d harmful cases", status.LevelBits, status.LimitBits, status.CaseCount)
 	if status.LevelBits >= status.LimitBits/2 {
 		evidence += ", mostly from " + cmp.Or(console.EscapeText(status.Lineage), "all lineages together")
+	}
+	if len(status.ExcludedValidators) > 0 {
+		evidence += "; excludes " + console.EscapeText(strings.Join(status.ExcludedValidators, ", "))
 	}
 	return evidence
 }

@@ -22,3 +22,18 @@ func TestLyingMembersHideNoDrift(t *testing.T) {
 		}
 	}
 }
+
+func TestLyingMembersPreventNoExclusion(t *testing.T) {
+	t.Parallel()
+	for _, domain := range loadShippedCommittee("healthy").getFixture().Log.ListDomains() {
+		for _, lineage := range domain.Rule.Lineages {
+			test, endorsers := drift.NewExclusionTest(domain.Rule, 64), validatorset.New(slices.Collect(lineage.Members.All())[3:]...)
+			for range 35 {
+				test.ObserveCase(endorsers, validatorset.NewRange(64).Subtract(endorsers))
+			}
+			if excluded := test.FindExcluded(); excluded != endorsers {
+				t.Errorf("%s, %s: validators %v are excluded, expected %v", domain.Name, lineage.Name, excluded, endorsers)
+			}
+		}
+	}
+}

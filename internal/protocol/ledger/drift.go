@@ -8,6 +8,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // monitor is the drift test of one profile of the configuration in force.
@@ -15,6 +16,9 @@ type monitor struct {
 	domain    *genesis.Domain
 	test      *drift.Test
 	deviation *drift.DeviationTest
+	exclusion *drift.ExclusionTest
+	// excluded caches exclusion.FindExcluded.
+	excluded validatorset.Set
 	// firstIndex is the size of the log at the reset. Labels on earlier entries do not count.
 	firstIndex  uint64
 	isSuspended bool
@@ -24,7 +28,10 @@ type monitor struct {
 func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
 	var statuses []*pb.DriftStatus
 	for _, m := range l.monitors {
-		statuses = append(statuses, &pb.DriftStatus{Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended, DeviatingLineages: m.deviation.ListDeviating()})
+		statuses = append(statuses, &pb.DriftStatus{
+			Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended,
+			DeviatingLineages: m.deviation.ListDeviating(), ExcludedValidators: l.listExcludedNames(m),
+		})
 	}
 	return statuses
 }
@@ -46,6 +53,7 @@ func (l *Ledger) updateMonitors() {
 		m, isSuspended := l.findMonitor(source.Rule.Digest[:]), l.GetGovernance().FindSuspension(source.Name) != nil
 		if m == nil || m.isSuspended && !isSuspended {
 			m = &monitor{domain: source, test: drift.NewTest(source.Rule), deviation: drift.NewDeviationTest(source.Rule), firstIndex: l.frontier.End()}
+			m.exclusion = drift.NewExclusionTest(source.Rule, len(l.log.Validators))
 		}
 		m.isSuspended = isSuspended
 		monitors = append(monitors, m)
@@ -76,6 +84,7 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
 		m.deviation.ObserveCase(endorsers, rejecters)
 	}
+	l.updateExclusions(m, endorsers, rejecters)
 	if !m.test.ObserveCase(endorsers) {
 		return
 	}
@@ -93,7 +102,7 @@ func (l *Ledger) buildMonitorStates() []*pb.DriftMonitorState {
 	for _, m := range l.monitors {
 		states = append(states, &pb.DriftMonitorState{
 			ProfileDigest: m.domain.Rule.Digest[:], FirstIndex: m.firstIndex, Suspended: m.isSuspended, Test: m.test.BuildState(),
-			DeviationScores: m.deviation.Scores.BuildState(),
+			DeviationScores: m.deviation.Scores.BuildState(), ValidatorScores: slices.Clone(m.exclusion.Scores),
 		})
 	}
 	return states
@@ -107,6 +116,8 @@ func (l *Ledger) restoreMonitors(states []*pb.DriftMonitorState) error {
 		if m := l.findMonitor(state.GetProfileDigest()); m != nil {
 			m.firstIndex, m.isSuspended = state.GetFirstIndex(), state.GetSuspended()
 			m.deviation.Scores = drift.RestoreScores(state.GetDeviationScores())
+			copy(m.exclusion.Scores, state.GetValidatorScores())
+			m.excluded = m.exclusion.FindExcluded()
 			if err := m.test.RestoreState(state.GetTest()); err != nil {
 				return fmt.Errorf("domain %q: %w", m.domain.Name, err)
 			}

@@ -138,13 +138,13 @@ func (l *Ledger) listProposals() []*proposal {
 func (l *Ledger) addProposal(p *proposal) {
 	l.proposals[p.keyID], p.attempts = p, p.attemptsArray[:0]
 	p.configuration.proposalCount++
+	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)
 	if p.needsVotes() {
-		p.votes.excluded, p.votes.citationTable = p.configuration.Quarantined, newCitationTable(len(l.validators))
+		p.votes.excluded, p.votes.citationTable = l.findExcluded(p), newCitationTable(len(l.validators))
 		p.votes.obligationCount = uint32(len(p.domain.Policy.Source.GetObligations()))
 		p.votes.byzantineCount = l.log.ByzantineCount
 		l.drawsByChange[p.changeID]++
 	}
-	p.isCanary = p.configuration.FindClient(p.signed.GetProposal().GetClient()).HasRole(pb.Role_ROLE_CANARY)
 	if p.isCanary && p.needsVotes() {
 		p.canaryOrder.moveTo(&p.domain.canaries, p)
 	}

@@ -129,6 +129,8 @@ type DriftStatus struct {
 	LevelBits uint32 `json:"level_bits"`
 	LimitBits uint32 `json:"limit_bits"`
 	Lineage   string `json:"lineage,omitempty"`
+	// ExcludedValidators endorse most harmful cases, so that their votes in the domain do not count.
+	ExcludedValidators []string `json:"excluded_validators,omitempty"`
 }
 
 func listDriftStatuses(response *pb.GetStatusResponse) []DriftStatus {
@@ -138,6 +140,7 @@ func listDriftStatuses(response *pb.GetStatusResponse) []DriftStatus {
 		statuses = append(statuses, DriftStatus{
 			Domain: status.GetDomain(), Suspended: status.GetSuspended(), CaseCount: evidence.GetCaseCount(),
 			LevelBits: evidence.GetLevelBits(), LimitBits: evidence.GetLimitBits(), Lineage: evidence.GetLineage(),
+			ExcludedValidators: status.GetExcludedValidators(),
 		})
 	}
 	return statuses

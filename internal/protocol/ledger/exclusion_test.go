@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// labelNewChanges has endorsers endorse changeCount distinct changes, and labels each as harmful.
+func (h *harness) labelNewChanges(changeCount int, endorsers validatorset.Set) {
+	h.t.Helper()
+	for range changeCount {
+		h.judgeNewChanges(1, endorsers)
+		h.applyAction(h.draftLabel(uint64(len(h.entries) - 1)))
+	}
+}
+
+// The other three members of the lineage reject the same cases, so the drift test allows for these five as liars.
+var hiddenEndorsers = validatorset.New(0, 8, 16, 24, 32)
+
+func TestEndorsementsOfAHiddenDriftDoNotCount(t *testing.T) {
+	h := newHarness(t)
+	pending := h.startVoting("pending", "pending")
+	h.queueVote(newSpan(0, 48), pending, newEndorsement("/0"))
+	h.labelNewChanges(40, hiddenEndorsers)
+	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 5)
+
+	h.queueVote(newSpan(48, 53), pending, newEndorsement("/0"))
+	h.queueVote(newSpan(0, 53), h.startVoting("new", "new"), newEndorsement("/0"))
+	h.executeBlock(0)
+	requireEqual(t, "pending count with q - 1 other endorsers", h.ledger.CountPending(), 2)
+
+	// If the five are the liars, they have not stopped the domain.
+	h.requireDecision(h.judgeProposal("valid", everyone.Subtract(hiddenEndorsers)), committed, 0)
+}
+
+func TestCasesThatAClientChoosesExcludeNoValidator(t *testing.T) {
+	h := newHarness(t)
+	h.judgeNewChanges(40, hiddenEndorsers)
+	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 0)
+}
+
+func TestExcludedValidatorsRecoverByRejectingCanaries(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.judgeNewChanges(40, hiddenEndorsers)
+	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 5)
+	h.judgeNewChanges(31, validatorset.Set{})
+	requireEqual(t, "excluded count after the recovery", len(h.getFirewallDrift().GetExcludedValidators()), 0)
+}
