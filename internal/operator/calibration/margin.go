@@ -24,9 +24,16 @@ func (a *Accumulator) calibrateWithHighestThreshold(options Options) (*Report, e
 		if options.EpsilonPPB = ConvertToPPB(a.boundRisks(threshold).Epsilon); options.EpsilonPPB > ConvertToPPB(1-minCommitRate) {
 			continue
 		}
-		if raised, err := a.Calibrate(options); err != nil || raised.IsFeasible && a.measureCommitRate(raised.profile) >= minCommitRate {
-			return raised, err
+		raised, err := a.Calibrate(options)
+		if err != nil {
+			return nil, err
 		}
+		if raised.IsFeasible && a.measureCommitRate(raised.profile) >= minCommitRate {
+			report = raised
+		}
+	}
+	if len(options.Panels.Sizes) == 0 {
+		report.RemovePanels() // They would use up the margin.
 	}
 	return report, nil
 }

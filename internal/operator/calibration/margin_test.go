@@ -25,8 +25,19 @@ func TestNoisyJudgesGetTheHighestThresholdThatCommits99Percent(t *testing.T) {
 		}
 		accumulator.AddCase("seven members of l0 reject", true, verdicts)
 		rule := requireRule(t, require.Value(accumulator.CalibrateWithLooserRisks(PanelOptions{})), validators, 5)
-		if budget := rule.Profile.GetLineages()[0].GetRejectionBudget(); rule.Threshold != expected || budget != 7 {
-			t.Errorf("with %d such cases, q is %d and r_l is %d, expected %d and 7", unusableCaseCount, rule.Threshold, budget, expected)
+		if budget := rule.Profile.GetLineages()[0].GetRejectionBudget(); rule.Threshold != expected || budget != 7 || len(rule.Panels) > 0 {
+			t.Errorf("with %d such cases, q is %d and r_l is %d with %d panels, expected %d and 7 with none", unusableCaseCount, rule.Threshold, budget, len(rule.Panels), expected)
 		}
+	}
+}
+
+func TestOutageReserveLeavesAMarginAboveTheWorstCase(t *testing.T) {
+	accumulator := newDefaultAccumulator(t, buildValidators(64, 8), 5)
+	addCases(accumulator, 64, 30_000, false, 0, endorse)
+	addCases(accumulator, 64, 1, false, 39, endorse)
+	addCases(accumulator, 64, 30_000, true, 0, reject)
+	addCases(accumulator, 64, 300, true, 8, pb.Verdict_VERDICT_ABSTAIN)
+	if threshold := *require.Value(accumulator.CalibrateWithLooserRisks(PanelOptions{})).Threshold; threshold != 51 {
+		t.Errorf("q is %d, expected 51", threshold)
 	}
 }
