@@ -24,7 +24,6 @@ func TestVetoedProposalsEscalateOnceTheLineageIsHeard(t *testing.T) {
 				s.startCluster(loadShippedCommittee("healthy"))
 				lineage := s.listLineageOf(s.nodes[7])
 				applyFault(lineage, test.hinderMember, nil)
-				startedAt := s.now
 				for index := range 7 {
 					s.submit(requestOptions{Options: s.buildHarmfulOptions(lineage), ingress: s.nodes[index], hedgeDelay: time.Hour})
 				}
