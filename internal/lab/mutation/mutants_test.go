@@ -148,9 +148,34 @@ var mutants = []mutant{
 		simPackage, "TestFaultyIngressObtainsOnlyCountedVerdicts", "times, expected 0",
 	},
 	{
-		"a change is judged ahead of its finalization once",
-		[]patch{{"internal/server/voting/predicteddraws.go", "isChangeCharged || isKeyCharged", "isChangeCharged && isKeyCharged"}},
-		simPackage, "TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll", "called 28 times, expected 14",
+		"orphan: a change is judged ahead of its finalization once",
+		[]patch{{"internal/server/voting/predicteddraws.go", "d.byChange[t.predictedDraw.ChangeID] != nil || ", ""}},
+		"./internal/server/voting", "TestPredictedDrawsAreChargedToChangeAndClient", "an uncounted change",
+	},
+	{
+		"orphan: the ledger counts the draw",
+		[]patch{{"internal/server/voting/orphans.go", "v.unreported = append(v.unreported, draw)", ""}},
+		simPackage, "TestOrphanedAttemptsCountTowardTheAttemptLimit", "called 42 times, expected 2 times each",
+	},
+	{
+		"orphan: the validator counts the draw",
+		[]patch{{"internal/server/voting/predicteddraws.go", "draw != nil && !draw.isCounted", "draw != nil && false"}},
+		simPackage, "TestOrphanedAttemptCountsEvenIfTheLedgerCannotChargeIt", "called 70 times, expected 4 times each",
+	},
+	{
+		"orphan: a retry inherits the verdict",
+		[]patch{{"internal/server/voting/authentication.go", "t.inheritedVote = draw.task.vote", ""}},
+		simPackage, "TestRetryOfAnOrphanedAttemptInheritsItsVerdicts", "further judge calls, expected a refusal after none",
+	},
+	{
+		"an entry's signature is confirmed by more than t validators",
+		[]patch{{"internal/protocol/ledger/decision.go", "!l.confirmSignature(p)", "false"}},
+		"./internal/protocol/ledger", "TestChecksOfTValidatorsLogNoForgedProposal", "signature",
+	},
+	{
+		"an excluded validator's endorsement does not count",
+		[]patch{{"internal/protocol/ledger/exclusion.go", "Quarantined.Union(m.excluded)", "Quarantined"}},
+		"./internal/protocol/ledger", "TestEndorsementsOfAHiddenDriftDoNotCount", "pending count",
 	},
 	{
 		"record checksum",
