@@ -20,7 +20,20 @@ An unreadable object store was the hard case. Going on without it would keep res
 Waiting always would stop rolling restarts during its outage. So a validator waits unless more than `t` peers have passed the check.
 
 A refused backup would be useless, so `--read-only` serves it. That is off by default, because a validator that is merely behind must catch up before it answers.
-Reading segments that are later than the backup was left out: their receipts need tree nodes of the lost tail.
+A watermark with a wrong checksum first counted as absent, so corrupt copies admitted an old backup. It now counts as unreadable, and is replaced once peers have vouched.
+
+## Reading the archive without disks
+
+Segments hold blocks without their certificates, because those differ between validators. So the object stores had every entry, and no signature to verify one.
+
+| Option | Why not, or why |
+|---|---|
+| Put a certificate into each segment | All validators would have to agree on one set of signatures |
+| Upload ledger snapshots, and start read-only validators from them | Needs the keys and a quorum of machines, and uploads megabytes per segment |
+| Have the surviving keys sign the archive's end | A new signature on a checkpoint that no block had |
+| **An anchor beside the segments** | Each validator uploads its own certificate, the tree nodes to the right of the segment, the catalog, the epoch proofs and the redactions. It costs one small upload per segment |
+
+A lying store could offer a short or malformed catalog, so `f+1` stores must have the same one. The same holds for a redaction.
 
 ## Reads that fail with 403
 

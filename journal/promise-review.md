@@ -57,7 +57,7 @@ Keeping them for the day in which `explain` looks for results would take 24 time
 ## Limits that remain under defaults
 
 - Liars and one slow honest member of their own lineage can still throttle admission. Three liars in a slow lineage can hide its overload.
-- A whole cluster that is restored from copies less than 250 ms old passes the watermark. A watermark with a wrong checksum counts as absent.
+- A whole cluster that is restored from copies less than 250 ms old passes the watermark.
 - Rationales have one copy, and are lost with their author's object store.
 - An offline gate knows of no claim or withdrawal, nor of a membership change that its epoch store lacks.
 - Evidence that crashes a lineage's agents causes an outage, and so a waiver in the domains that continue.

@@ -82,9 +82,9 @@ func (n *node) eraseBucket() {
 	requireNoError(n.bucket.files.RemoveAll(bucketDirectory))
 }
 
-// listSegmentObjects leaves out the watermark, which changes with the log.
+// listSegmentObjects leaves out the watermark and the anchors, which change with the log.
 func (n *node) listSegmentObjects() []string {
-	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool { return path.Base(name) == "watermark" })
+	return slices.DeleteFunc(listFiles(n.bucket.files, bucketDirectory), func(name string) bool { return path.Dir(path.Dir(name)) == bucketDirectory })
 }
 
 func (n *node) corruptObject() {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
@@ -53,9 +55,15 @@ func (n *node) openBucket(ctx context.Context) (archive.Bucket, error) {
 	if size := cmp.Or(config.HotWindowBytes, storage.DefaultHotBytes); size < minBytes {
 		return nil, fmt.Errorf("archive.hot_window_bytes is %d, expected at least %d", size, minBytes)
 	}
+	return n.config.OpenBucket(ctx, n.fileSystem)
+}
+
+// OpenBucket returns the validator's object store, whose requests end with ctx.
+func (c *Config) OpenBucket(ctx context.Context, fileSystem vfs.FS) (archive.Bucket, error) {
+	config := c.Archive
 	switch {
 	case config.S3 == nil:
-		return storage.NewObjectDirectory(n.fileSystem, cmp.Or(config.Directory, filepath.Join(n.config.DataDirectory, "archive"))), nil
+		return storage.NewObjectDirectory(fileSystem, cmp.Or(config.Directory, filepath.Join(c.DataDirectory, "archive"))), nil
 	case config.Directory != "":
 		return nil, errors.New("archive has both directory and s3, expected one object store")
 	}

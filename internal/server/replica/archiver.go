@@ -81,10 +81,14 @@ func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 		return
 	}
 	checkpoint := a.config.Finalized.GetCheckpoint()
-	a.service.Advance(archive.State{
+	state := archive.State{
 		Finalized:     storage.Position{Index: checkpoint.GetLogSize(), Height: checkpoint.GetHeight() + 1},
 		SteadyClockMs: a.steadyClockMs, MissingEntries: missingEntries,
-	})
+	}
+	if view := a.config.Finalized.GetView(); view != nil {
+		state.Certificate = view.Certificate
+	}
+	a.service.Advance(state)
 	a.requestAcknowledgement()
 }
 

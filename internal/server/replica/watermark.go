@@ -47,6 +47,6 @@ func (r *Replica) checkWatermark() error {
 
 func (r *Replica) stopIfRolledBack() {
 	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly {
-		r.config.Fail(fmt.Errorf("%w: %w; restore a later copy of the data directories, or read this one with --read-only", ErrRolledBack, err))
+		r.config.Fail(fmt.Errorf("%w: %w; restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
 	}
 }

@@ -256,7 +256,10 @@ func (n *testNode) storeBlock(executed executedBlock) {
 	n.service.SetCatalog(executed.catalog)
 	n.service.HandleExecuted(executed.height, executed.batch)
 	n.service.SetCorrectionIndexes(executed.correctionIndexes)
-	n.state.Store(&State{Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, SteadyClockMs: executed.steadyClockMs})
+	n.state.Store(&State{
+		Finalized: storage.Position{Index: executed.result.Checkpoint.GetLogSize(), Height: executed.height + 1}, SteadyClockMs: executed.steadyClockMs,
+		Certificate: &pb.QuorumCertificate{Header: &pb.BlockHeader{Checkpoint: executed.result.Checkpoint}},
+	})
 }
 
 // findAcknowledgement returns the record of the next segment once every running validator has acknowledged it.

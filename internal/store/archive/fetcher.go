@@ -231,7 +231,7 @@ func (f *fetch) decodeRows(rows []receivedRow) (decoded *decodedRun, wrongPeers 
 	if f.isUnit {
 		rows, wrongPeers = f.verifyUnitRows(rows)
 	}
-	attemptBytes := f.request.GetLength() * uint64(f.layout.GetDataShardCount())
+	attemptBytes := f.layout.getRunSize(f.run) * uint64(f.layout.GetDataShardCount())
 	for range min(maxDecodeAttempts, 1+maxDecodeBytes/attemptBytes) {
 		isFirstAttempt := f.attemptCount == 0
 		if f.attemptCount++; !isFirstAttempt {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"path"
 	"slices"
@@ -79,6 +80,9 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 	var height uint64
 	var err error
 	w.scheduler.RunJob(runloop.PoolArchive, func() { height, err = readWatermark(target.bucket, w.logID) }, func() {
+		if errors.Is(err, errCorruptObject) && w.height > 0 { // Raise follows recovery, which peers have vouched for.
+			err = nil
+		}
 		if target.loadError = err; err != nil {
 			w.scheduler.RunAfter(retryDelay, func() { w.loadCopy(target) })
 			return
@@ -135,11 +139,14 @@ func formatWatermarkKey(logID signing.Digest) string {
 // readWatermark returns the greater of the recorded height and that of the last archived block, or 0.
 func readWatermark(bucket Bucket, logID signing.Digest) (uint64, error) {
 	record, err := bucket.Get(formatWatermarkKey(logID))
-	if err != nil && !isLoss(err) {
-		return 0, err
-	}
 	var recordedHeight uint64
-	if len(record) == 8+checksumBytes && hasValidChecksum(record) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return 0, err
+	case len(record) != 8+checksumBytes || !hasValidChecksum(record):
+		return 0, fmt.Errorf("%s: %w", formatWatermarkKey(logID), errCorruptObject)
+	default:
 		recordedHeight = binary.BigEndian.Uint64(record)
 	}
 	archivedHeight, err := findLastArchivedHeight(bucket, logID)
@@ -152,7 +159,7 @@ func findLastArchivedHeight(bucket Bucket, logID signing.Digest) (uint64, error)
 		return 0, err
 	}
 	for _, directoryKey := range slices.Backward(directoryKeys) {
-		if strings.HasPrefix(path.Base(directoryKey), watermarkName) {
+		if name := path.Base(directoryKey); strings.HasPrefix(name, watermarkName) || strings.HasPrefix(name, anchorName) {
 			continue
 		}
 		keys, err := bucket.List(directoryKey)

@@ -21,10 +21,18 @@ import (
 type Reader struct {
 	env     *environment
 	factory *readerFactory
-	store   *storage.Store
+	store   hotStore
 	catalog Catalog
 	fetched map[runKey]*decodedRun
 	missing []run
+}
+
+// hotStore is the part of storage.Store from which a Reader takes entries, blocks and tree nodes.
+type hotStore interface {
+	GetEntries(first, maxCount uint64, maxBytes int) ([][]byte, error)
+	GetEntryRange(first, maxCount uint64, maxBytes int, logSize uint64) (*pb.EntryRange, error)
+	GetBlock(height uint64) (*pb.Block, error)
+	GetNodes(ids []compact.NodeID) ([][]byte, error)
 }
 
 // runFetcher restores runs from the validators' objects. It calls done once, in a later turn of the loop.
@@ -265,13 +273,17 @@ func (r *Reader) getNodes(ids []compact.NodeID, subjectIndex uint64) ([][]byte, 
 
 func (r *Reader) getNode(id compact.NodeID, subjectIndex uint64) ([]byte, error) {
 	hashes, err := r.store.GetNodes([]compact.NodeID{id})
-	_, end := id.Coverage()
+	first, end := id.Coverage()
 	index := end - 1
 	switch {
 	case err == nil:
 		return hashes[0], nil
-	case !r.isSealed(index):
+	case !r.isSealed(first):
 		return nil, err
+	case !r.isSealed(index):
+		left, leftErr := r.getNode(compact.NewNodeID(id.Level-1, 2*id.Index), subjectIndex)
+		right, rightErr := r.getNode(compact.NewNodeID(id.Level-1, 2*id.Index+1), subjectIndex)
+		return rangeFactory.Hash(left, right), cmp.Or(rightErr, leftErr)
 	case index < subjectIndex:
 		// A later stripe has the node in its frontier, even if retention has deleted the entries under the node.
 		_, _, stripe, err := r.findEntryStripe(min(subjectIndex, r.catalog.GetEnd().Index-1))

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -42,7 +43,9 @@ type sealer struct {
 	archived storage.Position
 	// samples holds the finalized positions at the latest calls of sealFinalized.
 	samples []storage.Position
-	isBusy  bool
+	// certificate is the latest that the replica serves.
+	certificate *pb.QuorumCertificate
+	isBusy      bool
 	// skipCount doubles with each consecutive segment that cannot be built, so that an empty disk skips history quickly.
 	skipCount uint64
 
@@ -69,8 +72,8 @@ func (s *sealer) getFirstUnstored() uint64 {
 
 func (s *sealer) isSealed() bool { return s.nextNumber < s.env.getCatalog().getSealedCount() }
 
-func (s *sealer) sealFinalized(finalized storage.Position) {
-	s.samples = append(s.samples, finalized)
+func (s *sealer) sealFinalized(state State) {
+	s.samples, s.certificate = append(s.samples, state.Finalized), state.Certificate
 	backlogCount := max(len(s.samples)-lagSampleCount, 0)
 	droppedCount := max(backlogCount-maxBacklogSamples, 0)
 	if !s.isBusy && !s.isUploaded {
@@ -256,8 +259,21 @@ func (s *sealer) getUploadDelay() time.Duration {
 }
 
 func (s *sealer) uploadObject() {
-	key, object := s.env.formatOwnKey(s.builder.segment), s.object
-	s.writer.runWrite(func() error { return putReadable(s.env.Bucket, key, object) }, func(err error) {
+	segment, object, certificate := s.builder.segment, s.object, s.certificate
+	catalog := s.env.getCatalog()
+	needsAnchor := catalog.getSealedCount() == segment.GetNumber()
+	if needsAnchor && getCertifiedSize(certificate) < segment.GetEndIndex() {
+		s.isBusy = false
+		return
+	}
+	s.writer.runWrite(func() error {
+		if needsAnchor {
+			if err := s.env.putAnchor(append(slices.Clip(catalog), segment), certificate); err != nil {
+				return err
+			}
+		}
+		return putReadable(s.env.Bucket, s.env.formatOwnKey(segment), object)
+	}, func(err error) {
 		if err != nil {
 			s.resumeAfter(s.writer.backoff)
 			return

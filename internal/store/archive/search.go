@@ -175,7 +175,7 @@ func (r *Reader) SearchLocally(query *pb.SearchQuery, firstIndex, endIndex uint6
 	if searchErr != nil || s.isDone() {
 		return s.SearchResult, searchErr
 	}
-	encoded, err := r.store.GetEntries(s.NextIndex, min(maxScannedEntries, s.endIndex-s.NextIndex), maxScannedEntries<<10)
+	encoded, err := r.env.Store.GetEntries(s.NextIndex, min(maxScannedEntries, s.endIndex-s.NextIndex), maxScannedEntries<<10)
 	if err == nil {
 		err = s.scanEntries(encoded)
 	}
@@ -185,14 +185,14 @@ func (r *Reader) SearchLocally(query *pb.SearchQuery, firstIndex, endIndex uint6
 // FindIndexed answers a query for one proposal or resolution from the store's index, if it has the entry.
 // Otherwise it returns the end of the entries that the index does not cover.
 func (r *Reader) FindIndexed(query *pb.SearchQuery, logSize uint64) (index uint64, isFound bool, err error) {
-	_, hadGap := r.store.GetEntryGap()
+	_, hadGap := r.env.Store.GetEntryGap()
 	switch id, idErr := signing.DecodeDigest(query.GetProposalId()); {
 	case idErr == nil:
-		index, err = r.store.FindProposal(id)
+		index, err = r.env.Store.FindProposal(id)
 	case query.ResolutionOf != nil:
-		index, err = r.store.FindKey(signing.HashResolutionKey(query.GetResolutionOf()))
+		index, err = r.env.Store.FindKey(signing.HashResolutionKey(query.GetResolutionOf()))
 	case query.LabelOf != nil:
-		index, err = r.store.FindKey(signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: query.GetLabelOf()}}}))
+		index, err = r.env.Store.FindKey(signing.HashActionKey(&pb.Action{Body: &pb.Action_Label{Label: &pb.AuditLabel{EntryIndex: query.GetLabelOf()}}}))
 	default:
 		return logSize, false, nil
 	}
@@ -201,8 +201,8 @@ func (r *Reader) FindIndexed(query *pb.SearchQuery, logSize uint64) (index uint6
 	} else if err == nil && index < logSize {
 		return index, true, nil
 	}
-	if _, hasGap := r.store.GetEntryGap(); hadGap || hasGap {
+	if _, hasGap := r.env.Store.GetEntryGap(); hadGap || hasGap {
 		return logSize, false, nil
 	}
-	return min(r.store.GetLowWatermark().Index, logSize), false, nil
+	return min(r.env.Store.GetLowWatermark().Index, logSize), false, nil
 }

@@ -51,6 +51,8 @@ type Config struct {
 type State struct {
 	Finalized     storage.Position
 	SteadyClockMs int64
+	// Certificate is that of the latest checkpoint whose entries the store has, or nil.
+	Certificate *pb.QuorumCertificate
 	// MissingEntries contains the unsealed entries whose shard the store may lack.
 	MissingEntries *pb.IndexRange
 }
@@ -120,7 +122,7 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
-	s.sealer.sealFinalized(state.Finalized)
+	s.sealer.sealFinalized(state)
 	s.reconciler.reconcileObjects()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived

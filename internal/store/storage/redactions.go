@@ -47,6 +47,9 @@ func GetManifestPrefix(manifestDigest []byte) uint64 {
 	return binary.BigEndian.Uint64(manifestDigest)
 }
 
+// GetList returns the argument of NewRedactions.
+func (r *Redactions) GetList() *pb.RedactionList { return r.list }
+
 // ListBundles returns the redacted bundles in ascending order of entry index.
 func (r *Redactions) ListBundles() []*pb.WithheldBundle { return r.list.GetBundles() }
 

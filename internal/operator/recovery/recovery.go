@@ -1,0 +1,156 @@
+// Package recovery builds verified certificates from the object stores of a log whose data directories are lost.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/durable"
+	"github.com/pilgrim-cloud/declog/internal/server/evidence"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// entriesPerDirectory bounds the files in one directory of the output.
+const entriesPerDirectory = 10_000
+
+// Source builds certificates. It is safe for concurrent use.
+type Source struct {
+	Archive  *archive.Offline
+	Verifier *verify.Verifier
+
+	configurations sync.Map // from the index of the installing entry to *genesis.Log
+}
+
+// Report is the result of WriteCertificates.
+type Report struct {
+	FirstIndex uint64 `json:"first_index"`
+	EndIndex   uint64 `json:"end_index"`
+	// Redacted lists the entries that have only a receipt because of a redaction.
+	Redacted []uint64 `json:"redacted"`
+	// Failures maps the index of each other entry without a full certificate to the cause.
+	Failures map[uint64]string `json:"failures"`
+}
+
+// RecoverEntry returns the verified full certificate of an entry. If only its evidence or ballots are lost or
+// redacted, it returns the verified receipt with the error.
+func (s *Source) RecoverEntry(index uint64) (*pb.Certificate, error) {
+	receipt, err := s.Archive.GetReceipt(index)
+	if err != nil {
+		return nil, err
+	}
+	log, err := s.loadConfiguration(receipt.GetEntry().GetConfiguration())
+	if err != nil {
+		return nil, err
+	}
+	receipt.Epochs = s.Verifier.GetLatestEpoch().ListEpochProofs()[:receipt.GetCheckpoint().GetHeader().GetEpoch()-genesis.Epoch]
+	log.AttachExcerpt(receipt)
+	if _, err := s.Verifier.VerifyCertificate(receipt); err != nil {
+		return nil, err
+	}
+	if receipt.GetEntry().GetDecision() == nil {
+		return receipt, nil
+	}
+	full := proto.CloneOf(receipt)
+	if err := s.completeCertificate(log, full); err != nil {
+		return receipt, err
+	}
+	return full, nil
+}
+
+func (s *Source) completeCertificate(log *genesis.Log, certificate *pb.Certificate) error {
+	entry := certificate.GetEntry()
+	manifestDigest := governance.IdentifyBundle(entry).GetManifestDigest()
+	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.FindBundle(manifestDigest) != nil }) {
+		return client.ErrRedacted
+	}
+	packed, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(entry.GetIndex()) })
+	if err != nil {
+		return err
+	}
+	restored, err := evidence.UnpackBundle(packed, manifestDigest, log.Parameters.GetMaxBundleBytes())
+	if err != nil {
+		return err
+	}
+	if s.Archive.IsRedacted(func(r *storage.Redactions) bool { return r.ContainsAnyItem(restored.Manifest) }) {
+		return client.ErrRedacted
+	}
+	certificate.Evidence = restored.GetEvidence()
+	log.AttachExcerpt(certificate)
+	err = s.Verifier.AttachBallots(certificate, func(height uint64) (*pb.Block, error) {
+		return archive.ReadOffline(s.Archive, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
+	})
+	if err == nil {
+		_, err = s.Verifier.VerifyCertificate(certificate)
+	}
+	return err
+}
+
+func (s *Source) loadConfiguration(reference *pb.ConfigurationReference) (*genesis.Log, error) {
+	if reference == nil {
+		return s.Verifier.GetLatestEpoch().GetRoot(), nil
+	}
+	if log, isCached := s.configurations.Load(reference.GetEntryIndex()); isCached {
+		return log.(*genesis.Log), nil
+	}
+	entry, err := archive.ReadOffline(s.Archive, func(r *archive.Reader) (*pb.Entry, error) { return r.GetEntry(reference.GetEntryIndex()) })
+	if err != nil {
+		return nil, err
+	}
+	log, err := s.Verifier.GetLatestEpoch().OpenVersion(entry.GetGovernance().GetInstalled())
+	if err == nil {
+		s.configurations.Store(reference.GetEntryIndex(), log)
+	}
+	return log, err
+}
+
+// GetCertificatePath returns the file of the entry at index.
+func GetCertificatePath(outputDirectory string, index uint64) string {
+	return filepath.Join(outputDirectory, fmt.Sprint(index-index%entriesPerDirectory), fmt.Sprint(index, ".json"))
+}
+
+// WriteCertificates writes what RecoverEntry returns for each index from firstIndex to endIndex, and calls reportProgress with each.
+func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, firstIndex, endIndex uint64, reportProgress func(index uint64)) (*Report, error) {
+	report := &Report{FirstIndex: firstIndex, EndIndex: endIndex, Redacted: []uint64{}, Failures: map[uint64]string{}}
+	var mutex sync.Mutex
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for index := firstIndex; index < endIndex && groupCtx.Err() == nil; index++ {
+		reportProgress(index)
+		group.Go(func() error {
+			certificate, err := s.RecoverEntry(index)
+			mutex.Lock()
+			if errors.Is(err, client.ErrRedacted) {
+				report.Redacted = append(report.Redacted, index)
+			} else if err != nil {
+				report.Failures[index] = err.Error()
+			}
+			mutex.Unlock()
+			if certificate == nil {
+				return nil
+			}
+			path := GetCertificatePath(outputDirectory, index)
+			if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+				return err
+			}
+			return verify.WriteCertificateFile(path, certificate)
+		})
+	}
+	err := group.Wait()
+	slices.Sort(report.Redacted)
+	return report, cmp.Or(err, ctx.Err())
+}
