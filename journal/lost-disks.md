@@ -54,3 +54,13 @@ or 2,880 a day instead of 105, and a search reads each one's filters. Instead, v
 
 Pebble creates a log file even with its log disabled. `Open` flushes an empty memtable for it, and retries a failed flush without end. Deleting the empty files first removes the flush.
 The test fails every write from the n-th on, for each n; before the fix it hung.
+
+## One slow decision filled the window
+
+Two soaks stalled in their fifth minute, and the first guess was a window below the sizing rule. A third, of 4 validators at 200/s with 512 MiB, sampled the status every 10 s.
+The window held 280 s of load, and the idempotency window was 30 s. But the first partition, which closed after 36 s, was evicted with an end at index 38,340, or 190 s.
+A partition was settled only when every attempt that might have a shard in it was decided, and the next settlement began only then. So a slow decision delayed
+eviction by up to twice the decision deadline. Admission stopped for 40 s, and the p99 reached 81 s.
+
+Now each partition has its own timer, and the shards of attempts that are still pending then are copied to the open partition. With slow judges that copies about 1 KB per pending proposal and partition.
+A window that cannot hold the writes of the idempotency window still stops admission. Keeping only the keys would avoid that, but a validator with a lost index rebuilds it from its peers' hot entries.

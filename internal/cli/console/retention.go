@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/client"
 )
@@ -11,13 +10,7 @@ import (
 // SkipPrunedEntries returns index, or the first retained index if retention has deleted that entry. That value cannot
 // be verified, so more validators than may lie must report it, and the user is told.
 func (app *Application) SkipPrunedEntries(ctx context.Context, cluster *client.Client, index uint64) uint64 {
-	survey := cluster.SurveyValidators(ctx)
-	var claims []uint64
-	for _, status := range survey.Statuses {
-		claims = append(claims, status.GetArchive().GetFirstRetainedIndex())
-	}
-	slices.Sort(claims)
-	firstRetained := claims[len(claims)-1-survey.Epoch.ByzantineCount]
+	firstRetained := cluster.SurveyValidators(ctx).GetFirstRetainedIndex()
 	if firstRetained > index {
 		fmt.Fprintf(app.Stderr, "The validators report that retention has deleted the entries below index %d.\n", firstRetained)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -62,16 +63,22 @@ func (l *readLoad) followLog(ctx context.Context, reader *client.Client) {
 }
 
 func (l *readLoad) readRandomEntries(ctx context.Context, reader *client.Client) {
+	var firstIndex uint64
 	for scheduled := time.Now().Add(rand.N(randomReadInterval)); clock.Sleep(ctx, time.Until(scheduled)); scheduled = scheduled.Add(randomReadInterval) {
 		logSize := l.logSize.Load()
-		if logSize == 0 {
+		if logSize <= firstIndex {
 			continue
 		}
-		if _, err := reader.GetByIndex(ctx, rand.N(logSize)); err == nil {
+		index := firstIndex + rand.N(logSize-firstIndex)
+		if _, err := reader.GetByIndex(ctx, index); err == nil {
 			l.mutex.Lock()
 			l.latencies = append(l.latencies, time.Since(scheduled))
 			l.mutex.Unlock()
-		} else if ctx.Err() == nil {
+			continue
+		} else if errors.Is(err, client.ErrNotFound) {
+			firstIndex = reader.SurveyValidators(ctx).GetFirstRetainedIndex()
+		}
+		if index >= firstIndex && ctx.Err() == nil {
 			l.errorCount.Add(1)
 		}
 	}

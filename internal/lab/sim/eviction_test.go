@@ -52,3 +52,23 @@ func TestFullWindowEndsTheOpenSegment(t *testing.T) {
 		s.runUntil(29*time.Second, pollInterval, func() error { return n.process.replica.GetIngress().CheckCapacity() })
 	})
 }
+
+func TestUndecidedProposalDoesNotFillTheWindow(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = 19 * time.Second }, func(n *node) { n.judgeLatency = 0 })
+		slow := s.submit(requestOptions{})
+		s.runFor(time.Second)
+		restoreJudges()
+		s.startSteadyLoad(archiveLoadInterval / 2)
+		for range 30 {
+			if s.runFor(time.Second); s.nodes[0].getArchiveStatus().GetHotWindowFull() {
+				s.failf("the status is {%v}, expected room in the window", s.nodes[0].getArchiveStatus())
+			}
+		}
+		entry, store := slow.receipt.GetEntry(), s.nodes[0].process.store
+		if first := store.GetWindowUsage().FirstIndex; first == 0 || first > entry.GetIndex() || !s.nodes[0].process.hasShard(store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
+			s.failf("the window starts at index %d, expected an eviction that leaves entry %d and its shard", first, entry.GetIndex())
+		}
+	})
+}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
@@ -12,11 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// evidenceTimeoutsPerSettlement exceeds the time for which package evidence remembers an attempt that is not in the
-// ledger, as a record and then as a tombstone. After it, acknowledging the attempt appends its shard again.
-const evidenceTimeoutsPerSettlement = 4
-
-// archiver connects the archive to the ledger, and tells the store when a partition's shards are no longer awaited.
+// archiver connects the archive to the ledger.
 type archiver struct {
 	config  archiverConfig
 	service *archive.Service
@@ -25,8 +19,7 @@ type archiver struct {
 	// sealedSize and steadyClockMs are as of the last finalized block.
 	sealedSize    uint64
 	steadyClockMs int64
-	// settlement is nil unless a partition awaits SettlePartitions.
-	settlement *settlement
+	*settler
 }
 
 type archiverConfig struct {
@@ -37,13 +30,6 @@ type archiverConfig struct {
 	IsParticipating func() bool
 }
 
-type settlement struct {
-	partitionNumber uint32
-	startAt         time.Duration
-	// height is the highest block at startAt, or 0 before. No later block has an attempt that relies on the partition.
-	height uint64
-}
-
 func newArchiveConfig(config Config) archive.Config {
 	return archive.Config{
 		Options: config.ArchiveOptions, Log: config.Log, Self: config.Self, Scheduler: config.Scheduler,
@@ -52,11 +38,7 @@ func newArchiveConfig(config Config) archive.Config {
 }
 
 func newArchiver(config archiverConfig, service *archive.Service) *archiver {
-	a := &archiver{config: config, service: service}
-	// A new process remembers no attempt, so a partition of an earlier process needs no delay.
-	if number, isFound := config.Store.GetUnsettledPartition(); isFound {
-		a.settlement = &settlement{partitionNumber: number}
-	}
+	a := &archiver{config: config, service: service, settler: newSettler(config)}
 	a.publishCatalog()
 	service.SetUploadHandler(a.requestAcknowledgement)
 	return a
@@ -117,34 +99,4 @@ func (a *archiver) takeUnsent(sequence uint64) []byte {
 		a.sentSequence = sequence
 	}
 	return encoded
-}
-
-// settlePartitions waits until each attempt whose shard a closed partition may hold is decided or dropped.
-// The ledger must be at a finalized block.
-func (a *archiver) settlePartitions() {
-	if !a.config.IsParticipating() {
-		return
-	}
-	store := a.config.Store
-	if a.settlement == nil {
-		if number, isFound := store.GetUnsettledPartition(); isFound {
-			delay := evidenceTimeoutsPerSettlement * time.Duration(a.config.Log.Parameters.GetEvidenceTimeoutMs()) * time.Millisecond
-			a.settlement = &settlement{partitionNumber: number, startAt: a.config.GetElapsed() + delay}
-		}
-	}
-	if a.settlement == nil || a.config.GetElapsed() < a.settlement.startAt {
-		return
-	}
-	if a.settlement.height == 0 {
-		a.settlement.height = store.GetHighestBlockHeight()
-	}
-	isSettled := a.config.Finalized.GetHeight() >= a.settlement.height
-	for oldest := range a.config.Speculative.ListAttempts() {
-		isSettled = isSettled && oldest.Position.Height > a.settlement.height
-		break
-	}
-	if isSettled {
-		store.SettlePartitions(a.settlement.partitionNumber)
-		a.settlement = nil
-	}
 }

@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/transparency-dev/merkle/compact"
+
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // DefaultHotBytes is the default size of the hot window.
@@ -94,6 +97,27 @@ func (s *Store) GetHighestBlockHeight() uint64 {
 		height = max(height, block.height)
 	}
 	return height
+}
+
+// CopyShardsForward appends again each intact shard of roots that is in the closed partitions up to number.
+func (s *Store) CopyShardsForward(number uint32, roots []signing.Digest) error {
+	s.mutex.Lock()
+	endSegment := s.window.Partitions[number+1-s.window.Partitions[0].Number].FirstSegment
+	s.mutex.Unlock()
+	for _, root := range roots {
+		s.mutex.Lock()
+		recent, isRecent := s.recentRecords.findLocation(root)
+		s.mutex.Unlock()
+		if isRecent && recent.address.getSegment() >= endSegment {
+			continue
+		}
+		if shard, err := s.GetShard(root); err == nil {
+			s.AppendShard(shard)
+		} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+	}
+	return nil
 }
 
 // SettlePartitions declares that no future entry or block depends on a record of the partitions up to number.
