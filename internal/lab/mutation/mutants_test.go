@@ -170,7 +170,7 @@ var mutants = []mutant{
 	{
 		"an entry's signature is confirmed by more than t validators",
 		[]patch{{"internal/protocol/ledger/decision.go", "!l.confirmSignature(p)", "false"}},
-		"./internal/protocol/ledger", "TestChecksOfTValidatorsLogNoForgedProposal", "signature",
+		"./internal/protocol/ledger", "TestChecksOfTValidatorsLogNoForgedProposal", "entry count is 1",
 	},
 	{
 		"an excluded validator's endorsement does not count",

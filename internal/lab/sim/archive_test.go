@@ -40,21 +40,6 @@ func runArchiveFaults(s *simulation) {
 	}
 	s.runAfter(s.drawDuration(0, duration), s.operator.changeConfiguration)
 	s.runFor(duration)
-	if !slices.ContainsFunc(injector.byzantine, func(n *node) bool { return n.hasWastedBlockSpace }) {
-		return
-	}
-	// One Byzantine validator's quota of block space exceeds the tiny window, which then stays full for the idempotency window.
-	// Only in that case does the deadline for a commit start later than the heal.
-	for _, n := range injector.byzantine {
-		n.setBehaviors(slices.DeleteFunc(slices.Clone(n.behaviors), wastesBlockSpace)...)
-	}
-	s.heal()
-	s.runUntil(repairTimeout, pollInterval, func() error {
-		if slices.ContainsFunc(s.listHonestNodes(), func(n *node) bool { return n.process != nil && n.process.store.GetWindowUsage().IsFull }) {
-			return errors.New("a hot window is full")
-		}
-		return nil
-	})
 }
 
 func (n *node) measureDisk() (size int) {

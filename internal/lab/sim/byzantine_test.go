@@ -16,14 +16,9 @@ var floods = []adversary.Behavior{adversary.RequestFlood, adversary.BallotFlood,
 func (n *node) setBehaviors(behaviors ...adversary.Behavior) {
 	n.tracef("%v: behaviors = %v", n, behaviors)
 	n.isByzantine, n.behaviors = true, behaviors
-	n.hasWastedBlockSpace = n.hasWastedBlockSpace || slices.ContainsFunc(behaviors, wastesBlockSpace)
 	if n.process != nil {
 		n.process.adversary.SetBehaviors(behaviors)
 	}
-}
-
-func wastesBlockSpace(behavior adversary.Behavior) bool {
-	return behavior == adversary.ForgingLeader || behavior == adversary.BallotFlood
 }
 
 // addTwin creates a second node with the key of n. Each of the two runs the honest code.

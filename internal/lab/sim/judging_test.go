@@ -60,7 +60,6 @@ func TestFaultyIngressObtainsOnlyCountedVerdicts(t *testing.T) {
 		}, 0},
 		"never ordered": {func(liar *node, template *pb.Push, number int) { liar.pushCopy(template, number, liar.signUnavailable) }, 0},
 		"in a ballot with an invalid signature": {func(liar *node, template *pb.Push, number int) {
-			liar.hasWastedBlockSpace = true
 			liar.orderAttempts(liar.fixture.Client, liar.pushCopy(template, number, liar.signUnavailable))
 		}, 0},
 		"one proposal, replaced again and again": {func(liar *node, template *pb.Push, _ int) {
