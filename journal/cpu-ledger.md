@@ -43,7 +43,7 @@ reserve a key, lower a proposal's expiry, lend it votes, use up a change's attem
   the first pull. We feared that this would feed an overload. At 5 blocks/s on a saturated machine it took 8% of the execution, and on overloaded VMs 6%.
 
 The price: `f+1` lying validators, instead of `t+1`, can put an unsigned proposal into the log. Receipts already verified the signature. Readers of the log did
-not, so `CheckExecutable` now does.
+not, so `CheckExecutable` now does. Counting the voters later [restored `t+1`](judging-after-admission.md#authentication-in-detail).
 
 ## Slow judges
 

@@ -93,6 +93,22 @@ five liars among three sound members cast the same votes, and could then stop an
 Because it only reports, it can also use refused proposals, which clients choose. A second Shiryaev-Roberts test would put big integers on the path of every refusal,
 so it is an integer CUSUM. With the shipped profile it reports within 15 cases with 0 to 5 lying members, and made no false report in 200,000 synthetic calibrated cases.
 
+### Excluding validators
+
+A report is no action: the hidden drifters' endorsements still counted. No test can tell five drifters beside three liars from five liars, so an action must be right for both.
+
+| Action | Verdict |
+|---|---|
+| Suspend the domain | Five liars stop it |
+| Ignore the deviating lineage | The outage reserve covers one lineage, and five liars can make several deviate |
+| Raise `q`, or drop the panels, by the weight that may be hidden | Liars in several lineages raise `q` beyond what the honest can reach, or double the judge calls |
+| **Ignore the validators that endorse** | Chosen. If they lie, they could have withheld those votes anyway. If they have drifted, the remaining endorsers are calibrated judges and at most `f` liars, so `delta` holds again |
+
+My first three ideas all acted on lineages, because the profile has no rate per validator. None is needed: the rate at which any member of the lineage endorses bounds it.
+With the shipped profiles, five hidden endorsers are excluded within 35 canaries in each of the 24 lineages. In 200,000 synthetic calibrated cases with five liars, no other validator was.
+Without a cap of one bit per endorsement, a flip of all judges excluded all 64 before the suspension came, and a pending proposal escalated for the wrong reason.
+Refused proposals do not count, because a client could pick those that mislead one lineage. A drift to less than half of the harmful cases is still only reported.
+
 ## The test as built
 
 A *tail* is the event that the endorsers in a group weigh more than `b` plus the group's `f` heaviest members. The groups are the

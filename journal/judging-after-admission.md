@@ -32,6 +32,29 @@ Considered and not built:
 The first prediction looked at one attempt at a time. With 40 keys for one change, each validator started on the first attempt whose panel it belonged to,
 and five keys were judged where the limit is three. A validator now predicts only for the block that directly follows its ledger, and only for the first attempt of a change in it.
 
+## Counting an orphaned draw
+
+The design above left one extra draw: a leader proposes an attempt, reads the verdicts and gives up its term. In the simulator, 14 honest judges each gave four verdicts on a change whose limit is three.
+
+| Option | Result |
+|---|---|
+| Judge after finalization | Sound, and 43 ms slower at the median, by the table above |
+| The validator orders the attempt again as its ingress | No new format, but unavailable attempts would then fill the slots and the pull budget of honest validators. Not built |
+| Reports of digests, counted from `f+1` validators | Needs new ledger state, and a leader can still collect `f` verdicts per block that it shows to few. Not built |
+| Reports in the first ballot of each term | Every panel member would repeat every attempt in flight, when ballots are smallest. Not built |
+| **A delayed report of the signed attempt, which makes a dormant proposal** | One report suffices, the state existed already, and a liar gains nothing that an ingress lacks |
+
+I expected the report to be enough. It is not, and each of three parts has a mutant that shows it:
+
+| Without | What the client gets |
+|---|---|
+| The report | A fourth draw from validators that did not judge the orphan, or have restarted |
+| The validator's own count | A fourth draw, by giving the key to another change before the report is ordered |
+| The inherited verdict | 13 new verdicts on the same proposal, by signing it with another expiry |
+
+The healthy path has no new message or signature. What remains: if the client makes the report impossible, only the validators that judged the orphan count it.
+Each judge still gives at most three verdicts, but a disjoint panel can give its third.
+
 ## Authentication in detail
 
 An attempt is **authentic** if it is well-formed, names its change's domain and has the client's signature. More than `f` checks prove that.
@@ -42,3 +65,6 @@ Without them, the ledger verifies the attempt itself:
 - before it times out, or could affect an attempt limit, a throttle or the end of an epoch.
 
 A forged attempt is removed with its votes, and is charged to its ingress's quota.
+
+With more than `f` liars, 2 of 3,000 seeds logged an unsigned proposal. Asking for `t+1` checkers would nearly quadruple their work. But every voter has verified the signature too,
+and a commit has at least 28 of them. So an entry now needs more than `t` checkers and voters together, or the ledger's own verification. Random runs beyond `f` forge attempts again.

@@ -51,4 +51,14 @@ Judges that endorse whatever meets the obligations got `e` = 0 from harmful case
 | Drop cases with a failed justification | Misses judges that reject a case for lack of support |
 | Search every location of the evidence for a valid endorsement | Exact, and costs no judge call. `judge collect` does it |
 
-`calibrate` cannot see the evidence behind a hand-made file. There, a case that most judges reject counts unless `meets_obligations` says otherwise.
+`calibrate` cannot see the evidence behind a hand-made file. At first, a case that most judges rejected counted there unless `meets_obligations` said otherwise, which kept the fault.
+Counting only endorsed cases is not enough either, because one judge that endorses everything makes them all count. Such a file now gives a report, and no profile.
+
+## Escalations that waited for the deadline
+
+In the veto scenarios on 64 VMs, 244 of 1,515 harmful proposals were undecided after 22 s. I guessed slow judges. In the simulator, with the shipped profiles, seven proposals escalated within 0.8 s
+under a rate limit and 13.4 s with judges of up to 13 s. With evidence 14 s late they took 122 s: the members outside the panel pull the bundle, and no pull waited that long.
+Their votes could still have committed the change, so the rule was right to wait.
+
+It also waited where it had no reason to. With 48 endorsements, 15 rejections and one abstention at `q` = 49, nothing can change, and the proposal now escalates at once.
+Unresponsive validators count as able to vote, because a partition alone must escalate nothing. My first version returned `DEADLINE` where a verifier derives `LINEAGE_MINIMUM`; the reference test found that.
