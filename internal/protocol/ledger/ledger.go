@@ -35,8 +35,9 @@ type ledgerState struct {
 	header     *pb.BlockHeader
 	checkpoint *pb.Checkpoint
 	frontier   *compact.Range
-	// snapshotLogSize is the log size at the last snapshot, or at the change of version.
-	snapshotLogSize uint64
+	// snapshotLogSize and snapshotSteadyMs are the values at the last snapshot, or at the change of version.
+	snapshotLogSize  uint64
+	snapshotSteadyMs int64
 	// legacy is nil from the first block of version 2 on; see handover.go.
 	legacy *version1.Ledger
 
@@ -245,7 +246,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	}
 	if snapshot != nil {
 		l.checkpoint.SnapshotHeight, l.checkpoint.SnapshotDigest = snapshot.Height, slices.Clone(snapshot.Digest[:])
-		l.snapshotLogSize, l.archive.sealRequests = snapshot.LogSize, validatorset.Set{}
+		l.snapshotLogSize, l.snapshotSteadyMs, l.archive.sealRequests = snapshot.LogSize, l.steadyMs, validatorset.Set{}
 	}
 }
 

@@ -74,7 +74,7 @@ func decodeSnapshot(log *genesis.Log, parts [][]byte) (*pb.SnapshotState, []buck
 }
 
 func (l *Ledger) restoreState(state *pb.SnapshotState, buckets []bucket) (err error) {
-	l.header, l.snapshotLogSize = state.GetHeader(), state.GetLogSize()
+	l.header, l.snapshotLogSize, l.snapshotSteadyMs = state.GetHeader(), state.GetLogSize(), state.GetSteadyClockMs()
 	if l.frontier, err = rangeFactory.NewRange(0, state.GetLogSize(), state.GetFrontier()); err != nil {
 		return fmt.Errorf("frontier: %w", err)
 	}

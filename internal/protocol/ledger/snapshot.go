@@ -15,8 +15,10 @@ import (
 const MaxSnapshotPartBytes = 4 << 20
 
 const (
-	// minSnapshotIntervalEntries bounds the entries that a restart executes again, however large the blocks are.
-	minSnapshotIntervalEntries = 1 << 14
+	// A snapshot follows maxReplayEntries entries, or minReplayEntries if they have taken maxReplayMs by the steady clock.
+	// A slow machine decides fewer entries in that time, so it also has fewer to execute again after a restart.
+	minReplayEntries, maxReplayEntries = 1 << 11, 1 << 14
+	maxReplayMs                        = 4000
 	// proposalsPerSnapshotChunk proposals are encoded and hashed by one goroutine. Each chunk starts a new part.
 	proposalsPerSnapshotChunk = 2048
 	// typicalVoteStateBytes is about what a snapshot has for a proposal beside its signed form.
@@ -67,9 +69,12 @@ func decodeSnapshotIndex(first []byte) (*pb.SnapshotIndex, []signing.Digest, err
 // isSnapshotDue reports whether the next block makes a snapshot, whatever it contains.
 func (l *Ledger) isSnapshotDue() bool {
 	// A snapshot encodes each undecided proposal, which is thus at most one per entry.
-	intervalEntries := uint64(max(minSnapshotIntervalEntries, len(l.proposals)))
+	intervalEntries := max(maxReplayEntries, len(l.proposals))
+	if l.steadyMs-l.snapshotSteadyMs >= maxReplayMs {
+		intervalEntries = min(intervalEntries, max(minReplayEntries, 2*len(l.proposals)))
+	}
 	return (l.checkpoint.GetHeight()+1)%l.log.Parameters.GetSnapshotIntervalBlocks() == 0 || l.checkpoint.GetEndsSegment() ||
-		l.frontier.End()-l.snapshotLogSize >= intervalEntries
+		l.frontier.End()-l.snapshotLogSize >= uint64(intervalEntries)
 }
 
 // prepareSnapshot encodes the state before a block that makes a snapshot. That state and the block determine the state after it,

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -126,4 +127,33 @@ func TestEachChunkOfProposalsIsAPart(t *testing.T) {
 	requireEqual(t, "state part count", index.GetStatePartCount(), 2)
 	h.executeBlock(20)
 	requireEqual(t, "restored pending count", h.restored.CountPending(), proposalCount)
+}
+
+func TestSnapshotBoundsTheReplayByEntriesAndTime(t *testing.T) {
+	h := startHarness(t, newFixture(4, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 1_000 })))
+	commitProposals := func(count int) {
+		for indexes := range slices.Chunk(make([]struct{}, count), 256) {
+			var ids []signing.Digest
+			for index := range indexes {
+				name := fmt.Sprint(h.height, "-", index)
+				ids = append(ids, h.queueAttempt(index%4, h.newAttempt(newProposal(name, name), 60_000)))
+			}
+			h.executeBlock(0)
+			for _, id := range ids {
+				h.queueStatement(h.online, id, ballot.Statement{Stored: true, Checked: true, Vote: newEndorsement("")})
+			}
+			requireEqual(t, "entry count", len(h.executeBlock(0).Entries), len(ids))
+		}
+	}
+	commitProposals(minReplayEntries)
+	requireEqual(t, "snapshot_height within maxReplayMs", h.runFor(maxReplayMs-h.ledger.steadyMs).Checkpoint.GetSnapshotHeight(), 0)
+	first := h.executeBlock(0).Checkpoint
+	requireEqual(t, "snapshot_height after maxReplayMs", first.GetSnapshotHeight(), first.GetHeight())
+
+	h.runFor(maxReplayMs)
+	commitProposals(minReplayEntries - 1)
+	commitProposals(1)
+	requireEqual(t, "snapshot_height within minReplayEntries", h.ledger.GetCheckpoint().GetSnapshotHeight(), first.GetHeight())
+	second := h.executeBlock(0).Checkpoint
+	requireEqual(t, "snapshot_height after minReplayEntries", second.GetSnapshotHeight(), second.GetHeight())
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// servedSnapshotCount snapshots stay in memory, so that a download can outlast a snapshot interval.
-	servedSnapshotCount = 3
+	servedSnapshotCount = 5
 	// maxSaveDelay bounds the blocks that the delay adds to the replay after a crash.
 	maxSaveDelay = time.Second
 	// maxDownloadFailures consecutive failed requests suggest that no peer serves a snapshot any more.
