@@ -162,14 +162,20 @@ func (p *pool) rankIngress(target *endpoint, isInProgress bool) int {
 	if isInProgress { // The validators that a liar has hinted could all report false progress.
 		preferred = current.rotation[:min(minPreferredCount, len(current.rotation))]
 	}
-	switch isPreferred := slices.Contains(preferred, target); {
-	case isPreferred && !target.isSuspect(time.Now()):
-		return 0
-	case isPreferred || slices.Contains(current.listStandbys(), target):
-		return 2
-	default:
-		return 10
+	// A client that tried every preferred endpoint would pay a TLS handshake for each, exactly when the cluster is overloaded.
+	now, usableCount := time.Now(), 0
+	for _, candidate := range preferred {
+		if candidate.isSuspect(now) {
+			continue
+		}
+		if usableCount++; candidate == target && (usableCount <= minPreferredCount || target.unstoredCount > 0) {
+			return 0
+		}
 	}
+	if slices.Contains(preferred[:min(minPreferredCount, len(preferred))], target) || slices.Contains(current.listStandbys(), target) {
+		return 2
+	}
+	return 10
 }
 
 // listStandbys returns the endpoints that replace the hinted ones. There are few, because in a stall of the
@@ -187,6 +193,9 @@ func (p *pool) acquireIngress(bundleBytes uint64) (*endpoint, time.Duration) {
 	current := p.current.Load()
 	hint := current.steering.latest
 	maxCount := int(batchSize * min(max(hint.storageDelay, baseStorageDelay), 2*baseStorageDelay) / baseStorageDelay)
+	if isCongested { // The ingresses' windows are small then.
+		maxCount = batchSize / 2
+	}
 	var selected *endpoint
 	var lowestCost [3]int
 	for tier, candidates := range [][]*endpoint{hint.preferred, hint.spare, current.listStandbys()} {

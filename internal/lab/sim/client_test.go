@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -192,15 +193,25 @@ func (r *request) sendAttempt() {
 		r.hasKeyConflict = r.hasKeyConflict || errors.Is(err, ingress.ErrKeyConflict) && !p.isByzantine
 		retryAfter(retryDelay)
 	}
-	message := r.buildMessage()
-	p.chargeWorkers(runloop.LaneBulk, submissionCost)
-	var submission *ingress.Submission
+	// With limited CPU time it matters that the API refuses a request before it incurs submissionCost.
+	var reservation *load.Reservation
 	var err error
-	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
-		if err != nil {
+	if p.resources.cpuFactor > 0 {
+		if reservation, err = p.replica.GetIngress().Reserve(r.proposal.GetClient()); err != nil {
 			handleAnswer(0, err)
 			return
 		}
+	}
+	message, receivedAt := r.buildMessage(), r.now
+	p.chargeWorkers(runloop.LaneBulk, submissionCost)
+	var submission *ingress.Submission
+	p.RunJob(runloop.PoolDisk, func() { submission, err = p.replica.GetIngress().Prepare(message) }, func() {
+		if err != nil {
+			reservation.Release()
+			handleAnswer(0, err)
+			return
+		}
+		submission.Reservation, submission.QueueTime = reservation, r.now-receivedAt
 		p.replica.GetIngress().Submit(submission, ingress.Waiter{
 			OnStored: func() { r.isStored = r.isStored || !p.isByzantine },
 			// The API reads the receipt outside the loop.

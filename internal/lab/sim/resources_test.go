@@ -38,7 +38,11 @@ const (
 
 // resourceModel multiplies the CPU times and the transmission times of a 4-core VM, so a load of R requests/s with
 // factors of 100 has the utilization of 100 R requests/s. A factor of 0 makes the resource unlimited.
-type resourceModel struct{ cpuFactor, networkFactor float64 }
+type resourceModel struct {
+	cpuFactor, networkFactor float64
+	// evidenceBytesPerSecond, if not 0, limits the evidence messages that the node receives.
+	evidenceBytesPerSecond int
+}
 
 // sharedResource serves the requests of each lane in order. The ordering lane preempts the bulk lane.
 type sharedResource struct {
@@ -55,7 +59,7 @@ func (r *sharedResource) reserveTime(now time.Duration, lane runloop.Lane, cost 
 
 // resourceUsage holds the queues of one process.
 type resourceUsage struct {
-	workers, uplink, downlink sharedResource
+	workers, uplink, downlink, evidenceLink sharedResource
 	// loopQueues holds, by lane, the callbacks that wait for the loop.
 	loopQueues    [runloop.LaneBulk + 1][]func()
 	loopBusyUntil time.Duration
@@ -91,6 +95,12 @@ func (p *process) chargeWorkers(lane runloop.Lane, cost time.Duration) time.Dura
 
 // chargeTransmission returns the delay that the sender's and the receiver's links add to a message.
 func (p *process) chargeTransmission(receiver *process, lane runloop.Lane, message *pb.PeerMessage) (delay time.Duration, isDropped bool) {
+	if link := &receiver.usage.evidenceLink; receiver.resources.evidenceBytesPerSecond > 0 && message.GetEvidence() != nil {
+		if link.busyUntil[lane] > p.now+maxLinkBacklog {
+			return 0, true
+		}
+		return link.reserveTime(p.now, lane, time.Duration(proto.Size(message))*time.Second/time.Duration(receiver.resources.evidenceBytesPerSecond)), false
+	}
 	if p.resources == (resourceModel{}) {
 		return 0, false
 	}

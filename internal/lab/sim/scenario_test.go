@@ -87,7 +87,7 @@ func TestSlowEvidenceDoesNotChangeTheLeader(t *testing.T) {
 		term := s.getTerm()
 		end := applyFault(s.nodes[:4], func(n *node) { n.evidenceDelay = 6 * time.Second }, func(n *node) { n.evidenceDelay = 0 })
 		s.startLoad(60, 4*time.Second)
-		s.runUntil(5800*time.Millisecond, retryDelay, func() error {
+		s.runUntil(4*time.Second, retryDelay, func() error {
 			if !slices.ContainsFunc(s.requests, func(r *request) bool { return errors.Is(r.lastError, ingress.ErrOverloaded) }) {
 				return errors.New("no validator has refused a request as overloaded")
 			}

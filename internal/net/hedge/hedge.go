@@ -10,6 +10,7 @@ import (
 
 // Timers runs callbacks on the goroutine that uses the Table.
 type Timers interface {
+	GetElapsed() time.Duration
 	RunAfter(delay time.Duration, callback func())
 }
 
@@ -19,7 +20,8 @@ type Request[Response any] struct {
 	Sources []int
 	// MissingCount more responses must be accepted. SpareCount sources are asked in addition.
 	MissingCount, SpareCount int
-	HedgeDelay, Timeout      time.Duration
+	// HedgeDelay and Timeout are extended while even the fastest sources are slower than HedgeDelay.
+	HedgeDelay, Timeout time.Duration
 
 	// Send must not deliver the response before it returns.
 	Send func(source int)
@@ -37,8 +39,9 @@ type Request[Response any] struct {
 
 // Table holds the active requests by ID. It is not safe for concurrent use.
 type Table[Response any] struct {
-	timers Timers
-	active map[uint64]*Request[Response]
+	timers    Timers
+	active    map[uint64]*Request[Response]
+	responses responseTimer
 }
 
 // NewTable returns an empty Table.
@@ -49,13 +52,18 @@ func NewTable[Response any](timers Timers) *Table[Response] {
 // CountActive returns the number of requests that have not ended.
 func (t *Table[Response]) CountActive() int { return len(t.active) }
 
-// StartRequest asks the first sources. id must never be reused. With too few sources, it calls request.Done at once.
+// StartRequest asks the first sources. id must be above all earlier ones. With too few sources, it calls request.Done at once.
 func (t *Table[Response]) StartRequest(id uint64, request *Request[Response]) {
 	t.active[id] = request
+	now := t.timers.GetElapsed()
+	extension := max(t.responses.getEstimate(now)*5/4-request.HedgeDelay/2, 0)
 	// Timers refer to the request by ID, so that they do not keep its responses alive.
-	t.timers.RunAfter(request.Timeout, func() { t.EndRequest(id) })
-	t.scheduleHedge(id, request.HedgeDelay)
-	t.advanceRequest(id)
+	t.timers.RunAfter(request.Timeout+extension, func() { t.EndRequest(id) })
+	t.scheduleHedge(id, request.HedgeDelay+extension)
+	hasAlternatives := len(request.Sources) > 1
+	if t.advanceRequest(id); hasAlternatives {
+		t.responses.startRequest(id, request.awaited, now)
+	}
 }
 
 func (t *Table[Response]) scheduleHedge(id uint64, delay time.Duration) {
@@ -93,6 +101,7 @@ func (t *Table[Response]) advanceRequest(id uint64) {
 
 // HandleResponse ignores a response that the request with id does not await.
 func (t *Table[Response]) HandleResponse(id uint64, source int, response Response) {
+	t.responses.recordResponse(id, source, t.timers.GetElapsed())
 	r := t.active[id]
 	if r == nil || !r.awaited.Contains(source) {
 		return

@@ -3,9 +3,12 @@
 package ingress
 
 import (
+	"time"
+
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/evidence"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -28,9 +31,12 @@ type PanelChooser interface {
 	IsFallbackBudgetExhausted() bool
 }
 
-// Voter reports the number of further cases that this validator's judge would start soon.
+// Voter describes this validator's backlog of judgments.
 type Voter interface {
+	// CountFreeSlots returns the number of further cases that the judge would start soon.
 	CountFreeSlots() int
+	GetJudgeTime() time.Duration
+	TakeMissingEvidence() load.MissingEvidence
 }
 
 // Config holds the dependencies of an Ingress, an ActionSubmitter and a ClaimSubmitter.

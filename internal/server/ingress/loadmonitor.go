@@ -9,37 +9,45 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-const (
-	// minProposalBytes is the memory that a further pending proposal is assumed to take at least.
-	minProposalBytes = 48 << 10
-	// outlierCount unstored submissions may be late, as after a lost push, without raising the storage delay.
-	outlierCount = 3
-)
+// minProposalBytes is the memory that a further pending proposal is assumed to take at least.
+const minProposalBytes = 48 << 10
+
+type pendingAttempt struct {
+	*pb.Attempt
+	proposalID signing.Digest
+	storedAt   time.Duration
+}
 
 // loadMonitor connects the state machines of package load to the ledger and the peers.
 type loadMonitor struct {
 	config   Config
 	gate     *load.Gate
-	window   load.StorageWindow
+	window   *load.StorageWindow
+	votes    load.VoteWindow
+	backlog  load.EvidenceBacklog
 	reports  *load.Reports
 	steering *load.Steering
 	hint     atomic.Pointer[pb.IngressHint]
 	// pending holds the available attempts. No faulty ingress can add one without a client's signature and evidence.
-	pending      map[signing.Digest]*pb.Attempt
+	pending      map[signing.Digest]pendingAttempt
 	pendingBytes int64
 	sample       load.Sample
 	sampledAt    time.Duration
+	history      storageHistory
+	// overtakenUntil is the start of the newest submission that was stored.
+	overtakenUntil time.Duration
 }
 
 func newLoadMonitor(config Config) *loadMonitor {
 	return &loadMonitor{
-		config: config, gate: load.NewGate(), reports: load.NewReports(config.Self, len(config.Log.Validators)),
-		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]*pb.Attempt{}, sampledAt: config.GetElapsed(),
+		config: config, gate: load.NewGate(), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
+		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
 }
 
@@ -56,35 +64,45 @@ func (in *Ingress) HandleLoadReport(peer int, report *pb.LoadReport) {
 }
 
 func (m *loadMonitor) recordStorage(delay time.Duration) {
-	m.sample.StoredCount++
-	m.sample.TotalDelay += delay
+	now := m.config.GetElapsed()
+	m.sample.Stored, m.overtakenUntil = append(m.sample.Stored, m.history.measureWait(delay, now)), max(m.overtakenUntil, now-delay)
 }
 
 func (m *loadMonitor) handleFinalized(result *ledger.Result) {
-	m.sample.ClusterOrderedCount += len(result.Admitted)
+	now := m.config.GetElapsed()
 	m.sample.ClusterStoredCount += len(result.Available)
+	m.history.recordStorage(len(result.Available), now)
+	voteDelays := map[signing.Digest]time.Duration{}
+	for _, id := range result.Closed {
+		if attempt, isPending := m.pending[id]; isPending {
+			voteDelays[attempt.proposalID] = now - attempt.storedAt
+			m.removePending(id)
+		}
+	}
 	clients := make([]string, 0, len(result.Entries))
 	for _, entry := range result.Entries {
-		clients = append(clients, entry.Entry.GetDecision().GetSignedProposal().GetProposal().GetClient())
-		m.sample.ClusterPackedBytes += entry.Entry.GetDecision().GetEncoding().GetPackedSize()
+		decision := entry.Entry.GetDecision()
+		if decision == nil {
+			continue
+		}
+		clients = append(clients, decision.GetSignedProposal().GetProposal().GetClient())
+		m.sample.ClusterPackedBytes += decision.GetEncoding().GetPackedSize()
+		if decision.GetOutcome() != pb.Outcome_OUTCOME_ESCALATED { // An escalation may have waited for a timeout.
+			m.sample.VoteDelays = append(m.sample.VoteDelays, voteDelays[entry.ProposalID])
+		}
 	}
 	m.gate.RecordDecisions(clients)
-	for _, id := range result.Closed {
-		m.removePending(id)
-	}
 	for _, id := range result.Available {
-		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil && m.pending[id] == nil {
-			m.pending[id] = attempt.Header
+		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil && m.pending[id].Attempt == nil {
+			m.pending[id] = pendingAttempt{attempt.Header, attempt.ProposalID, now}
 			m.countPending(attempt.Header, 1)
 		}
 	}
 }
 
 func (m *loadMonitor) removePending(id signing.Digest) {
-	if attempt := m.pending[id]; attempt != nil {
-		delete(m.pending, id)
-		m.countPending(attempt, -1)
-	}
+	m.countPending(m.pending[id].Attempt, -1)
+	delete(m.pending, id)
 }
 
 func (m *loadMonitor) countPending(attempt *pb.Attempt, change int) {
@@ -108,20 +126,23 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
 	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay(log.ByzantineCount)
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
-	if len(unstored) > outlierCount {
-		sample.WaitingTime = now - unstored[outlierCount].startedAt
-	}
+	sample.UnstoredCount, sample.PendingCount, sample.JudgeTime = len(unstored), len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
+	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0
+	sample.Oldest = m.history.measureWait(m.findLongestWait(unstored, now), now)
 	if now/time.Second != m.sampledAt/time.Second {
 		m.gate.DecayDecisions()
 	}
 	m.sample, m.sampledAt = load.Sample{}, now
 
 	maxUnstored, delay := m.window.Update(sample)
-	report := &pb.LoadReport{MaxPending: m.computeMaxPending(), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently()}
-	if m.reports.UpdateOwn(report, now) {
+	report := &pb.LoadReport{
+		MaxPending: m.computeMaxPending(sample.Interval), StorageDelayMs: uint32(delay.Milliseconds()), Overloaded: m.window.HasRefusedRecently(),
+		JudgeTimeMs: uint32(m.config.Voter.GetJudgeTime().Milliseconds()),
+	}
+	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	m.gate.SetLimits(load.Limits{MaxUnstored: maxUnstored, MaxPending: m.reports.GetMaxPending(log.Validators, log.ByzantineCount, m.findUnneededVoters()), StorageDelay: delay})
+	m.gate.SetLimits(load.Limits{MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay})
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())
@@ -133,26 +154,39 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	m.hint.Store(hint)
 }
 
+// findLongestWait ignores outliers, as after a lost push: submissions that a later one has overtaken, and that have waited
+// far longer than all but outlierCount.
+func (m *loadMonitor) findLongestWait(unstored []*admission, now time.Duration) time.Duration {
+	const outlierCount, outlierFactor = 3, 4
+	for _, entered := range unstored {
+		if age := now - entered.startedAt; entered.startedAt >= m.overtakenUntil || len(unstored) > outlierCount && age <= outlierFactor*(now-unstored[outlierCount].startedAt) {
+			return age
+		}
+	}
+	return 0
+}
+
 // computeMaxPending assumes that this validator judges every further proposal.
-func (m *loadMonitor) computeMaxPending() uint32 {
-	pendingCount, freeCount := int64(len(m.pending)), int64(m.config.Voter.CountFreeSlots())
+func (m *loadMonitor) computeMaxPending(interval time.Duration) uint32 {
+	pendingCount, freeCount := int64(len(m.pending)), int64(min(m.config.Voter.CountFreeSlots(), m.backlog.CountFreeSlots(m.config.Voter.TakeMissingEvidence(), interval)))
 	if m.config.GetFreeMemoryBytes != nil {
 		freeCount = min(freeCount, m.config.GetFreeMemoryBytes()/max(m.pendingBytes/(pendingCount+1), minProposalBytes))
 	}
 	return uint32(min(max(pendingCount+freeCount, 0), math.MaxInt32))
 }
 
-// findUnneededVoters returns the validators for which no commit waits, because they are unusable or their lineage is waived.
-func (m *loadMonitor) findUnneededVoters() validatorset.Set {
-	unneeded, log := m.config.Speculative.GetUnusable(), m.config.Speculative.GetGovernance().Log
+// findReportedLimit returns the number of pending proposals up to which validators with capacity can commit in every domain.
+func (m *loadMonitor) findReportedLimit() int {
+	limit, log := math.MaxInt32, m.config.Speculative.GetGovernance().Log
+	excluded := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.Speculative.GetUnusable()).Union(log.Quarantined)
 	for _, domain := range log.ListDomains() {
-		if lineage := m.config.Speculative.GetWaivedLineage(domain); lineage != "" {
-			for index, validator := range log.Validators {
-				if validator.GetLineage() == lineage {
-					unneeded.Add(index)
-				}
-			}
+		if domain.Rule == nil {
+			continue
 		}
+		waivedLineage := m.config.Speculative.GetWaivedLineage(domain)
+		limit = min(limit, m.reports.GetMaxPending(log.ByzantineCount, excluded, func(voters, others validatorset.Set) bool {
+			return domain.Rule.EvaluateTally(policy.Tally{Endorsers: voters, Outstanding: others, WaivedLineage: waivedLineage}).Outcome == pb.Outcome_OUTCOME_COMMITTED
+		}))
 	}
-	return unneeded
+	return limit
 }

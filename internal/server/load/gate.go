@@ -152,7 +152,7 @@ func (g *Gate) checkClient(client string) error {
 	if pendingCount >= maxPending && (g.pending.total >= maxPending+maxPending/2 && g.pending.sumCapped(client) >= maxPending/2 ||
 		g.pending.sumCapped(client)+minPreferredCount*g.unstored.sumCapped(client) >= maxPending) {
 		return &OverloadError{RetryAfter: pendingRetryDelay, Cause: fmt.Sprintf(
-			"the judges or the memory of the validators allow %d undecided proposals; there are %d, and %d are of client %q",
+			"the validators that commits need have capacity for %d undecided proposals; there are %d, and %d are of client %q",
 			maxPending, g.pending.total+g.unstored.total, g.pending.byClient[client]+g.unstored.byClient[client], client)}
 	}
 	if !g.hasStorageCapacity(client) {

@@ -175,3 +175,6 @@ func (q *JudgeQueue) CountFreeSlots() int {
 	queuedPerCall := max(float64(minQueueTime)/float64(cmp.Or(q.callDuration, initialCallDuration)), 0.5)
 	return int(float64(q.getConcurrency())*(1+queuedPerCall)) - q.counts[callQueued] - q.counts[callRunning] - q.counts[callRateLimited]
 }
+
+// GetCallDuration returns the moving average of the duration of a successful call, or 0.
+func (q *JudgeQueue) GetCallDuration() time.Duration { return q.callDuration }

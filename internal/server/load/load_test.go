@@ -62,7 +62,8 @@ func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 // of 500 per second at one tick of delay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
 func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
-	var window StorageWindow
+	window := NewStorageWindow(16)
+	var storedAt []time.Duration
 	var admittedAt []time.Duration
 	size := maxBurstSize
 	for index := range warmupTicks + 150 {
@@ -71,16 +72,20 @@ func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedR
 			offeredCount, currentDelay = 500/ticksPerSecond, tick
 		}
 		sample := Sample{Interval: tick, ActiveIngressCount: 5}
-		for ; len(admittedAt) > 0 && now-admittedAt[0] >= currentDelay && sample.StoredCount < capacity/ticksPerSecond; admittedAt = admittedAt[1:] {
-			sample.StoredCount, sample.TotalDelay = sample.StoredCount+1, sample.TotalDelay+now-admittedAt[0]
+		measureOldest := func() Wait {
+			earlierCount, _ := slices.BinarySearch(storedAt, admittedAt[0]+1)
+			return Wait{Delay: now - admittedAt[0], QueueLength: len(storedAt) - earlierCount}
+		}
+		for ; len(admittedAt) > 0 && now-admittedAt[0] >= currentDelay && len(sample.Stored) < capacity/ticksPerSecond; admittedAt = admittedAt[1:] {
+			sample.Stored, storedAt = append(sample.Stored, measureOldest()), append(storedAt, now)
 		}
 		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
 		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
-		sample.ClusterOrderedCount = admittedCount
+		sample.UnstoredCount, sample.IsClusterOverloaded = len(admittedAt), window.HasRefusedRecently()
 		refusedCount += offeredCount - admittedCount
-		sample.ClusterStoredCount, sample.HasRefused, sample.WaitingTime = sample.StoredCount, admittedCount < offeredCount, now-admittedAt[0]
+		sample.ClusterStoredCount, sample.HasRefused, sample.Oldest = len(sample.Stored), admittedCount < offeredCount, measureOldest()
 		if size, _ = window.Update(sample); index >= warmupTicks+50 {
-			storedRate, maxQueued = storedRate+sample.StoredCount, max(maxQueued, len(admittedAt))
+			storedRate, maxQueued = storedRate+len(sample.Stored), max(maxQueued, len(admittedAt))
 		}
 	}
 	return refusedCount, storedRate / 20, maxQueued
@@ -102,19 +107,19 @@ func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
 }
 
 func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
-	reports, validators := NewReports(0, 6), slices.Repeat([]*pb.Validator{{Lineage: "lineage"}}, 6)
+	reports, needsAll := NewReports(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
 	for validator, limit := range []uint32{5000, 0, 0, 100, 200, 5000} {
 		reports.RecordReport(validator, &pb.LoadReport{MaxPending: limit}, 0)
 	}
 	var waived validatorset.Set
 	waived.Add(3)
-	if limit, waivedLimit := reports.GetMaxPending(validators, 2, validatorset.Set{}), reports.GetMaxPending(validators, 2, waived); limit != 100 || waivedLimit != 200 {
+	if limit, waivedLimit := reports.GetMaxPending(2, validatorset.Set{}, needsAll), reports.GetMaxPending(2, waived, needsAll); limit != 100 || waivedLimit != 200 {
 		t.Errorf("the limit is %d, and %d without validator 3; expected 100 and 200", limit, waivedLimit)
 	}
-	if reports.UpdateOwn(&pb.LoadReport{MaxPending: 4900}, minReportInterval) || !reports.UpdateOwn(&pb.LoadReport{MaxPending: 3000}, minReportInterval) {
+	if reports.UpdateOwn(&pb.LoadReport{MaxPending: 4900}, false, minReportInterval) || !reports.UpdateOwn(&pb.LoadReport{MaxPending: 3000}, false, minReportInterval) {
 		t.Error("expected a broadcast for the large change only")
 	}
-	if reports.UpdateOwn(&pb.LoadReport{}, 2*reportLifetime); reports.GetMaxPending(validators, 2, validatorset.Set{}) != math.MaxInt32 {
+	if reports.UpdateOwn(&pb.LoadReport{}, false, 3*idleReportInterval); reports.GetMaxPending(2, validatorset.Set{}, needsAll) != math.MaxInt32 {
 		t.Error("expired reports still set a limit")
 	}
 }

@@ -13,8 +13,11 @@ import (
 const (
 	// A report that has changed by a quarter is sent after minReportInterval, and any other after maxReportInterval.
 	minReportInterval, maxReportInterval = time.Second, 10 * time.Second
-	reportLifetime                       = 5 * maxReportInterval / 2
-	minUrgentDelayMs                     = 100
+	// idleReportInterval replaces maxReportInterval while no proposal is pending.
+	idleReportInterval = 2 * time.Minute
+	// reportLifetime applies to the reports of active ingresses. Any other lasts for two idle intervals.
+	reportLifetime   = 5 * maxReportInterval / 2
+	minUrgentDelayMs = 100
 	// minPendingLimit keeps the log usable if the validators lack memory even when idle.
 	minPendingLimit = 8
 	// maxUnconfirmedDelay lets a client leave a silent ingress after about 1 s.
@@ -39,17 +42,19 @@ func (r *Reports) RecordReport(validator int, report *pb.LoadReport, now time.Du
 }
 
 // UpdateOwn discards expired reports. If the validator must broadcast its own report, it records that and returns true.
-func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
+func (r *Reports) UpdateOwn(report *pb.LoadReport, isIdle bool, now time.Duration) bool {
 	for validator, receivedAt := range r.receivedAt {
-		if now-receivedAt > reportLifetime {
+		if stale := r.reports[validator]; now-receivedAt > 2*idleReportInterval || now-receivedAt > reportLifetime && (stale.GetStorageDelayMs() > 0 || stale.GetOverloaded()) {
 			r.reports[validator] = nil
 		}
 	}
 	previous, age := r.reports[r.self], now-r.receivedAt[r.self]
-	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs())
+	hasChanged := differsByQuarter(previous.GetMaxPending(), report.GetMaxPending()) || differsByQuarter(previous.GetStorageDelayMs(), report.GetStorageDelayMs()) ||
+		differsByQuarter(max(previous.GetJudgeTimeMs(), minUrgentDelayMs), max(report.GetJudgeTimeMs(), minUrgentDelayMs))
 	// Clients hedge until they learn of a long delay.
 	hasDoubled := report.GetStorageDelayMs() >= max(2*previous.GetStorageDelayMs(), minUrgentDelayMs)
-	isDue := previous == nil || hasDoubled || report.GetOverloaded() != previous.GetOverloaded() || age >= maxReportInterval || hasChanged && age >= minReportInterval
+	isDue := previous == nil || hasDoubled || report.GetOverloaded() != previous.GetOverloaded() || age >= idleReportInterval ||
+		!isIdle && age >= maxReportInterval || hasChanged && age >= minReportInterval
 	if isDue {
 		r.RecordReport(r.self, report, now)
 	}
@@ -58,28 +63,35 @@ func (r *Reports) UpdateOwn(report *pb.LoadReport, now time.Duration) bool {
 
 func differsByQuarter(a, b uint32) bool { return max(a, b)-min(a, b) > min(a, b)/4 }
 
-// GetMaxPending returns the lowest limit of a set of validators that commits depend on: more than twice faultyCount, or more than
-// faultyCount with as many of one lineage, or with all of it. Liars and a few slow validators of other lineages thus cannot lower it.
-// It ignores the validators in excluded.
-func (r *Reports) GetMaxPending(validators []*pb.Validator, faultyCount int, excluded validatorset.Set) int {
-	reporters, lineageSizes, limitedCounts := make([]int, 0, len(r.reports)), map[string]int{}, map[string]int{}
-	for validator, report := range r.reports {
-		if report != nil && !excluded.Contains(validator) {
-			reporters = append(reporters, validator)
-			lineageSizes[validators[validator].GetLineage()]++
+// GetMaxPending returns the highest limit at which the validators with capacity satisfy canCommit, so validators that commits
+// do not need cannot lower it, and neither can faultyCount alone. It ignores the validators in excluded.
+// There is no limit if the others cannot commit at all.
+func (r *Reports) GetMaxPending(faultyCount int, excluded validatorset.Set, canCommit func(voters, others validatorset.Set) bool) int {
+	voters, others := validatorset.Set{}, validatorset.NewRange(len(r.reports)).Subtract(excluded)
+	getLimit := func(validator int) int {
+		if r.reports[validator] == nil {
+			return math.MaxInt32
 		}
+		return max(int(r.reports[validator].GetMaxPending()), minPendingLimit)
 	}
-	slices.SortFunc(reporters, func(a, b int) int { return cmp.Compare(r.reports[a].GetMaxPending(), r.reports[b].GetMaxPending()) })
-	isLineageLimited := false
-	for rank, validator := range reporters {
-		lineage := validators[validator].GetLineage()
-		limitedCounts[lineage]++
-		isLineageLimited = isLineageLimited || limitedCounts[lineage] >= min(faultyCount+1, lineageSizes[lineage])
-		if rank >= 2*faultyCount || rank >= faultyCount && isLineageLimited {
-			return max(int(r.reports[validator].GetMaxPending()), minPendingLimit)
+	reporters := slices.SortedFunc(others.All(), func(a, b int) int { return cmp.Compare(getLimit(a), getLimit(b)) })
+	for rank, validator := range slices.Backward(reporters) {
+		voters.Add(validator)
+		if others.Remove(validator); len(reporters) > faultyCount && canCommit(voters, others) {
+			return getLimit(reporters[max(rank, faultyCount)])
 		}
 	}
 	return math.MaxInt32
+}
+
+// GetJudgeTime returns the longest judge time that more than faultyCount validators report.
+func (r *Reports) GetJudgeTime(faultyCount int) time.Duration {
+	times := make([]time.Duration, len(r.reports))
+	for validator, report := range r.reports {
+		times[validator] = time.Duration(report.GetJudgeTimeMs()) * time.Millisecond
+	}
+	slices.Sort(times)
+	return times[len(times)-1-faultyCount]
 }
 
 // CountOverloaded returns the number of validators that report an overload.

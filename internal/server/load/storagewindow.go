@@ -1,151 +1,199 @@
 package load
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// The active ingresses share clusterBurstSize, within these bounds for each.
-	clusterBurstSize           = 960
+	clusterBurstSize           = 640
 	minBurstSize, maxBurstSize = 64, 384
-	minWindowSize              = 16
+	minWindowSize              = 4
+	// rateHeadroom lets clients shift load between ingresses.
+	rateHeadroom = 2
+
+	// The queue may hold minBurstSize and queueLengthPerValidator submissions per validator, plus what the cluster stores in assumedDelay.
+	// Blocks are then large enough that their fixed cost is about a tenth of the CPU time, whatever the speed of the CPUs.
+	queueLengthPerValidator = 6
+	assumedDelay            = 100 * time.Millisecond
+	// baseDelayFactor is the multiple of the base delay that the queue may last.
+	baseDelayFactor    = 1.5
+	shortQueueFraction = 0.75
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
-	maxTargetDelay  = 2 * time.Second
-	// baseTargetDelay leaves room for the long rounds of the highest throughput, and is below the delay at which peers pull evidence.
-	baseTargetDelay                  = 250 * time.Millisecond
-	minAssumedDelay, maxAssumedDelay = 100 * time.Millisecond, time.Second
+	// During an overload, a base delay that is older than baseDelayLifetime is measured again, by shortening the queue.
+	baseDelayLifetime = 4 * time.Second
+	// maxBurstTime is the time for which the queue may exceed its target before the window shrinks.
+	maxBurstTime = 2 * time.Second
 	// overloadTimeout is the time without a refusal after which an overload has ended.
 	overloadTimeout = 2 * time.Second
-	// minUtilization is the fraction of the cluster's peak rate below which the target delay rises.
-	minUtilization = 0.65
+
+	// Per storage delay, a limited window corrects queueGain of its part of the queue's error, and moves by shareGain toward an equal share.
+	queueGain, shareGain = 0.5, 0.1
 )
 
-// Sample describes the interval since the previous one.
-type Sample struct {
-	Interval time.Duration
-	// StoredCount of this validator's submissions reached storage, after TotalDelay in sum.
-	StoredCount int
-	TotalDelay  time.Duration
-	// WaitingTime is the age of its oldest unstored submissions, outliers aside.
-	WaitingTime time.Duration
-	// These count the submissions of all ingresses.
-	ClusterOrderedCount, ClusterStoredCount int
-	// ClusterPackedBytes is the size of the bundles that were decided.
-	ClusterPackedBytes uint64
-	// LacksFallbackBudget means that this validator's late proposals wait for its budget of widened panels.
-	LacksFallbackBudget bool
-	ActiveIngressCount  int
-	HasRefused          bool
-	// IsClusterOverloaded means that more validators than may lie report HasRefusedRecently.
-	IsClusterOverloaded bool
-	// MedianDelay is the storage delay of the active ingresses.
-	MedianDelay time.Duration
-}
-
-// updateAverage moves an exponentially weighted moving average with the given time constant toward value.
-func (s Sample) updateAverage(average *float64, value float64, timeConstant time.Duration) {
-	*average += (value - *average) * float64(s.Interval) / float64(s.Interval+timeConstant)
-}
-
-// StorageWindow bounds one ingress's submissions that await storage. Their delay includes every queue of a quorum
+// StorageWindow bounds one ingress's submissions that await storage. Their wait includes every queue of a quorum
 // (network, CPU, disk, ordering) and no judge time, and no other ingress can raise it by withholding evidence.
 //
-// Normally the window holds a burst plus the recent rate at the current delay, so a longer delay alone refuses nothing.
-// A refusal means that the queue has grown beyond that. The window then holds what the cluster stores within a target delay.
+// The windows together hold the cluster's queue at a target length. The target follows the base delay, which only submissions
+// that found a short queue can raise. So a slow network enlarges the window, and a queue never does.
 type StorageWindow struct {
-	// Rates are per second, and delays in seconds. The normal ones are frozen during an overload.
-	rate, normalRate, clusterRate, peakClusterRate float64
-	orderedRate, normalOrderedRate                 float64
-	delay, normalDelay, targetDelay                float64
-	// overloadTime is what remains of overloadTimeout, and idleTime the time since the last submission.
-	overloadTime, idleTime time.Duration
-	// isSurging means that the cluster orders far more than it normally does.
-	isOverloaded, isSurging bool
-	hasOwnSamples           bool
-	// fallbackTime is the time for which the fallback budget has been used up.
-	fallbackTime time.Duration
+	validatorCount int
+	// size is what a burst needs, unless isLimited is set.
+	size      float64
+	isLimited bool
+	// isProbing shortens the queue until a submission has passed through a short one.
+	isProbing bool
+	// Rates are per second, and those of the cluster but for ownRate. Delays are in seconds.
+	rate, peakRate, ownRate float64
+	delay, baseDelay        float64
+	// These are the times since the last sample of the rate, of the delay and of the base delay or the start of a probe, and since the last submission.
+	rateAge, delayAge, baseDelayAge, idleTime time.Duration
+	// excessTime is the time for which the queue has exceeded its target, and fallbackTime that without a fallback budget.
+	excessTime, fallbackTime time.Duration
+	// overloadTime is what remains of overloadTimeout.
+	overloadTime         time.Duration
+	wasClusterOverloaded bool
 }
 
-// Update returns the size of the window and the current storage delay, which is 0 if the ingress is idle.
-func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
-	if w.overloadTime -= sample.Interval; sample.HasRefused {
-		w.overloadTime = overloadTimeout
-	}
-	w.isOverloaded = w.HasRefusedRecently() || sample.IsClusterOverloaded
-	if w.idleTime += sample.Interval; sample.StoredCount > 0 || sample.WaitingTime > 0 {
-		w.idleTime = 0
-	}
-	w.updateAverages(sample)
-	if w.idleTime < overloadTimeout {
-		delay = max(time.Duration(w.delay*float64(time.Second)), sample.WaitingTime)
-	}
-	if sample.WaitingTime > maxStorageDelay { // Further attempts would probably time out.
-		return 1, delay
-	}
-	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
-		w.fallbackTime = 0
-	} else if w.fallbackTime > overloadTimeout {
-		// Admissions refill that budget, so only bursts and growth are refused.
-		return minBurstSize + int(w.normalRate*min(w.delay, maxStorageDelay.Seconds())), delay
-	}
-	minTargetDelay := max(1.5*w.normalDelay, baseTargetDelay.Seconds())
-	if !w.isOverloaded {
-		w.targetDelay = minTargetDelay
-		if w.isSurging && sample.WaitingTime.Seconds() > minTargetDelay {
-			return minBurstSize + int(2*w.normalRate*sample.WaitingTime.Seconds()), delay
-		}
-		// Clients may shift load here from other ingresses.
-		rate := 1.5*w.normalRate + w.normalOrderedRate/float64(max(sample.ActiveIngressCount/2, minPreferredCount))
-		burstSize := min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)
-		return burstSize + int(rate*min(delay+sample.Interval, maxStorageDelay).Seconds()), delay
-	}
-	// If a smaller window lowers the throughput, the delay does not come from a queue.
-	if w.clusterRate < max(minUtilization*w.peakClusterRate, 0.9*w.normalOrderedRate) && 2*w.delay > w.targetDelay {
-		w.targetDelay *= 1 + sample.Interval.Seconds()
-	} else {
-		sample.updateAverage(&w.targetDelay, minTargetDelay, time.Second)
-	}
-	w.targetDelay = min(w.targetDelay, maxTargetDelay.Seconds())
-	rate := max(w.rate, w.clusterRate/float64(max(sample.ActiveIngressCount, minPreferredCount)))
-	return max(int(math.Ceil(rate*w.targetDelay))+1, minWindowSize), delay
+// NewStorageWindow returns the window of an idle cluster.
+func NewStorageWindow(validatorCount int) *StorageWindow {
+	return &StorageWindow{validatorCount: validatorCount, size: maxBurstSize, idleTime: overloadTimeout}
 }
 
 // HasRefusedRecently reports whether this ingress is overloaded.
 func (w *StorageWindow) HasRefusedRecently() bool { return w.overloadTime > 0 }
 
-func (w *StorageWindow) updateAverages(sample Sample) {
-	sample.updateAverage(&w.clusterRate, float64(sample.ClusterStoredCount)/sample.Interval.Seconds(), time.Second)
-	sample.updateAverage(&w.peakClusterRate, w.clusterRate, 5*time.Second)
-	w.peakClusterRate = max(w.peakClusterRate, w.clusterRate)
-	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 500*time.Millisecond)
-	if w.isSurging = w.orderedRate > 2*(w.normalOrderedRate+maxBurstSize); !w.isOverloaded {
-		sample.updateAverage(&w.normalOrderedRate, w.orderedRate, 4*time.Second)
+// Update returns the size of the window and the current storage delay, which is 0 if the ingress is idle.
+func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
+	if w.overloadTime -= sample.Interval; sample.HasRefused {
+		w.overloadTime, w.isLimited = overloadTimeout, true
 	}
-	// The first own samples may come from an overload. Liars can choose the median, so it is clamped.
-	if w.hasOwnSamples = w.hasOwnSamples || sample.StoredCount > 0; !w.hasOwnSamples && sample.MedianDelay > 0 {
-		w.updateDelay(sample, min(max(sample.MedianDelay, minAssumedDelay), maxAssumedDelay).Seconds())
+	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
+		w.fallbackTime = 0
 	}
-	if sample.StoredCount == 0 && sample.WaitingTime > 0 {
-		return // A stall says nothing about the capacity.
+	w.updateRate(sample)
+	w.delayAge += sample.Interval
+	w.resizeWindow(sample, w.updateDelays(sample))
+	if w.idleTime += sample.Interval; len(sample.Stored) > 0 || sample.UnstoredCount > 0 {
+		w.idleTime = 0
 	}
-	rate := float64(sample.StoredCount) / sample.Interval.Seconds()
-	sample.updateAverage(&w.rate, rate, 400*time.Millisecond)
-	if !w.isOverloaded {
-		sample.updateAverage(&w.normalRate, rate, 4*time.Second)
+	if len(sample.Stored) > 0 || sample.UnstoredCount == 0 {
+		w.delayAge = 0
 	}
-	if sample.StoredCount > 0 {
-		w.updateDelay(sample, sample.TotalDelay.Seconds()/float64(sample.StoredCount))
+	if w.idleTime < overloadTimeout {
+		delay = max(convertToDuration(w.delay), sample.Oldest.Delay)
 	}
+	return int(w.size), delay
 }
 
-func (w *StorageWindow) updateDelay(sample Sample, delay float64) {
-	if w.delay == 0 {
-		w.delay, w.normalDelay = delay, delay
+// updateRate keeps the rates through a stall, which says nothing about the capacity.
+func (w *StorageWindow) updateRate(sample Sample) {
+	if w.rateAge += sample.Interval; sample.ClusterStoredCount == 0 && (sample.UnstoredCount > 0 || sample.IsUnavailable) {
+		return
 	}
-	sample.updateAverage(&w.delay, delay, 200*time.Millisecond)
-	if !w.isOverloaded && !w.isSurging || delay < w.normalDelay {
-		sample.updateAverage(&w.normalDelay, delay, 4*time.Second)
+	// Submissions that were admitted together are stored together, so the average covers several delays.
+	merged, timeConstant := Sample{Interval: w.rateAge}, max(2*convertToDuration(w.delay), time.Second)
+	merged.updateAverage(&w.rate, float64(sample.ClusterStoredCount)/w.rateAge.Seconds(), timeConstant)
+	merged.updateAverage(&w.ownRate, float64(len(sample.Stored))/w.rateAge.Seconds(), timeConstant)
+	sample.updateAverage(&w.peakRate, w.rate, 3*time.Second)
+	w.peakRate, w.rateAge = max(w.peakRate, w.rate), 0
+}
+
+// getShortQueueLength returns the length whose delay, taken for the base delay, hardly raises the target.
+func (w *StorageWindow) getShortQueueLength() float64 {
+	return shortQueueFraction * w.getMinTargetLength()
+}
+
+func (w *StorageWindow) getMinTargetLength() float64 {
+	return float64(minBurstSize+queueLengthPerValidator*w.validatorCount) + w.peakRate*assumedDelay.Seconds()
+}
+
+// updateDelays returns the mean queue length of the stored submissions.
+func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
+	var delay float64
+	for _, wait := range sample.Stored {
+		delay += wait.Delay.Seconds() / float64(len(sample.Stored))
+		queueLength += float64(wait.QueueLength) / float64(len(sample.Stored))
 	}
+	w.baseDelayAge += sample.Interval
+	if isShort := queueLength <= w.getShortQueueLength(); len(sample.Stored) > 0 {
+		if w.delay == 0 {
+			w.delay = delay
+		}
+		if sample.updateAverage(&w.delay, delay, 200*time.Millisecond); isShort || delay < w.baseDelay {
+			sample.updateAverage(&w.baseDelay, delay, 200*time.Millisecond)
+		}
+		if isShort && w.isProbing && delay <= w.baseDelayAge.Seconds() {
+			w.baseDelay, w.isProbing = delay, false
+		}
+		if isShort && !w.isProbing {
+			w.baseDelayAge = 0
+		}
+	} else if w.idleTime >= overloadTimeout && !sample.IsClusterOverloaded {
+		w.baseDelay = sample.MedianDelay.Seconds()
+	}
+	if !sample.IsClusterOverloaded && float64(sample.Oldest.QueueLength) <= w.getShortQueueLength() {
+		w.baseDelay = max(w.baseDelay, sample.Oldest.Delay.Seconds())
+	}
+	w.baseDelay = min(w.baseDelay, maxStorageDelay.Seconds())
+	// The onset of an overload also slows the submissions ahead of it, which raises the base delay.
+	if !w.isProbing && sample.IsClusterOverloaded && (!w.wasClusterOverloaded || w.baseDelayAge > baseDelayLifetime+8*convertToDuration(w.baseDelay)) {
+		w.isProbing, w.baseDelayAge = true, 0
+	}
+	w.isProbing = w.isProbing && sample.IsClusterOverloaded
+	return queueLength
+}
+
+func convertToDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func (w *StorageWindow) getTargetLength() float64 {
+	if w.isProbing {
+		return shortQueueFraction * w.getShortQueueLength()
+	}
+	return max(w.getMinTargetLength(), baseDelayFactor*w.peakRate*w.baseDelay)
+}
+
+// getUnlimitedSize returns a burst, plus this ingress's part of what the cluster stores within the base delay.
+func (w *StorageWindow) getUnlimitedSize(sample Sample) float64 {
+	share := max(w.ownRate, w.peakRate/float64(max(sample.ActiveIngressCount, minPreferredCount))) * (w.baseDelay + assumedDelay.Seconds())
+	if w.fallbackTime > overloadTimeout { // Admissions refill that budget, so only bursts and growth are refused.
+		return minBurstSize + share
+	}
+	return float64(min(max(clusterBurstSize/max(sample.ActiveIngressCount, 1), minBurstSize), maxBurstSize)) + rateHeadroom*share
+}
+
+func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
+	targetLength, unlimitedSize, ingressCount := w.getTargetLength(), w.getUnlimitedSize(sample), float64(max(sample.ActiveIngressCount, 1))
+	share := max(w.ownRate/max(w.rate, w.ownRate, 1), 1/ingressCount)
+	if queueLength > targetLength {
+		w.excessTime += w.delayAge
+	} else if len(sample.Stored) > 0 || sample.UnstoredCount == 0 {
+		w.excessTime = 0
+	}
+	switch {
+	case sample.IsUnavailable || sample.Oldest.Delay > maxStorageDelay: // Further attempts would probably time out.
+		w.limitSize(min(w.size, float64(sample.UnstoredCount)) / 2)
+	case sample.IsClusterOverloaded && !w.wasClusterOverloaded: // The waits would show the queue only when it has drained.
+		w.limitSize(share * targetLength)
+	case !w.isLimited && w.excessTime >= maxBurstTime:
+		w.limitSize(share * targetLength)
+	case !w.isLimited || w.size >= unlimitedSize && w.excessTime == 0 && !w.HasRefusedRecently() && !sample.IsClusterOverloaded:
+		w.size, w.isLimited = unlimitedSize, false
+	case len(sample.Stored) > 0:
+		change := queueGain*share*(targetLength-queueLength) + shareGain*(targetLength/ingressCount-w.size)
+		if queueLength <= targetLength && !w.HasRefusedRecently() && !sample.IsClusterOverloaded {
+			change = w.size
+		}
+		if change < 0 || sample.HasRefused || w.size < unlimitedSize {
+			w.size = max(w.size+min(max(change, -w.size/2), w.size)*min(w.delayAge.Seconds()/w.delay, 1), minWindowSize)
+		}
+	case sample.UnstoredCount == 0 && !sample.IsClusterOverloaded:
+		w.size = min(2*w.size, unlimitedSize)
+	}
+	w.wasClusterOverloaded = sample.IsClusterOverloaded
+}
+
+func (w *StorageWindow) limitSize(maxSize float64) {
+	w.size, w.isLimited = max(min(w.size, maxSize), minWindowSize), true
 }

@@ -18,6 +18,10 @@ const (
 	shardRepairBatch = 32
 	// maxOutstandingRepairs bounds the entries in progress. Batches overlap up to it, so a slow entry or a short range delays no other.
 	maxOutstandingRepairs = 128
+	// Each repair that takes longer than maxRepairTime lowers that bound, down to minOutstandingRepairs. A repair fetches more than
+	// the push that it replaces, so on a full link it would cause further lost pushes.
+	maxRepairTime         = 2 * time.Second
+	minOutstandingRepairs = 2
 	// shardScrubBatch shards are verified per maintenance interval while no repair is queued.
 	shardScrubBatch = 8
 	// maxRepairRanges bounds the queue. Beyond it ranges merge, which only adds reads of intact shards.
@@ -33,10 +37,10 @@ type ShardRepair struct {
 	config Config
 	queue  []indexRange
 	// active lists the repair batches in progress, which have outstandingCount unfinished entries.
-	active           []indexRange
-	outstandingCount int
-	isScrubbing      bool
-	scrubIndex       uint64
+	active                                []indexRange
+	outstandingCount, maxOutstandingCount int
+	isScrubbing                           bool
+	scrubIndex                            uint64
 }
 
 type indexRange struct {
@@ -45,7 +49,9 @@ type indexRange struct {
 }
 
 // NewShardRepair returns a ShardRepair with an empty queue.
-func NewShardRepair(config Config) *ShardRepair { return &ShardRepair{config: config} }
+func NewShardRepair(config Config) *ShardRepair {
+	return &ShardRepair{config: config, maxOutstandingCount: maxOutstandingRepairs}
+}
 
 // IsComplete reports whether no entry awaits a repair.
 func (s *ShardRepair) IsComplete() bool {
@@ -136,10 +142,11 @@ func (s *ShardRepair) RunMaintenance(sealedSize uint64) {
 
 // startRepairs starts queued batches up to maxOutstandingRepairs, and queues again the entries that fail.
 func (s *ShardRepair) startRepairs() {
-	for s.outstandingCount+shardRepairBatch <= maxOutstandingRepairs && len(s.queue) > 0 &&
+	batchSize, startedAt := min(shardRepairBatch, s.maxOutstandingCount/2), s.config.GetElapsed()
+	for s.outstandingCount+batchSize <= s.maxOutstandingCount && len(s.queue) > 0 &&
 		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
 		next := &s.queue[0]
-		batch := indexRange{first: next.first, end: min(next.first+shardRepairBatch, next.end)}
+		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end)}
 		if next.first = batch.end; next.first == next.end {
 			s.queue = slices.Delete(s.queue, 0, 1)
 		}
@@ -148,9 +155,14 @@ func (s *ShardRepair) startRepairs() {
 		s.repairEntries(batch, func(index uint64, err error) {
 			if s.outstandingCount--; err != nil {
 				s.AddRange(index, index+1)
-			} else {
-				s.startRepairs()
+				return
 			}
+			if s.config.GetElapsed()-startedAt > maxRepairTime {
+				s.maxOutstandingCount = max(s.maxOutstandingCount*3/4, minOutstandingRepairs)
+			} else {
+				s.maxOutstandingCount = min(s.maxOutstandingCount+1, maxOutstandingRepairs)
+			}
+			s.startRepairs()
 		}, func() {
 			position := slices.Index(s.active, batch)
 			s.active = slices.Delete(s.active, position, position+1)

@@ -9,29 +9,43 @@ import (
 const (
 	// pullDelay is the time after admission for which a missing push is assumed to be in transit.
 	pullDelay = 400 * time.Millisecond
-	// It grows by the lateness of the ingress's pushes, up to maxPushLateness, because a pull would be as slow.
-	maxPushLateness = 3 * time.Second
-	// checkWideningDelay is the time after which every reader of a bundle checks an attempt that lacks only checks.
+	// It grows by twice the lateness of the ingress's pushes, up to maxPushLateness, because a pull would be as slow.
+	maxPushLateness = 5 * time.Second
+	// After lostPushFactor times that delay, a push that enough others have received is lost, so its pull is no additional work.
+	lostPushFactor = 2
+	// After each checkWideningDelay, a further group of a bundle's readers checks an attempt that lacks only checks.
 	checkWideningDelay = 300 * time.Millisecond
+	checkGroupSize     = 16
 	// outsideCheckDelay replaces it outside the panel. It is long because a check needs a pull there.
-	outsideCheckDelay = 2 * time.Second
+	outsideCheckDelay = 3 * time.Second
 
-	// A reconciliation starts baseFallbackCount pulls and extra checks, and one more for each attemptsPerFallback new attempts.
-	baseFallbackCount   = 32
+	// A reconciliation starts baseFallbackCount pulls and extra checks, one more for each attemptsPerFallback new attempts,
+	// and one for each lost push, up to maxLostCount.
+	baseFallbackCount   = 16
 	attemptsPerFallback = 16
+	maxLostCount        = 512
+	// If pulls take longer than maxPullDelay, the count falls with the square of their delay, down to minFallbackCount.
+	maxPullDelay     = 300 * time.Millisecond
+	minFallbackCount = 2
 )
 
 // queueFallback queues the pull or the extra check that an admitted attempt needs at this age, if any.
 func (v *Voter) queueFallback(t *task, age time.Duration) {
 	attempt := t.admitted
 	isReader := t.header != nil || v.isAsked(t)
+	checkGroup := (int(t.id[0]) + v.config.Self) % len(v.config.Log.Validators) / checkGroupSize
 	needsCheck := !t.isEvidenceChecked && !attempt.IsAvailable() && attempt.StoredBy.Count() >= v.config.Log.Committee.GetQuorumSize() &&
-		(isReader && age >= checkWideningDelay || age >= outsideCheckDelay)
+		(isReader && age >= time.Duration(1+checkGroup)*checkWideningDelay || age >= outsideCheckDelay)
 	// A bundle that arrived before its configuration is authenticated by a check.
 	needsCheck = needsCheck || t.judged != nil && !t.isAuthentic
 	lacksEvidence := t.shardSyncNumber == 0 || t.header == nil && isReader
 	for ingress := range attempt.GetIngresses().All() {
-		if lacksEvidence && age >= pullDelay+min(v.evidence.GetPushLateness(ingress), maxPushLateness) || needsCheck && !lacksEvidence {
+		delay := pullDelay + min(2*v.evidence.GetPushLateness(ingress), maxPushLateness)
+		if lacksEvidence && age >= lostPushFactor*delay && attempt.StoredBy.Count() > v.config.Log.Committee.GetFaultTolerance() {
+			v.fallbacks.lostCount++
+		}
+		if lacksEvidence && age >= delay || needsCheck && !lacksEvidence {
+			v.fallbacks.responseTime = v.evidence.GetPullDelay()
 			v.fallbacks.queueFallback(ingress, func() bool { return v.evidence.Require(t.id, attempt.Header, attempt.StoredBy, needsCheck) })
 		}
 	}
@@ -42,10 +56,16 @@ func (v *Voter) queueFallback(t *task, age time.Duration) {
 type fallbackBudget struct {
 	// admittedCount counts the attempts that were admitted since the last run.
 	admittedCount int
+	// lostCount counts the queued fallbacks that replace a lost push.
+	lostCount int
+	// responseTime is the time that pulls currently take.
+	responseTime time.Duration
 	// queues holds, by ingress, functions that report whether they started any work.
 	queues      [validatorset.MaxValidators][]func() bool
 	queuedCount int
 	nextIngress int
+	// missing lists the tasks that TakeMissingEvidence counted last.
+	missing []*task
 }
 
 func (b *fallbackBudget) queueFallback(ingress int, start func() bool) {
@@ -55,7 +75,8 @@ func (b *fallbackBudget) queueFallback(ingress int, start func() bool) {
 
 // runFallbacks starts the queued fallbacks round-robin by ingress, and discards those that exceed the budget.
 func (b *fallbackBudget) runFallbacks() {
-	remainingCount := baseFallbackCount + b.admittedCount/attemptsPerFallback
+	scale := float64(maxPullDelay) / float64(max(b.responseTime, maxPullDelay))
+	remainingCount := max(int(float64(baseFallbackCount+b.admittedCount/attemptsPerFallback+min(b.lostCount, maxLostCount))*scale*scale), minFallbackCount)
 	for ; remainingCount > 0 && b.queuedCount > 0; b.nextIngress = (b.nextIngress + 1) % len(b.queues) {
 		for queue, isStarted := &b.queues[b.nextIngress], false; len(*queue) > 0 && !isStarted; *queue = (*queue)[1:] {
 			b.queuedCount--
@@ -64,5 +85,5 @@ func (b *fallbackBudget) runFallbacks() {
 			}
 		}
 	}
-	*b = fallbackBudget{nextIngress: b.nextIngress}
+	*b = fallbackBudget{nextIngress: b.nextIngress, missing: b.missing}
 }

@@ -24,12 +24,14 @@ const (
 // LoadReport is a validator's account of its capacity, which it broadcasts when that changes. It affects no decision.
 type LoadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of stored, undecided proposals in the cluster at which the sender's judge or memory is full.
+	// The number of stored, undecided proposals in the cluster at which the sender's judge, memory or queue of missing bundles is full.
 	MaxPending uint32 `protobuf:"varint,1,opt,name=max_pending,json=maxPending,proto3" json:"max_pending,omitempty"`
 	// The time that the sender's own submissions need to reach storage. 0 if it has had none lately.
 	StorageDelayMs uint32 `protobuf:"varint,2,opt,name=storage_delay_ms,json=storageDelayMs,proto3" json:"storage_delay_ms,omitempty"`
 	// The sender has just refused a submission because too many awaited storage.
-	Overloaded    bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The mean duration of a call of the sender's judge, without the time in its queue.
+	JudgeTimeMs   uint32 `protobuf:"varint,4,opt,name=judge_time_ms,json=judgeTimeMs,proto3" json:"judge_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *LoadReport) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *LoadReport) GetJudgeTimeMs() uint32 {
+	if x != nil {
+		return x.JudgeTimeMs
+	}
+	return 0
 }
 
 // IngressHint is one validator's unverified advice on where to submit.
@@ -161,7 +170,7 @@ var File_declog_v1_load_proto protoreflect.FileDescriptor
 
 const file_declog_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/load.proto\x12\tdeclog.v1\"w\n" +
+	"\x14declog/v1/load.proto\x12\tdeclog.v1\"\x9b\x01\n" +
 	"\n" +
 	"LoadReport\x12\x1f\n" +
 	"\vmax_pending\x18\x01 \x01(\rR\n" +
@@ -169,7 +178,8 @@ const file_declog_v1_load_proto_rawDesc = "" +
 	"\x10storage_delay_ms\x18\x02 \x01(\rR\x0estorageDelayMs\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x03 \x01(\bR\n" +
-	"overloaded\"\x81\x01\n" +
+	"overloaded\x12\"\n" +
+	"\rjudge_time_ms\x18\x04 \x01(\rR\vjudgeTimeMs\"\x81\x01\n" +
 	"\vIngressHint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tpreferred\x18\x02 \x03(\rR\tpreferred\x12\x14\n" +

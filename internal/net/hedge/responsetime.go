@@ -1,0 +1,55 @@
+package hedge
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// maxResponseTime bounds a measurement, and the time for which it is remembered.
+const maxResponseTime = 8 * time.Second
+
+// responseTimer measures how long the fastest source of a request takes, even if the request has ended by then.
+// That time is the receiver's own queue or a general one, so hedges and repeated requests would only lengthen it.
+type responseTimer struct {
+	// measured is the one request under measurement, unless its sources are empty.
+	measured struct {
+		id        uint64
+		sources   validatorset.Set
+		startedAt time.Duration
+	}
+	estimate, estimatedAt time.Duration
+}
+
+// startRequest takes the sources that are asked first.
+func (t *responseTimer) startRequest(id uint64, sources validatorset.Set, now time.Duration) {
+	if t.measured.sources.IsEmpty() || now-t.measured.startedAt > maxResponseTime {
+		t.measured.id, t.measured.sources, t.measured.startedAt = id, sources, now
+	}
+}
+
+// recordResponse discards the measurement if a later source or request is answered first, so a slow source cannot raise the estimate.
+func (t *responseTimer) recordResponse(id uint64, source int, now time.Duration) {
+	if id == t.measured.id && t.measured.sources.Contains(source) {
+		t.estimate, t.estimatedAt = min(now-t.measured.startedAt, maxResponseTime), now
+	}
+	if id >= t.measured.id {
+		t.measured.sources = validatorset.Set{}
+	}
+}
+
+func (t *responseTimer) getEstimate(now time.Duration) time.Duration {
+	if now-t.estimatedAt > maxResponseTime {
+		return 0
+	}
+	return t.estimate
+}
+
+// GetResponseTime returns the time that the fastest source recently needed, or has needed so far. It is 0 without recent requests.
+func (t *Table[Response]) GetResponseTime() time.Duration {
+	now, measured := t.timers.GetElapsed(), &t.responses.measured
+	if age := now - measured.startedAt; !measured.sources.IsEmpty() && age <= maxResponseTime {
+		return max(age, t.responses.getEstimate(now))
+	}
+	return t.responses.getEstimate(now)
+}

@@ -1,0 +1,45 @@
+package load
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A decision is late if its votes took voteDelayMargin longer than judgeTimeFactor calls of the slowest judges.
+	voteDelayMargin = 4 * time.Second
+	judgeTimeFactor = 2
+	// Votes are a bottleneck once minLateCount recent decisions were late, and these are minLateFraction of all.
+	// Liars and one slow validator can delay only the few proposals on which the rest of their lineage is divided.
+	minLateCount    = 8
+	minLateFraction = 0.25
+)
+
+// VoteWindow bounds the cluster's proposals that await votes by observed decisions alone. It covers the overloads that
+// reports do not show: liars claim capacity and then do not vote, or validators are too far behind to see their backlog.
+type VoteWindow struct {
+	// These are decisions per second.
+	rate, lateRate float64
+	// idleTime is the time since the last decision.
+	idleTime  time.Duration
+	isLimited bool
+}
+
+// Update returns the size of the window, which is what the cluster decides before a decision is late.
+func (w *VoteWindow) Update(sample Sample) int {
+	maxDelay, lateCount := judgeTimeFactor*sample.JudgeTime+voteDelayMargin, 0
+	w.idleTime += sample.Interval
+	for _, delay := range sample.VoteDelays {
+		if w.idleTime = 0; delay > maxDelay {
+			lateCount++
+		}
+	}
+	sample.updateAverage(&w.rate, float64(len(sample.VoteDelays))/sample.Interval.Seconds(), maxDelay/2)
+	sample.updateAverage(&w.lateRate, float64(lateCount)/sample.Interval.Seconds(), maxDelay/2)
+	size := max(int(w.rate*maxDelay.Seconds()), minPendingLimit)
+	isLate := w.lateRate*maxDelay.Seconds() >= minLateCount && w.lateRate >= minLateFraction*w.rate
+	if w.isLimited = isLate || w.isLimited && sample.PendingCount >= size/2 && w.idleTime < 2*maxDelay; w.isLimited {
+		return size
+	}
+	return math.MaxInt32
+}

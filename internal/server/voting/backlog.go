@@ -1,0 +1,27 @@
+package voting
+
+import (
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/server/load"
+)
+
+// GetJudgeTime returns the mean duration of a call of the judge.
+func (v *Voter) GetJudgeTime() time.Duration { return v.judgeQueue.GetCallDuration() }
+
+// TakeMissingEvidence counts only available attempts, because a faulty ingress can order others whose bundles do not exist.
+func (v *Voter) TakeMissingEvidence() (missing load.MissingEvidence) {
+	for _, t := range v.fallbacks.missing {
+		if t.header != nil {
+			missing.ArrivedCount++
+		}
+	}
+	v.fallbacks.missing = nil
+	for _, t := range v.orderedTasks {
+		if !t.isRemoved && t.header == nil && v.isAsked(t) && t.admitted.IsAvailable() && v.needsJudgment(t) {
+			v.fallbacks.missing = append(v.fallbacks.missing, t)
+			missing.Count, missing.MaxAge = missing.Count+1, max(missing.MaxAge, v.config.GetElapsed()-t.admittedAt)
+		}
+	}
+	return missing
+}
