@@ -3,6 +3,7 @@ package signing
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -42,6 +43,15 @@ func (c *Committee) BuildBlockVoteMessage(blockID Digest) Digest {
 	return c.BuildMessage("block-vote", blockID[:])
 }
 
+// BuildBallotVoteMessage returns what a validator signs to vote for a block and to sign a ballot at once, which saves
+// every replica a signature check. The zero ballotDigest stands for a vote without a ballot.
+func (c *Committee) BuildBallotVoteMessage(blockID, ballotDigest Digest) Digest {
+	if ballotDigest == (Digest{}) {
+		return c.BuildBlockVoteMessage(blockID)
+	}
+	return c.BuildMessage("block-vote", blockID[:], ballotDigest[:])
+}
+
 // VerifyCertificate checks that an ordering quorum of distinct validators signed the certificate's header.
 func (c *Committee) VerifyCertificate(certificate *pb.QuorumCertificate) error {
 	header := certificate.GetHeader()
@@ -54,25 +64,36 @@ func (c *Committee) VerifyCertificate(certificate *pb.QuorumCertificate) error {
 	if header.GetEpoch() != c.Epoch {
 		return fmt.Errorf("quorum certificate has epoch %d, expected %d", header.GetEpoch(), c.Epoch)
 	}
-	signers, err := validatorset.Decode(certificate.GetSigners(), c.GetSize())
+	claims, err := c.ListCertificateClaims(certificate)
 	if err != nil {
-		return fmt.Errorf("quorum certificate signers: %w", err)
+		return err
 	}
-	signatures := certificate.GetSignatures()
-	if signers.Count() < c.GetQuorumSize() || len(signatures) != signers.Count()*SignatureSize {
-		return fmt.Errorf("quorum certificate has %d signers and %d signature bytes, expected at least %d signers with %d bytes each",
-			signers.Count(), len(signatures), c.GetQuorumSize(), SignatureSize)
-	}
-	message := c.BuildBlockVoteMessage(HashBlockHeader(header))
-	claims := make([]Claim, 0, signers.Count())
-	for signer := range signers.All() {
-		claims = append(claims, Claim{Key: c.Keys[signer], Message: message, Signature: signatures[:SignatureSize]})
-		signatures = signatures[SignatureSize:]
-	}
-	for index, valid := range c.Verifier.Verify(claims...) {
-		if !valid {
-			return fmt.Errorf("signature %d of the quorum certificate is invalid", index)
-		}
+	if index := slices.Index(c.Verifier.Verify(claims...), false); index >= 0 {
+		return fmt.Errorf("signature %d of the quorum certificate is invalid", index)
 	}
 	return nil
+}
+
+// ListCertificateClaims returns the signatures of a well-formed certificate, without verifying them.
+func (c *Committee) ListCertificateClaims(certificate *pb.QuorumCertificate) ([]Claim, error) {
+	signers, err := validatorset.Decode(certificate.GetSigners(), c.GetSize())
+	if err != nil {
+		return nil, fmt.Errorf("quorum certificate signers: %w", err)
+	}
+	signatures, ballotDigests := certificate.GetSignatures(), certificate.GetBallotDigests()
+	if signers.Count() < c.GetQuorumSize() || len(signatures) != signers.Count()*SignatureSize {
+		return nil, fmt.Errorf("quorum certificate has %d signers and %d signature bytes, expected at least %d signers with %d bytes each",
+			signers.Count(), len(signatures), c.GetQuorumSize(), SignatureSize)
+	}
+	if expected := signers.Count() * len(Digest{}); len(ballotDigests) != 0 && len(ballotDigests) != expected {
+		return nil, fmt.Errorf("quorum certificate has %d bytes of ballot_digests, expected 0 or %d", len(ballotDigests), expected)
+	}
+	blockID, claims := HashBlockHeader(certificate.GetHeader()), make([]Claim, 0, signers.Count())
+	for signer := range signers.All() {
+		var ballotDigest Digest
+		ballotDigests = ballotDigests[copy(ballotDigest[:], ballotDigests):]
+		claims = append(claims, Claim{Key: c.Keys[signer], Message: c.BuildBallotVoteMessage(blockID, ballotDigest), Signature: signatures[:SignatureSize]})
+		signatures = signatures[SignatureSize:]
+	}
+	return claims, nil
 }

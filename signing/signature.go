@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -79,6 +80,11 @@ type Claim struct {
 	Key       *PublicKey
 	Message   Digest
 	Signature []byte
+}
+
+// Equal reports whether both claims have the same signature on the same message, under one PublicKey.
+func (c Claim) Equal(other Claim) bool {
+	return c.Key == other.Key && c.Message == other.Message && bytes.Equal(c.Signature, other.Signature)
 }
 
 // Verifier verifies signatures. It must be safe for concurrent use.

@@ -80,13 +80,22 @@ func TestVerifyCertificateNeedsAQuorumOfDistinctSigners(t *testing.T) {
 	require.NoError(t, committee.VerifyCertificate(buildCertificate(43, selectOwnKey)))
 	otherTerm := buildCertificate(43, selectOwnKey)
 	otherTerm.Header.Term++
+	require.NoError(t, committee.VerifyCertificate(fixture.CertifyHeader(header)))
+	editBallotDigests := func(edit func(digests []byte) []byte) *pb.QuorumCertificate {
+		certificate := fixture.CertifyHeader(header)
+		certificate.BallotDigests = edit(certificate.GetBallotDigests())
+		return certificate
+	}
 	for name, certificate := range map[string]*pb.QuorumCertificate{
-		"42 signers":            buildCertificate(42, selectOwnKey),
-		"42 signers and repeat": buildCertificate(43, func(signer int) int { return signer % 42 }),
-		"one signer 43 times":   buildCertificate(43, func(int) int { return 0 }),
-		"signer 64":             buildCertificate(65, selectOwnKey),
-		"another term":          otherTerm,
-		"nil":                   nil,
+		"no ballot digests":      editBallotDigests(func([]byte) []byte { return nil }),
+		"one ballot digest more": editBallotDigests(func(digests []byte) []byte { return append(digests, make([]byte, 32)...) }),
+		"rotated ballot digests": editBallotDigests(func(digests []byte) []byte { return slices.Concat(digests[32:], digests[:32]) }),
+		"42 signers":             buildCertificate(42, selectOwnKey),
+		"42 signers and repeat":  buildCertificate(43, func(signer int) int { return signer % 42 }),
+		"one signer 43 times":    buildCertificate(43, func(int) int { return 0 }),
+		"signer 64":              buildCertificate(65, selectOwnKey),
+		"another term":           otherTerm,
+		"nil":                    nil,
 	} {
 		if committee.VerifyCertificate(certificate) == nil {
 			t.Errorf("certificate with %s was accepted", name)

@@ -12,13 +12,18 @@ export const getOrderingQuorum = (validatorCount) => Math.floor((validatorCount 
  * @param {Message} membership
  * @param {Message} quorumCertificate
  */
-export function verifyCheckpoint(logId, {epoch, validators}, {header, signers, signatures}) {
+export function verifyCheckpoint(logId, {epoch, validators}, {header, signers, signatures, ballot_digests: ballotDigests}) {
   requireCondition([1n, 2n].includes(header?.version) && header.epoch === epoch && header.checkpoint, `checkpoint is not one of epoch ${epoch}`);
   const members = decodeBitmap(signers, validators.length);
   requireCondition(members.length >= getOrderingQuorum(validators.length) && signatures.length === 64 * members.length,
     'checkpoint lacks the signatures of an ordering quorum');
-  const message = buildSignedMessage(logId, 'block-vote', header.epoch, hashMessage('block', 'BlockHeader', header));
-  members.forEach((member, position) => verifySignature(validators[member], message, signatures.subarray(64 * position, 64 * (position + 1))));
+  requireCondition([0, 32 * members.length].includes(ballotDigests.length), `ballot_digests has ${ballotDigests.length} bytes, expected 0 or ${32 * members.length}`);
+  const blockId = hashMessage('block', 'BlockHeader', header);
+  members.forEach((member, index) => {
+    const ballotDigest = ballotDigests.subarray(32 * index, 32 * (index + 1));
+    const parts = ballotDigest.some(Boolean) ? [blockId, ballotDigest] : [blockId];
+    verifySignature(validators[member], buildSignedMessage(logId, 'block-vote', header.epoch, ...parts), signatures.subarray(64 * index, 64 * (index + 1)));
+  });
 }
 
 /**

@@ -174,10 +174,13 @@ func (b *builder) signBallot(validator int, sequence uint64, attempt *pb.Attempt
 	statement.Position, statement.AttemptID = ballot.Position{Height: 3}, signing.HashAttempt(attempt)
 	unrelated := ballot.Statement{Position: ballot.Position{Height: 4}, AttemptID: signing.Hash("unrelated"), Stored: true}
 	body := &pb.Ballot{Validator: uint32(validator), Sequence: sequence, TimestampMs: testTimeMs}
-	return &pb.BallotProof{
-		Ballot:     ballot.Sign(b.Log.Committee.Scope, b.Validators[validator], body, []ballot.Statement{statement, unrelated}),
-		AttemptIds: [][]byte{statement.AttemptID[:], unrelated.AttemptID[:]},
+	committee, signer := b.Log.Committee, b.Validators[validator]
+	signed := ballot.Sign(committee.Scope, signer, body, []ballot.Statement{statement, unrelated})
+	if validator%2 == 0 { // The signature is also a block vote.
+		blockID := signing.Hash("voted")
+		signed.VotedBlockId, signed.Signature = blockID[:], signer.Sign(committee.BuildBallotVoteMessage(blockID, ballot.BuildMessage(committee.Scope, signed.GetBody())))
 	}
+	return &pb.BallotProof{Ballot: signed, AttemptIds: [][]byte{statement.AttemptID[:], unrelated.AttemptID[:]}}
 }
 
 // buildFull returns a full certificate with one ballot per validator.

@@ -190,6 +190,9 @@ func TestVerifyEntryLearnsConfigurationsFromTheLog(t *testing.T) {
 	}
 }
 
+// ballotDigestBytes is the size of the field ballot_digests with 43 signers.
+const ballotDigestBytes = 3 + 43*32
+
 // measureReceipt returns the size after three years at the peak rate, which need an inclusion proof of 38 hashes.
 func measureReceipt(receipt *pb.Certificate) int {
 	receipt = proto.CloneOf(receipt)
@@ -202,8 +205,8 @@ func TestReceiptStaysSmallAfterGovernance(t *testing.T) {
 	b := newBuilder(t, fixture, workload.Valid)
 	b.requireValid(b.buildReceipt())
 	size := measureReceipt(b.buildReceipt())
-	if size > 8<<10 {
-		t.Errorf("receipt has %d bytes, expected at most %d", size, 8<<10)
+	if limit := 8<<10 + ballotDigestBytes; size > limit {
+		t.Errorf("receipt has %d bytes, expected at most %d", size, limit)
 	}
 	for range 5 {
 		fixture, _ = changeConfiguration(t, fixture, func(*pb.Configuration) {}, "operator-1", "operator-2")
@@ -214,7 +217,7 @@ func TestReceiptStaysSmallAfterGovernance(t *testing.T) {
 }
 
 func TestReceiptOfEachDomainFitsItsLimitWithAMeasuredProfile(t *testing.T) {
-	const maxReceiptBytes, maxProfileBytes = 12_000, 2_500
+	const maxReceiptBytes, maxProfileBytes = 12_000 + ballotDigestBytes, 2_500
 	fixture, _ := newGovernedFixture(t, 64, 1000)
 	for _, domain := range fixture.Log.ListDomains() {
 		receipt := newDomainBuilder(t, fixture, workload.Valid, domain.Name).buildReceipt()

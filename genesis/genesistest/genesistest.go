@@ -180,12 +180,16 @@ func (f *Fixture) SignAction(action *pb.Action, operators ...string) *pb.SignedA
 }
 
 // CertifyHeader returns a certificate of header that the first ordering quorum of validators signed.
+// All signatures but the first also cover a ballot.
 func (f *Fixture) CertifyHeader(header *pb.BlockHeader) *pb.QuorumCertificate {
 	committee := f.Log.Committee
-	message := committee.BuildBlockVoteMessage(signing.HashBlockHeader(header))
+	blockID := signing.HashBlockHeader(header)
 	certificate := &pb.QuorumCertificate{Header: header, Signers: validatorset.NewRange(committee.GetQuorumSize()).Encode()}
+	var ballotDigest signing.Digest
 	for _, signer := range f.Validators[:committee.GetQuorumSize()] {
-		certificate.Signatures = append(certificate.Signatures, signer.Sign(message)...)
+		certificate.Signatures = append(certificate.Signatures, signer.Sign(committee.BuildBallotVoteMessage(blockID, ballotDigest))...)
+		certificate.BallotDigests = append(certificate.BallotDigests, ballotDigest[:]...)
+		ballotDigest = signing.Hash("test-ballot", blockID[:], ballotDigest[:])
 	}
 	return certificate
 }

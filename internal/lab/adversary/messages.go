@@ -90,7 +90,7 @@ func (a *Adversary) signMalformedBallot(author int, sequence uint64) *pb.SignedB
 }
 
 func (a *Adversary) signBallotBody(body []byte) *pb.SignedBallot {
-	return &pb.SignedBallot{Body: body, Signature: a.config.Signer.Sign(ballot.BuildMessage(a.config.Log.Committee.Scope, body))}
+	return ballot.SignBody(a.config.Log.Committee.Scope, a.config.Signer, body)
 }
 
 // sendToLeader delivers a forged message to the leader, which may be the validator's own replica.

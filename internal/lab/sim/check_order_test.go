@@ -13,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -114,7 +115,15 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 		}
 		if !p.isByzantine {
 			c.checkSingleBlockPerView(p, c.blocks[id])
+			// A leader sends its own vote only in the certificate.
+			signers, _ := validatorset.Decode(block.GetParentCertificate().GetSigners(), p.epoch.Committee.GetSize())
+			if block.GetHeader().GetRound() > 1 && signers.Contains(p.self) {
+				c.observeVote(p, c.blocks[signing.Digest(block.GetHeader().GetParentId())])
+			}
 		}
+	}
+	if vote := message.GetConsensus().GetVote(); vote != nil && !p.isByzantine {
+		c.observeVote(p, c.blocks[signing.Digest(vote.GetBlockId())])
 	}
 	if signed := message.GetBallot(); signed != nil && !p.isByzantine {
 		p.observation.hasVoted = true
@@ -122,8 +131,13 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 	}
 }
 
+// observeSignature recognizes only the votes that cover no ballot; observeMessage sees the others.
 func (c *checker) observeSignature(p *process, message signing.Digest) {
-	if block := c.blocksByVote[message]; block != nil && !p.isByzantine && !p.isStopped {
+	c.observeVote(p, c.blocksByVote[message])
+}
+
+func (c *checker) observeVote(p *process, block *proposedBlock) {
+	if block != nil && !p.isByzantine && !p.isStopped {
 		p.observation.hasVoted = true
 		c.checkSingleBlockPerView(p, block)
 		c.checkVoteIsDurable(p, block)

@@ -34,6 +34,9 @@ func DecodeWithBytes(signed *pb.SignedBallot, attemptBytes []AttemptBytes) (*pb.
 	if size := len(signed.GetSignature()); size != signing.SignatureSize {
 		return nil, nil, fmt.Errorf("ballot signature has %d bytes, expected %d", size, signing.SignatureSize)
 	}
+	if size := len(signed.GetVotedBlockId()); size != 0 && size != len(signing.Digest{}) {
+		return nil, nil, fmt.Errorf("voted_block_id has %d bytes, expected 0 or %d", size, len(signing.Digest{}))
+	}
 	reader := wire.NewReader(body)
 	ballot := &pb.Ballot{Version: reader.ReadUint32(1), Validator: reader.ReadUint32(2), Sequence: reader.ReadUint64(3), TimestampMs: int64(reader.ReadUint64(4))}
 	count := reader.CountMessages(5)
@@ -126,7 +129,8 @@ func decodeBallots(encoded []byte) ([]*pb.SignedBallot, error) {
 	messages, ballots := make([]pb.SignedBallot, count), make([]*pb.SignedBallot, count)
 	for index := range messages {
 		signed, ballotReader := &messages[index], wire.NewReader(reader.ReadMessage(1))
-		signed.Body, signed.Signature, ballots[index] = ballotReader.ReadBytes(1), ballotReader.ReadBytes(2), signed
+		signed.Body, signed.Signature, signed.VotedBlockId = ballotReader.ReadBytes(1), ballotReader.ReadBytes(2), ballotReader.ReadBytes(3)
+		ballots[index] = signed
 		if err := ballotReader.Finish(); err != nil {
 			return nil, fmt.Errorf("decode ballot %d of the payload: %w", index, err)
 		}

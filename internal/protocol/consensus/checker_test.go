@@ -77,6 +77,9 @@ func hasSyncedBlock(disk simulatedDisk, header *pb.BlockHeader) bool {
 
 func (k *checker) checkSignature(node *simulatedNode, message signing.Digest) {
 	k.extendTrace(node, message)
+	if committee := k.cluster.committee; node.core != nil && message == committee.BuildBallotVoteMessage(node.core.voter.votedID, node.getBallotDigest()) {
+		message = committee.BuildBlockVoteMessage(node.core.voter.votedID)
+	}
 	voted, t := k.blocks[message], k.cluster.t
 	if voted == nil || !node.isHonest() {
 		return

@@ -124,10 +124,11 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 }
 
 // HandlePersisted releases the vote or timeout that waited for Persist with token or an earlier one.
-func (c *Core) HandlePersisted(now time.Duration, token uint64) {
+// It returns that vote, whose signature also covers ballotDigest, or nil.
+func (c *Core) HandlePersisted(now time.Duration, token uint64, ballotDigest signing.Digest) *pb.BlockVote {
 	c.now = now
-	c.releaseVote(token)
 	c.releaseAnnouncement(token)
+	return c.releaseVote(token, ballotDigest)
 }
 
 // GetStatus returns the replica's progress.

@@ -7,9 +7,13 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// SignVote returns the vote for a block.
+// SignVote returns the vote for a block, without a ballot.
 func SignVote(committee *signing.Committee, signer signing.Signer, blockID signing.Digest) *pb.ConsensusMessage {
-	vote := &pb.BlockVote{BlockId: blockID[:], Signature: signer.Sign(committee.BuildBlockVoteMessage(blockID))}
+	return signBallotVote(committee, signer, blockID, signing.Digest{})
+}
+
+func signBallotVote(committee *signing.Committee, signer signing.Signer, blockID, ballotDigest signing.Digest) *pb.ConsensusMessage {
+	vote := &pb.BlockVote{BlockId: blockID[:], BallotDigest: ballotDigest[:], Signature: signer.Sign(committee.BuildBallotVoteMessage(blockID, ballotDigest))}
 	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Vote{Vote: vote}}
 }
 

@@ -229,8 +229,13 @@ func (n *simulatedNode) persistState(state *pb.SafetyState, token uint64) {
 	n.syncedAt = max(n.syncedAt, c.now+c.minSyncDelay+c.drawDuration(c.maxSyncDelay))
 	n.runAt(n.syncedAt, func() {
 		n.disk.syncedCount = max(n.disk.syncedCount, recordCount)
-		n.core.HandlePersisted(c.now, token)
+		n.core.HandlePersisted(c.now, token, n.getBallotDigest())
 	})
+}
+
+// getBallotDigest returns the ballot that a vote covers now. A third of the votes cover none.
+func (n *simulatedNode) getBallotDigest() signing.Digest {
+	return signing.Digest{byte((int(n.cluster.now) + n.validator) % 3)}
 }
 
 func (n *simulatedNode) buildPayload() []byte {

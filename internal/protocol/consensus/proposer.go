@@ -21,10 +21,11 @@ type proposer struct {
 	// node is nil before the first proposal.
 	node         *blockNode
 	message      *pb.ConsensusMessage
-	voteMessage  signing.Digest
 	votes        collector
 	proposedAt   time.Duration
 	retransmitAt time.Duration
+	// ballotDigests holds, by signer, the ballot that the signature in votes covers.
+	ballotDigests []signing.Digest
 	// voters holds the validators whose vote has arrived, valid or not, before or after the quorum.
 	voters validatorset.Set
 	// stragglerDeadline ends the wait for the votes beyond the quorum.
@@ -112,7 +113,7 @@ func (c *Core) Propose(payload []byte) {
 	c.proposer = proposer{
 		node:                    c.storeBlock(id, block, parent),
 		message:                 message,
-		voteMessage:             c.committee.BuildBlockVoteMessage(id),
+		ballotDigests:           make([]signing.Digest, c.committee.GetSize()),
 		votes:                   collector{claims: c.proposer.votes.claims},
 		proposedAt:              c.now,
 		parentStragglerDeadline: c.proposer.stragglerDeadline,
@@ -139,15 +140,27 @@ func (c *Core) handleVote(signer int, vote *pb.BlockVote) {
 		return
 	}
 	p.voters.Add(signer)
-	if p.isCollecting() && c.collectSignature(&p.votes, signer, p.voteMessage, vote.GetSignature()) && c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
-		certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader()}
-		certificate.Signers, certificate.Signatures = p.votes.encode()
+	ballotDigest, _ := signing.DecodeDigest(vote.GetBallotDigest()) // The zero digest names no ballot.
+	if !p.isCollecting() || !c.collectSignature(&p.votes, signer, c.committee.BuildBallotVoteMessage(p.node.id, ballotDigest), vote.GetSignature()) {
+		return
+	}
+	if p.ballotDigests[signer] = ballotDigest; c.verifyThreshold(&p.votes, c.committee.GetQuorumSize()) {
+		certificate := p.buildCertificate()
 		p.stragglerDeadline = c.now + min(c.now-p.proposedAt, c.timers.grace)
 		if c.shouldAnnounceCertificate() {
 			c.emitEffect(Broadcast{wrapCertificates(&pb.CertificateSet{HighestCertificate: certificate}, nil)})
 		}
 		c.adoptQuorumCertificate(certifiedBlock{id: p.node.id, certificate: certificate})
 	}
+}
+
+func (p *proposer) buildCertificate() *pb.QuorumCertificate {
+	certificate := &pb.QuorumCertificate{Header: p.node.block.GetHeader()}
+	certificate.Signers, certificate.Signatures = p.votes.encode()
+	for signer := range p.votes.signers.All() {
+		certificate.BallotDigests = append(certificate.BallotDigests, p.ballotDigests[signer][:]...)
+	}
+	return certificate
 }
 
 // shouldAnnounceCertificate reports whether the certificate of the latest proposal is worth a broadcast ahead of the next one.

@@ -105,7 +105,7 @@ func TestVoteWaitsForItsOwnWrite(t *testing.T) {
 	block := r.buildBlock(chain[0], 1, "")
 	r.requireVote(false, block, nil)
 	r.requireVote(false, block, nil)
-	r.core.HandlePersisted(r.now, r.token-1)
+	r.core.HandlePersisted(r.now, r.token-1, signing.Digest{})
 	if r.applyEffects(); hasVote(r.sent, block) {
 		t.Fatal("an earlier write released the vote")
 	}

@@ -103,7 +103,7 @@ func (r *scriptedReplica) deliver(peer int, message *pb.ConsensusMessage) []*pb.
 }
 
 func (r *scriptedReplica) completeSync() {
-	r.core.HandlePersisted(r.now, r.token)
+	r.core.HandlePersisted(r.now, r.token, signing.Digest{})
 	r.runTick()
 }
 

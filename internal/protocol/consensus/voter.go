@@ -136,15 +136,16 @@ func (c *Core) advanceVoter() {
 }
 
 // releaseVote signs and sends the vote if durableToken covers it.
-func (c *Core) releaseVote(durableToken uint64) {
+func (c *Core) releaseVote(durableToken uint64, ballotDigest signing.Digest) *pb.BlockVote {
 	if c.voter.token == 0 || durableToken < c.voter.token || c.isTermAbandoned() {
-		return
+		return nil
 	}
 	c.voter.token, c.termTimer.waitingSince = 0, c.now
-	c.voter.vote = SignVote(c.committee, c.config.Signer, c.voter.votedID)
+	c.voter.vote = signBallotVote(c.committee, c.config.Signer, c.voter.votedID, ballotDigest)
 	if c.isLeader() {
 		c.handleVote(c.config.Self, c.voter.vote.GetVote())
 	} else {
 		c.emitEffect(Send{c.getLeader(c.term), c.voter.vote})
 	}
+	return c.voter.vote.GetVote()
 }

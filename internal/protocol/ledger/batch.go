@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -17,6 +18,8 @@ type Batch struct {
 	Ballots []BatchBallot
 	// Attempts is indexed by ballot.Position.Offset.
 	Attempts []BatchAttempt
+	// VerifiedCertificate, if set before VerifySignatures, holds signatures that need no second verification.
+	VerifiedCertificate *pb.QuorumCertificate
 
 	// payload is what a block of version 1 is executed from.
 	payload    []byte
@@ -79,10 +82,13 @@ func DecodeBatch(payload []byte) *Batch {
 func (b *Batch) VerifySignatures(log *genesis.Log) {
 	b.verifyOnce.Do(func() {
 		claims, records := make([]signing.Claim, 0, len(b.Ballots)), make([]*BatchBallot, 0, len(b.Ballots))
+		verified, _ := log.Committee.ListCertificateClaims(b.VerifiedCertificate) // nil has no claims.
 		for index := range b.Ballots {
 			record := &b.Ballots[index]
 			if claim, err := ballot.BuildClaim(log.Committee, record.Signed, record.Ballot); err == nil {
-				claims, records = append(claims, claim), append(records, record)
+				if record.IsValid = slices.ContainsFunc(verified, claim.Equal); !record.IsValid {
+					claims, records = append(claims, claim), append(records, record)
+				}
 			}
 		}
 		for index, isValid := range log.Committee.Verifier.Verify(claims...) {

@@ -1,6 +1,8 @@
 package version1
 
 import (
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -28,7 +30,7 @@ type orderedAttempt struct {
 func decodeBatch(committee *signing.Committee, payload []byte) *decodedPayload {
 	batch := &decodedPayload{}
 	signedBallots, err := ballot.DecodePayload(payload)
-	if err != nil {
+	if err != nil || slices.ContainsFunc(signedBallots, func(signed *pb.SignedBallot) bool { return clearLaterFields(signed.ProtoReflect()) }) {
 		return batch
 	}
 	for _, signed := range signedBallots {

@@ -28,6 +28,8 @@ type storedBlock struct {
 	id      signing.Digest
 	height  uint64
 	payload []byte
+	// parentCertificate was verified by consensus.
+	parentCertificate *pb.QuorumCertificate
 	// getBatch is nil until decoding starts. Whichever of the job and the loop calls it first does the work.
 	getBatch   func() *ledger.Batch
 	isPrepared bool
@@ -35,7 +37,7 @@ type storedBlock struct {
 
 // AddProposed queues a stored block for DecodeProposed.
 func (e *Executor) AddProposed(id signing.Digest, block *pb.Block) {
-	e.proposed = append(e.proposed, &storedBlock{id: id, height: block.GetHeader().GetHeight(), payload: block.GetPayload()})
+	e.proposed = append(e.proposed, &storedBlock{id: id, height: block.GetHeader().GetHeight(), payload: block.GetPayload(), parentCertificate: block.GetParentCertificate()})
 }
 
 // DropUndecoded empties the queue of AddProposed. It is called when those blocks may be orphaned.
@@ -56,7 +58,11 @@ func (e *Executor) DecodeProposed(handle func(ProposedBlock)) {
 }
 
 func (e *Executor) startDecoding(stored *storedBlock, handle func(ProposedBlock)) {
-	stored.getBatch = sync.OnceValue(func() *ledger.Batch { return ledger.DecodeBatch(stored.payload) })
+	stored.getBatch = sync.OnceValue(func() *ledger.Batch {
+		batch := ledger.DecodeBatch(stored.payload)
+		batch.VerifiedCertificate = stored.parentCertificate
+		return batch
+	})
 	e.decodingCount++
 	e.environment.Scheduler.RunJob(runloop.PoolOrdering, func() { stored.getBatch() }, func() {
 		if stored.height > e.finalized.GetHeight() {

@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -52,9 +53,8 @@ type Outbox struct {
 
 type sentBallot struct {
 	leadermonitor.OwnBallot
-	sequence  uint64
-	byteCount int
-	signature []byte
+	sequence uint64
+	body     []byte
 }
 
 // IsSettled reports whether the ballot with this sequence was finalized or given up.
@@ -89,7 +89,7 @@ func (o *Outbox) RequestBallot() {
 		switch isDue := o.sequence == sequence && !o.expectsBlock(); {
 		case isDue && o.canSend():
 			o.config.Syncer.RunAfterSync(func() {
-				o.SendBallot()
+				o.SendBallot(func(signing.Digest) *pb.BlockVote { return nil })
 				o.config.Consensus.Tick()
 			})
 		case !isDue && o.hasQueuedContent():
@@ -112,23 +112,27 @@ func (o *Outbox) canSend() bool {
 	unexecutedBytes := 0
 	for _, sent := range o.inFlight {
 		if !sent.IsExecuted {
-			unexecutedBytes += sent.byteCount
+			unexecutedBytes += len(sent.body)
 		}
 	}
 	return o.overdue == nil && unexecutedBytes < maxUnexecutedBallots*getMaxBallotBytes(o.executedRound) && o.config.hasLeader()
 }
 
-// SendBallot sends the queued content, or a heartbeat if one is due.
-func (o *Outbox) SendBallot() {
-	if !o.canSend() {
+// SendBallot sends the queued content, or a heartbeat if one is due. It calls signVote once, with the ballot's digest
+// or else the zero digest. If that returns a block vote which covers the digest, the ballot shares its signature.
+func (o *Outbox) SendBallot(signVote func(ballotDigest signing.Digest) *pb.BlockVote) {
+	var body []byte
+	if o.canSend() {
+		body = o.buildBody(getMaxBallotBytes(o.executedRound))
+	}
+	if body == nil {
+		signVote(signing.Digest{})
 		return
 	}
-	signed := o.signBallot(getMaxBallotBytes(o.executedRound))
-	switch {
-	case signed == nil:
-	case o.config.isLeader():
+	signed := o.signBody(body, signVote(ballot.BuildMessage(o.config.Log.Committee.Scope, body)))
+	if o.config.isLeader() {
 		o.pool.add(o.config.Self, signed, o.config.GetElapsed())
-	default:
+	} else {
 		o.config.sendToLeader(&pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
 	}
 	if o.hasQueuedContent() {
@@ -136,8 +140,17 @@ func (o *Outbox) SendBallot() {
 	}
 }
 
-// signBallot returns nil if there is no content and no heartbeat is due. One is due with each vote on an idle block.
-func (o *Outbox) signBallot(maxBytes int) *pb.SignedBallot {
+// signBody uses the signature of vote, unless that is nil.
+func (o *Outbox) signBody(body []byte, vote *pb.BlockVote) *pb.SignedBallot {
+	if vote == nil {
+		return ballot.SignBody(o.config.Log.Committee.Scope, o.config.Signer, body)
+	}
+	return &pb.SignedBallot{Body: body, Signature: vote.GetSignature(), VotedBlockId: vote.GetBlockId()}
+}
+
+// buildBody adds a ballot to those in flight. It returns nil if there is no content and no heartbeat is due.
+// One is due with each vote on an idle block.
+func (o *Outbox) buildBody(maxBytes int) []byte {
 	sequence := max(o.sequence, o.config.Speculative.GetSequence(o.config.Self)) + 1
 	body, statements := o.config.Content.TakeContent(sequence, maxBytes, o.quotas.allowsAttempts(o.config.Self))
 	body.Urgent, o.isUrgent = o.isUrgent, false
@@ -150,12 +163,12 @@ func (o *Outbox) signBallot(maxBytes int) *pb.SignedBallot {
 	o.sequence, o.sentAt = sequence, o.config.GetElapsed()
 	body.Validator, body.Sequence, body.TimestampMs = uint32(o.config.Self), sequence, o.config.Scheduler.GetWallClockMs()
 	body.ClockBehind = o.config.Speculative.IsClockBehind(body.TimestampMs)
-	signed := ballot.Sign(o.config.Log.Committee.Scope, o.config.Signer, body, statements)
+	encoded := ballot.EncodeBody(body, statements)
 	o.inFlight = append(o.inFlight, sentBallot{
 		OwnBallot: leadermonitor.OwnBallot{SentAt: o.monitor.GetTimestamp(o.sentAt), HasContent: !isEmpty},
-		sequence:  sequence, byteCount: len(signed.GetBody()), signature: signed.GetSignature(),
+		sequence:  sequence, body: encoded,
 	})
-	return signed
+	return encoded
 }
 
 func (o *Outbox) handleFinalized(batch *ledger.Batch) {
@@ -198,7 +211,7 @@ func (o *Outbox) requestDueBallot() {
 func (o *Outbox) publishOverdue() *pb.SignedBallot {
 	if o.overdue == nil {
 		o.requeueContent()
-		o.overdue = o.signBallot(getMaxBallotBytes(o.overdueCount))
+		o.overdue = o.signBody(o.buildBody(getMaxBallotBytes(o.overdueCount)), nil)
 		o.overdueCount++
 	}
 	o.config.Logger.Warn("leader did not order a ballot in time", "sequence", o.sequence, "leader", o.config.Consensus.GetLeader())
@@ -207,11 +220,11 @@ func (o *Outbox) publishOverdue() *pb.SignedBallot {
 }
 
 // handleExecuted finds the ballots of this run in an executed batch.
-// It compares signatures, because a ballot from before a restart can have any sequence.
+// It compares bodies, because a ballot from before a restart can have any sequence.
 func (o *Outbox) handleExecuted(batch *ledger.Batch) {
 	for _, included := range batch.Ballots {
 		for index, sent := range o.inFlight {
-			if included.IsValid && bytes.Equal(sent.signature, included.Signed.GetSignature()) {
+			if included.IsValid && bytes.Equal(sent.body, included.Signed.GetBody()) {
 				o.inFlight[index].IsExecuted, o.executedSequence = true, max(o.executedSequence, sent.sequence)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 const (
 	maxPooledBallotsPerAuthor = 16
 	// ballotFramingBytes bounds what a SignedBallot adds to its body inside a payload.
-	ballotFramingBytes = signing.SignatureSize + 16
+	ballotFramingBytes = signing.SignatureSize + len(signing.Digest{}) + 18
 	// minShareBytes is the space that each author has in every block, however little the others have queued.
 	minShareBytes = 16 << 10
 	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.

@@ -6,6 +6,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // This file connects the consensus core to the other parts.
@@ -111,8 +112,9 @@ func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
 
 func (r *Replica) sendVote(token uint64) {
 	// The ballot precedes the block vote, so that the leader has it before it can build the next block.
-	r.outbox.SendBallot()
-	r.core.HandlePersisted(r.environment.GetElapsed(), token)
+	r.outbox.SendBallot(func(ballotDigest signing.Digest) *pb.BlockVote {
+		return r.core.HandlePersisted(r.environment.GetElapsed(), token, ballotDigest)
+	})
 	r.Tick()
 	r.executor.PrepareProposed()
 }

@@ -324,9 +324,11 @@ func (x *BlockProposal) GetTimeoutCertificate() *TimeoutCertificate {
 }
 
 type BlockVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BlockId       []byte                 `protobuf:"bytes,1,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BlockId   []byte                 `protobuf:"bytes,1,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The ballot that the signature also covers, as in QuorumCertificate.
+	BallotDigest  []byte `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *BlockVote) GetBlockId() []byte {
 func (x *BlockVote) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *BlockVote) GetBallotDigest() []byte {
+	if x != nil {
+		return x.BallotDigest
 	}
 	return nil
 }
@@ -1045,10 +1054,11 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\x87\x01\n" +
 	"\rBlockProposal\x12&\n" +
 	"\x05block\x18\x01 \x01(\v2\x10.declog.v1.BlockR\x05block\x12N\n" +
-	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\"D\n" +
+	"\x13timeout_certificate\x18\x02 \x01(\v2\x1d.declog.v1.TimeoutCertificateR\x12timeoutCertificate\"i\n" +
 	"\tBlockVote\x12\x19\n" +
 	"\bblock_id\x18\x01 \x01(\fR\ablockId\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"=\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12#\n" +
+	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\"=\n" +
 	"\tComplaint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"d\n" +

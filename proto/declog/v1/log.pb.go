@@ -429,8 +429,10 @@ func (x *SignedAction) GetReceipt() *Certificate {
 type SignedBallot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Ballot.
-	Body          []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Body      []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// If set, the signature is also the author's vote for this block.
+	VotedBlockId  []byte `protobuf:"bytes,3,opt,name=voted_block_id,json=votedBlockId,proto3" json:"voted_block_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *SignedBallot) GetBody() []byte {
 func (x *SignedBallot) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedBallot) GetVotedBlockId() []byte {
+	if x != nil {
+		return x.VotedBlockId
 	}
 	return nil
 }
@@ -782,7 +791,9 @@ type QuorumCertificate struct {
 	// Validator bitmap.
 	Signers []byte `protobuf:"bytes,2,opt,name=signers,proto3" json:"signers,omitempty"`
 	// One 64-byte signature per signer, concatenated in ascending order of validator index.
-	Signatures    []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// Empty, or 32 bytes per signature: the digest of the ballot that it also covers, or zeros if there is none.
+	BallotDigests []byte `protobuf:"bytes,4,opt,name=ballot_digests,json=ballotDigests,proto3" json:"ballot_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +845,13 @@ func (x *QuorumCertificate) GetSigners() []byte {
 func (x *QuorumCertificate) GetSignatures() []byte {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *QuorumCertificate) GetBallotDigests() []byte {
+	if x != nil {
+		return x.BallotDigests
 	}
 	return nil
 }
@@ -1686,10 +1704,11 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1c.declog.v1.OperatorSignatureR\n" +
 	"signatures\x120\n" +
-	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"@\n" +
+	"\areceipt\x18\x03 \x01(\v2\x16.declog.v1.CertificateR\areceipt\"f\n" +
 	"\fSignedBallot\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12$\n" +
+	"\x0evoted_block_id\x18\x03 \x01(\fR\fvotedBlockId\"<\n" +
 	"\aPayload\x121\n" +
 	"\aballots\x18\x01 \x03(\v2\x17.declog.v1.SignedBallotR\aballots\"\x81\x02\n" +
 	"\n" +
@@ -1714,13 +1733,14 @@ const file_declog_v1_log_proto_rawDesc = "" +
 	"\x0epayload_digest\x18\a \x01(\fR\rpayloadDigest\x125\n" +
 	"\n" +
 	"checkpoint\x18\b \x01(\v2\x15.declog.v1.CheckpointR\n" +
-	"checkpoint\"}\n" +
+	"checkpoint\"\xa4\x01\n" +
 	"\x11QuorumCertificate\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.declog.v1.BlockHeaderR\x06header\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\fR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\x83\x01\n" +
+	"signatures\x12%\n" +
+	"\x0eballot_digests\x18\x04 \x01(\fR\rballotDigests\"\x83\x01\n" +
 	"\n" +
 	"EpochProof\x125\n" +
 	"\n" +

@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -120,12 +121,17 @@ func (c *configuration) verifyQuorum(certificate *pb.QuorumCertificate) error {
 	if count := c.countMembers(signers); count < c.quorumSize || len(signatures) != count*ed25519.SignatureSize {
 		return fmt.Errorf("it has %d signers and %d signature bytes, expected at least %d signers", count, len(signatures), c.quorumSize)
 	}
-	blockID := HashBlock(certificate)
+	blockID, ballotDigests := HashBlock(certificate), certificate.GetBallotDigests()
 	for index, validator := range c.validators {
 		if !signers.contains(index) {
 			continue
 		}
-		if !c.verifySignature(validator.GetPublicKey(), signatures[:ed25519.SignatureSize], "block-vote", c.epoch, blockID[:]) {
+		parts := [][]byte{blockID[:]}
+		var ballotDigest [sha256.Size]byte
+		if ballotDigests = ballotDigests[copy(ballotDigest[:], ballotDigests):]; ballotDigest != [sha256.Size]byte{} {
+			parts = append(parts, ballotDigest[:])
+		}
+		if !c.verifySignature(validator.GetPublicKey(), signatures[:ed25519.SignatureSize], "block-vote", c.epoch, parts...) {
 			return fmt.Errorf("the signature of validator %d is invalid", index)
 		}
 		signatures = signatures[ed25519.SignatureSize:]
