@@ -76,7 +76,10 @@ func TestFaultyLeadersDelayDecisionsBriefly(t *testing.T) {
 		}, 1200 * time.Millisecond},
 		"delays t validators up to each limit": {func(s *simulation, leaders []*node) {
 			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 380*time.Millisecond)
-		}, 2500 * time.Millisecond},
+		}, 1500 * time.Millisecond},
+		"delays t validators up to the limit for repeated victims": {func(s *simulation, leaders []*node) {
+			leaders[0].delayBallots(leaders[len(leaders)-s.log.Committee.GetFaultTolerance():], time.Hour, 280*time.Millisecond)
+		}, 1500 * time.Millisecond},
 		"five cannot send":    {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[:5], leaders[5:])) }, time.Second},
 		"five cannot receive": {func(s *simulation, leaders []*node) { s.trackFault(s.blockLinks(leaders[5:], leaders[:5])) }, time.Second},
 	} {

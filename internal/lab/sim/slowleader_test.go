@@ -84,6 +84,22 @@ func TestSlowNetworkCostsFewLeaders(t *testing.T) {
 	}
 }
 
+func TestLeaderCannotKeepTheDelayOfASlowPeriod(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		usualLatency := s.network.baseLatency
+		s.network.baseLatency = 170 * time.Millisecond
+		s.startSteadyLoad(100 * time.Millisecond)
+		s.runFor(30 * time.Second)
+		term := s.getTerm()
+		s.network.baseLatency = usualLatency
+		s.getLeader(term).isByzantine, s.getLeader(term).proposalDelay = true, 200*time.Millisecond
+		if s.runFor(2 * time.Second); s.getTerm() != term+1 {
+			s.failf("the term is %d, expected %d", s.getTerm(), term+1)
+		}
+	})
+}
+
 func TestBurstsOfLatencyCostFewLeaders(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})

@@ -1,6 +1,9 @@
 package leadermonitor
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // referenceLifetime is the part of a term in which earlier terms can raise the age limit of ballots.
 const referenceLifetime = 10 * time.Minute
@@ -11,9 +14,25 @@ const referenceLifetime = 10 * time.Minute
 // mean age under the best of the last f+1 leaders, of which one was honest. See journal/slow-leaders.md.
 type delayTracker struct {
 	maxLateness time.Duration
-	// referenceAges holds the mean ballot ages of the last f+1 measured terms, oldest first. They start at 0.
-	referenceAges []time.Duration
-	term          termSamples
+	// references holds the last f+1 measured terms, oldest first. They start at 0.
+	references []reference
+	term       termSamples
+}
+
+// reference is the mean ballot age of a term, and Monitor.getRoundCost at its end.
+type reference struct{ age, roundCost time.Duration }
+
+// getReferenceLimit returns the age that earlier terms excuse. Once roundCost is below half of a term's,
+// that term's age shrinks in proportion, so that no leader keeps the allowance of a slow period that has ended.
+func (d *delayTracker) getReferenceLimit(roundCost time.Duration) time.Duration {
+	if d.term.duration >= referenceLifetime {
+		return 0
+	}
+	minAge := math.Inf(1)
+	for _, term := range d.references {
+		minAge = min(minAge, float64(term.age)*min(2*float64(max(roundCost, 1))/float64(term.roundCost), 1))
+	}
+	return 2 * time.Duration(minAge)
 }
 
 type termSamples struct {
@@ -55,12 +74,12 @@ func (d *delayTracker) addLateness(duration time.Duration) (shouldComplain bool)
 }
 
 // enterTerm records a term that ended late by its late samples, so that recurring bursts of latency become the reference too.
-func (d *delayTracker) enterTerm() {
+func (d *delayTracker) enterTerm(roundCost time.Duration) {
 	if ages := d.term.inFlight; ages.weight >= d.maxLateness {
 		if d.term.lateness >= d.maxLateness/2 {
 			ages = d.term.late
 		}
-		d.referenceAges = append(d.referenceAges[1:], ages.mean)
+		d.references = append(d.references[1:], reference{age: ages.mean, roundCost: roundCost})
 	}
 	d.term = termSamples{}
 }

@@ -4,7 +4,7 @@ package leadermonitor
 
 import (
 	"iter"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -27,7 +27,9 @@ type Timestamp struct {
 
 // OwnBallot is an unfinalized ballot of this validator.
 type OwnBallot struct {
-	SentAt                 Timestamp
+	SentAt Timestamp
+	// QueueTime is the time for which the content has waited behind the validator's own overdue ballot.
+	QueueTime              time.Duration
 	HasContent, IsExecuted bool
 }
 
@@ -37,6 +39,8 @@ type Actions struct {
 	ShouldComplain bool
 	// ShouldPublish asks the host to abandon its ballots in flight, and to broadcast one overdue ballot instead.
 	ShouldPublish bool
+	// ShouldPing asks the host to measure the round trip to the next peer, for RecordRoundTrip.
+	ShouldPing bool
 	// Offers holds the authors whose overdue ballots the host must verify and offer to the leader.
 	Offers validatorset.Set
 }
@@ -49,16 +53,19 @@ type Monitor struct {
 	// syncTime and executionTime are moving averages per block, with their waits for the CPU.
 	syncTime, executionTime time.Duration
 	// publishAt is the earliest time for the next broadcast of an own ballot.
-	publishAt time.Duration
-	watched   validatorset.Set
-	timers    []overdueTimer
-	delays    delayTracker
+	publishAt  time.Duration
+	watched    validatorset.Set
+	timers     []overdueTimer
+	delays     delayTracker
+	roundTrips roundTrips
 }
 
 // overdueTimer times the overdue ballot of one author.
 type overdueTimer struct {
 	offerAt   time.Duration
 	isOffered bool
+	// isDeferrable means that full blocks may pass over the ballot.
+	isDeferrable bool
 	// startedAt is the time of the first offer to this leader; an earlier delay is not attributed to it.
 	startedAt Timestamp
 }
@@ -67,7 +74,8 @@ type overdueTimer struct {
 func New(validatorCount, byzantineCount int, leaderTimeout, idleInterval time.Duration) *Monitor {
 	return &Monitor{
 		leaderTimeout: leaderTimeout, idleInterval: idleInterval, timers: make([]overdueTimer, validatorCount),
-		delays: delayTracker{maxLateness: leaderTimeout * 5 / 7, referenceAges: make([]time.Duration, byzantineCount+1)},
+		delays:     delayTracker{maxLateness: leaderTimeout * 5 / 7, references: make([]reference, byzantineCount+1)},
+		roundTrips: roundTrips{maxCount: 2*byzantineCount + 1},
 	}
 }
 
@@ -81,6 +89,16 @@ func (m *Monitor) GetTimestamp(now time.Duration) Timestamp {
 
 // RecordSync takes the duration of a write of the safety state.
 func (m *Monitor) RecordSync(duration time.Duration) { updateAverage(&m.syncTime, duration) }
+
+// RecordRoundTrip takes the answer to a ping.
+func (m *Monitor) RecordRoundTrip(peer int, duration time.Duration) {
+	m.roundTrips.addSample(peer, duration)
+}
+
+// getRoundCost returns what the network and the replica itself add to a round at present.
+func (m *Monitor) getRoundCost() time.Duration {
+	return m.roundTrips.median + m.syncTime + m.executionTime
+}
 
 // RecordBlock takes the duration of a block's execution. isFull means that an honest leader may have deferred ballots.
 func (m *Monitor) RecordBlock(duration time.Duration, isFull bool) {
@@ -101,10 +119,15 @@ func updateAverage(average *time.Duration, sample time.Duration) {
 	}
 }
 
-// StartTimer times the overdue ballot of author. The first offer waits, because the leader usually has the ballot already.
-func (m *Monitor) StartTimer(now time.Duration, author int) {
+// StartTimer times the overdue ballot of author. The first offer waits, because the leader usually has the ballot already,
+// unless the author's previous one needed an offer too.
+func (m *Monitor) StartTimer(now time.Duration, author int, isDeferrable bool) {
 	m.watched.Add(author)
-	m.timers[author] = overdueTimer{offerAt: now + m.leaderTimeout/7}
+	timer := overdueTimer{offerAt: now, isDeferrable: isDeferrable}
+	if !m.timers[author].isOffered {
+		timer.offerAt += m.leaderTimeout / 7
+	}
+	m.timers[author] = timer
 }
 
 // StopTimer is called when the overdue ballot of author is executed, superseded or found invalid.
@@ -119,13 +142,15 @@ func (m *Monitor) AllowPublication() { m.publishAt = 0 }
 // EnterTerm restarts all timers for a new leader.
 func (m *Monitor) EnterTerm(now time.Duration) {
 	m.RestartTimers(now)
-	m.delays.enterTerm()
+	m.delays.enterTerm(m.getRoundCost())
 }
 
 // RestartTimers replaces Tick while the replica is behind or cut off, and so cannot judge the leader.
 func (m *Monitor) RestartTimers(now time.Duration) {
-	for author := range m.watched.All() {
-		m.StartTimer(now, author)
+	for author := range m.timers {
+		if m.timers[author].isOffered = false; m.watched.Contains(author) {
+			m.StartTimer(now, author, m.timers[author].isDeferrable)
+		}
 	}
 }
 
@@ -134,10 +159,8 @@ func (m *Monitor) RestartTimers(now time.Duration) {
 func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowance time.Duration, isIdle bool) (actions Actions) {
 	elapsed := now - m.now.time
 	m.now.time = now
-	ageLimit := m.leaderTimeout*3/7 + allowance + allowedSyncsPerBallot*m.syncTime + allowedExecutionsPerBallot*m.executionTime
-	if m.delays.term.duration < referenceLifetime {
-		ageLimit = max(ageLimit, 2*slices.Min(m.delays.referenceAges))
-	}
+	baseLimit := m.leaderTimeout*3/7 + allowance + allowedSyncsPerBallot*m.syncTime + allowedExecutionsPerBallot*m.executionTime
+	ageLimit := max(baseLimit, m.delays.getReferenceLimit(m.getRoundCost()))
 
 	var contentAge time.Duration
 	for own := range ownBallots {
@@ -147,11 +170,14 @@ func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowa
 		} else {
 			sentAt.time += m.idleInterval
 		}
-		isOverdue := isIdle && own.HasContent && now-sentAt.time > ageLimit || m.isOmitted(sentAt, ageLimit, maxOwnBlockCount)
+		// Blocks count as well as time: under load rounds are slow or blocks are full, but few pass over a ballot.
+		age, isOmitted := now-sentAt.time, m.now.blockCount-sentAt.blockCount >= maxOwnBlockCount
+		isOverdue := age > 2*ageLimit || isOmitted && age+own.QueueTime > ageLimit || isIdle && own.HasContent && age > ageLimit
 		if isOverdue && !own.IsExecuted && now >= m.publishAt {
 			actions.ShouldPublish, m.publishAt = true, now+2*m.leaderTimeout
 		}
 	}
+	actions.ShouldPing = contentAge > baseLimit || contentAge > baseLimit/2 && m.delays.getReferenceLimit(math.MaxInt64) > baseLimit
 	// Time in which the replica itself did not run has little weight.
 	actions.ShouldComplain = m.delays.recordSample(contentAge, ageLimit, elapsed, min(elapsed, 2*m.GetTickInterval()))
 	if actions.ShouldPublish {
@@ -161,7 +187,7 @@ func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowa
 
 	for author := range m.watched.All() {
 		timer := &m.timers[author]
-		if timer.isOffered && m.isOmitted(timer.startedAt, ageLimit, maxOfferedBlockCount) {
+		if timer.isOffered && m.isOfferIgnored(timer, ageLimit) {
 			actions.ShouldComplain = true
 		}
 		if now >= timer.offerAt {
@@ -174,12 +200,15 @@ func (m *Monitor) Tick(now time.Duration, ownBallots iter.Seq[OwnBallot], allowa
 	return actions
 }
 
-// isOmitted counts blocks as well as time: under load rounds are slow or blocks are full, but few pass over a ballot.
-func (m *Monitor) isOmitted(since Timestamp, ageLimit time.Duration, maxBlockCount int) bool {
-	switch age := m.now.time - since.time; {
-	case m.now.blockCount-since.blockCount >= maxBlockCount:
+func (m *Monitor) isOfferIgnored(timer *overdueTimer, ageLimit time.Duration) bool {
+	blockCount, fullBlockCount := m.now.blockCount-timer.startedAt.blockCount, m.now.fullBlockCount-timer.startedAt.fullBlockCount
+	if !timer.isDeferrable {
+		blockCount, fullBlockCount = blockCount+fullBlockCount, 0
+	}
+	switch age := m.now.time - timer.startedAt.time; {
+	case blockCount >= maxOfferedBlockCount:
 		return age > ageLimit
-	case m.now.fullBlockCount == since.fullBlockCount:
+	case fullBlockCount == 0:
 		return age > 2*ageLimit
 	default:
 		return age > 4*ageLimit

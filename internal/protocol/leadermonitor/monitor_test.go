@@ -100,12 +100,13 @@ func TestOmittedBallotIsPublished(t *testing.T) {
 		isFull        bool
 		expectedDelay time.Duration
 	}{
-		"fast rounds": {OwnBallot{HasContent: true}, tickInterval, false, 325 * time.Millisecond},
-		"slow rounds": {OwnBallot{HasContent: true}, 125 * time.Millisecond, false, 525 * time.Millisecond},
-		"no rounds":   {OwnBallot{HasContent: true}, time.Hour, false, 625 * time.Millisecond},
-		"full blocks": {OwnBallot{HasContent: true}, tickInterval, true, 1225 * time.Millisecond},
-		"heartbeat":   {OwnBallot{}, time.Second, false, 1625 * time.Millisecond},
-		"executed":    {OwnBallot{IsExecuted: true}, tickInterval, false, time.Minute},
+		"fast rounds":             {OwnBallot{HasContent: true}, tickInterval, false, 325 * time.Millisecond},
+		"slow rounds":             {OwnBallot{HasContent: true}, 125 * time.Millisecond, false, 525 * time.Millisecond},
+		"no rounds":               {OwnBallot{HasContent: true}, time.Hour, false, 625 * time.Millisecond},
+		"full blocks":             {OwnBallot{HasContent: true}, tickInterval, true, 625 * time.Millisecond},
+		"after an overdue ballot": {OwnBallot{HasContent: true, QueueTime: lateAge}, tickInterval, false, 125 * time.Millisecond},
+		"heartbeat":               {OwnBallot{}, time.Second, false, 1625 * time.Millisecond},
+		"executed":                {OwnBallot{IsExecuted: true}, tickInterval, false, time.Minute},
 	} {
 		delay := newHarness().measureDelay(testCase.blockInterval, testCase.isFull, func(actions Actions) bool { return actions.ShouldPublish }, testCase.ballot)
 		if delay != testCase.expectedDelay {
@@ -119,7 +120,7 @@ func TestOverdueBallotIsOfferedToEachLeaderBeforeTheComplaint(t *testing.T) {
 	isOffered := func(actions Actions) bool { return actions.Offers.Contains(author) }
 	hasComplained := func(actions Actions) bool { return actions.ShouldComplain }
 	h := newHarness()
-	h.StartTimer(0, author)
+	h.StartTimer(0, author, false)
 	for range 2 {
 		offerDelay, complaintDelay := h.measureDelay(tickInterval, false, isOffered), h.measureDelay(tickInterval, false, hasComplained)
 		if offerDelay != 100*time.Millisecond || complaintDelay != 325*time.Millisecond {
@@ -138,5 +139,50 @@ func TestIdleLeaderHasNoTimeForASlowRound(t *testing.T) {
 	h.isIdle = true
 	if delay := h.measureDelay(time.Hour, false, func(actions Actions) bool { return actions.ShouldPublish }, OwnBallot{HasContent: true}); delay != 325*time.Millisecond {
 		t.Errorf("published after %v, expected 325ms", delay)
+	}
+}
+
+func TestFullBlocksExcuseOnlyADeferrableOverdueBallot(t *testing.T) {
+	for isDeferrable, expectedDelay := range map[bool]time.Duration{false: 425 * time.Millisecond, true: 1325 * time.Millisecond} {
+		h := newHarness()
+		h.StartTimer(0, 7, isDeferrable)
+		if delay := h.measureDelay(tickInterval, true, func(actions Actions) bool { return actions.ShouldComplain }); delay != expectedDelay {
+			t.Errorf("isDeferrable %t: complaint after %v, expected %v", isDeferrable, delay, expectedDelay)
+		}
+	}
+}
+
+func TestSecondOverdueBallotOfAVictimIsOfferedAtOnce(t *testing.T) {
+	const author = 7
+	h := newHarness()
+	for _, expectedDelay := range []time.Duration{100 * time.Millisecond, tickInterval} {
+		h.StartTimer(h.elapsed, author, false)
+		if delay := h.measureDelay(tickInterval, false, func(actions Actions) bool { return actions.Offers.Contains(author) }); delay != expectedDelay {
+			t.Errorf("offer after %v, expected %v", delay, expectedDelay)
+		}
+		h.StopTimer(author)
+	}
+}
+
+func TestAllowanceForASlowNetworkEndsWithItsRoundTrips(t *testing.T) {
+	const liarCount = 5
+	h := newHarness()
+	recordRoundTrips := func(honest, lying time.Duration) {
+		for peer := range 64 {
+			h.RecordRoundTrip(peer, honest)
+		}
+		for answer := range 100 {
+			h.RecordRoundTrip(answer%liarCount, lying)
+		}
+	}
+	recordRoundTrips(150*time.Millisecond, time.Hour)
+	h.countReplacements(time.Minute, lateAge)
+	recordRoundTrips(100*time.Millisecond, 0)
+	if count := h.countReplacements(time.Minute, lateAge); count != 0 {
+		t.Errorf("%d replacements while the network is slow, expected 0", count)
+	}
+	recordRoundTrips(2*time.Millisecond, time.Hour)
+	if count := h.countReplacements(500*time.Millisecond, lateAge); count != 1 {
+		t.Errorf("%d replacements after the network has recovered, expected 1", count)
 	}
 }

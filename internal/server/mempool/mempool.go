@@ -72,6 +72,7 @@ type Mempool struct {
 	pacer   *roundPacer
 	// executionStartedAt is the time of the last PrepareBlock, and tickAt the earliest time for the monitor's next tick.
 	executionStartedAt, tickAt time.Duration
+	pingCount                  int
 }
 
 // New returns an empty Mempool.
@@ -114,6 +115,18 @@ func (m *Mempool) HandleBallotOffer(peer int, offer *pb.BallotOffer) {
 // HandleBallotRequest sends an offered ballot to the leader.
 func (m *Mempool) HandleBallotRequest(peer int, reference *pb.BallotReference) {
 	m.overdue.handleRequest(peer, reference)
+}
+
+// HandlePingAnswer records the round trip to peer.
+func (m *Mempool) HandlePingAnswer(peer int, ping *pb.Ping) {
+	m.monitor.RecordRoundTrip(peer, m.config.GetElapsed()-time.Duration(ping.GetSentAtNs()))
+}
+
+func (m *Mempool) pingNextPeer(now time.Duration) {
+	m.pingCount++
+	if peer := (m.config.Self + m.pingCount) % m.config.Log.Committee.GetSize(); peer != m.config.Self {
+		m.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ping{Ping: &pb.Ping{SentAtNs: int64(now)}}})
+	}
 }
 
 // GetRoundInterval returns the time between two proposals for the present load.
@@ -196,6 +209,9 @@ func (m *Mempool) Tick(now time.Duration) {
 	m.overdue.offerBallots(actions.Offers)
 	if actions.ShouldPublish {
 		m.overdue.handleBallot(m.config.Self, m.outbox.publishOverdue())
+	}
+	if actions.ShouldPing {
+		m.pingNextPeer(now)
 	}
 	if actions.ShouldComplain {
 		m.config.Consensus.SuspectLeader()

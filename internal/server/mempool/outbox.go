@@ -49,6 +49,8 @@ type Outbox struct {
 	// overdue is the ballot that all replicas are timing. No other is sent until it is finalized;
 	// otherwise the leader could stop their timers with a later ballot.
 	overdue *pb.SignedBallot
+	// queueTime is the time for which the last overdue ballot has held back the content of the next.
+	queueTime time.Duration
 }
 
 type sentBallot struct {
@@ -165,9 +167,10 @@ func (o *Outbox) buildBody(maxBytes int) []byte {
 	body.ClockBehind = o.config.Speculative.IsClockBehind(body.TimestampMs)
 	encoded := ballot.EncodeBody(body, statements)
 	o.inFlight = append(o.inFlight, sentBallot{
-		OwnBallot: leadermonitor.OwnBallot{SentAt: o.monitor.GetTimestamp(o.sentAt), HasContent: !isEmpty},
+		OwnBallot: leadermonitor.OwnBallot{SentAt: o.monitor.GetTimestamp(o.sentAt), QueueTime: o.queueTime, HasContent: !isEmpty},
 		sequence:  sequence, body: encoded,
 	})
+	o.queueTime = 0
 	return encoded
 }
 
@@ -180,6 +183,7 @@ func (o *Outbox) handleFinalized(batch *ledger.Batch) {
 	// The others stop timing at any sequence that reaches the overdue one, such as one from before a restart.
 	if o.overdue != nil && o.config.Speculative.GetSequence(o.config.Self) >= o.sequence {
 		o.settleBallots()
+		o.queueTime = o.config.GetElapsed() - o.sentAt
 		o.monitor.AllowPublication()
 		o.RequestBallot()
 	}
@@ -211,7 +215,7 @@ func (o *Outbox) requestDueBallot() {
 func (o *Outbox) publishOverdue() *pb.SignedBallot {
 	if o.overdue == nil {
 		o.requeueContent()
-		o.overdue = o.signBody(o.buildBody(getMaxBallotBytes(o.overdueCount)), nil)
+		o.overdue = o.signBody(o.buildBody(min(getMaxBallotBytes(o.overdueCount), maxOverdueBytes)), nil)
 		o.overdueCount++
 	}
 	o.config.Logger.Warn("leader did not order a ballot in time", "sequence", o.sequence, "leader", o.config.Consensus.GetLeader())

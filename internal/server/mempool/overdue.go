@@ -61,7 +61,7 @@ func (o *overdueBallots) handleBallot(peer int, signed *pb.SignedBallot) {
 		return
 	}
 	o.held[author] = heldBallot{signed: signed, sequence: body.GetSequence()}
-	o.monitor.StartTimer(o.config.GetElapsed(), author)
+	o.monitor.StartTimer(o.config.GetElapsed(), author, !hasPriority(signed))
 	if o.config.isLeader() {
 		o.offerBallots(validatorset.New(author))
 	}

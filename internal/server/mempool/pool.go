@@ -20,9 +20,13 @@ const (
 	minShareBytes = 16 << 10
 	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.
 	maxExcessBytes = 128 << 10
+	// maxOverdueBytes is the size up to which an overdue ballot need not take turns.
+	maxOverdueBytes = 64 << 10
 	// firstPayloadBytes is the size from which the first block of a term takes no further ballot.
 	firstPayloadBytes = 128 << 10
 )
+
+func hasPriority(overdue *pb.SignedBallot) bool { return len(overdue.GetBody()) <= maxOverdueBytes }
 
 // getTargetPayloadBytes doubles in each round, so that a term starts equally fast with any backlog.
 func getTargetPayloadBytes(round uint64) int {
@@ -141,7 +145,8 @@ func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedB
 		signed, remove := p.findNext(author, allowed)
 		size := len(signed.GetBody()) + ballotFramingBytes
 		isExcess := takenBytes[author]+size > shareBytes
-		if signed == nil || isExcess && excessBytes >= maxExcessBytes {
+		isDeferrable := isExcess && (signed != p.overdueBallots[author].signed || !hasPriority(signed))
+		if signed == nil || isDeferrable && excessBytes >= maxExcessBytes {
 			if emptyCount++; signed != nil && firstDeferred < 0 {
 				firstDeferred = author
 			}

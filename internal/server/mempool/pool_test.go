@@ -12,8 +12,12 @@ import (
 const poolAuthorCount = 16
 
 func addBallot(pool *ballotPool, author, sizeBytes int) {
+	pool.add(author, buildBallot(author, sizeBytes), 0)
+}
+
+func buildBallot(author, sizeBytes int) *pb.SignedBallot {
 	body := signing.Marshal(&pb.Ballot{Version: signing.FormatVersion, Validator: uint32(author), Sequence: 1, Statements: make([]byte, sizeBytes)})
-	pool.add(author, &pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}, 0)
+	return &pb.SignedBallot{Body: body, Signature: make([]byte, signing.SignatureSize)}
 }
 
 // takeBallotCounts returns the number of each author's ballots in the next block.
@@ -54,5 +58,16 @@ func TestLargeBallotsOfMostAuthorsShareABlock(t *testing.T) {
 	}
 	if counts := takeBallotCounts(t, pool); pool.hasContent() {
 		t.Errorf("block has ballot counts %v, expected 1 for each author", counts)
+	}
+}
+
+func TestOverdueBallotsDoNotTakeTurns(t *testing.T) {
+	pool := newBallotPool(poolAuthorCount)
+	addBallot(pool, 0, maxExcessBytes)
+	addBallot(pool, 1, maxOverdueBytes/2)
+	pool.addOverdue(2, 1, buildBallot(2, maxOverdueBytes-100))
+	pool.addOverdue(3, 1, buildBallot(3, maxOverdueBytes))
+	if counts, expected := takeBallotCounts(t, pool), [poolAuthorCount]int{0: 1, 2: 1}; counts != expected {
+		t.Errorf("block has ballot counts %v, expected %v", counts, expected)
 	}
 }

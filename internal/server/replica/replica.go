@@ -156,6 +156,10 @@ func (r *Replica) HandleMessage(peer int, message *pb.PeerMessage) {
 		r.Tick()
 	case *pb.PeerMessage_BallotRequest:
 		r.mempool.HandleBallotRequest(peer, body.BallotRequest)
+	case *pb.PeerMessage_Ping:
+		r.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_PingAnswer{PingAnswer: body.Ping}})
+	case *pb.PeerMessage_PingAnswer:
+		r.mempool.HandlePingAnswer(peer, body.PingAnswer)
 	case *pb.PeerMessage_LoadReport:
 		r.ingress.HandleLoadReport(peer, body.LoadReport)
 	case *pb.PeerMessage_Probe:

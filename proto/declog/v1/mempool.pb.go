@@ -119,6 +119,52 @@ func (x *BallotOffer) GetBallots() []*BallotReference {
 	return nil
 }
 
+// Ping measures a round trip. The receiver returns it unchanged.
+type Ping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On the sender's monotonic clock.
+	SentAtNs      int64 `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_declog_v1_mempool_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_mempool_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_declog_v1_mempool_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ping) GetSentAtNs() int64 {
+	if x != nil {
+		return x.SentAtNs
+	}
+	return 0
+}
+
 var File_declog_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_declog_v1_mempool_proto_rawDesc = "" +
@@ -128,7 +174,10 @@ const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"C\n" +
 	"\vBallotOffer\x124\n" +
-	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballotsB\x9c\x01\n" +
+	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"$\n" +
+	"\x04Ping\x12\x1c\n" +
+	"\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNsB\x9c\x01\n" +
 	"\rcom.declog.v1B\fMempoolProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -144,10 +193,11 @@ func file_declog_v1_mempool_proto_rawDescGZIP() []byte {
 	return file_declog_v1_mempool_proto_rawDescData
 }
 
-var file_declog_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declog_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_declog_v1_mempool_proto_goTypes = []any{
 	(*BallotReference)(nil), // 0: declog.v1.BallotReference
 	(*BallotOffer)(nil),     // 1: declog.v1.BallotOffer
+	(*Ping)(nil),            // 2: declog.v1.Ping
 }
 var file_declog_v1_mempool_proto_depIdxs = []int32{
 	0, // 0: declog.v1.BallotOffer.ballots:type_name -> declog.v1.BallotReference
@@ -169,7 +219,7 @@ func file_declog_v1_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_mempool_proto_rawDesc), len(file_declog_v1_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,8 @@ type PeerMessage struct {
 	//	*PeerMessage_OverdueBallot
 	//	*PeerMessage_BallotOffer
 	//	*PeerMessage_BallotRequest
+	//	*PeerMessage_Ping
+	//	*PeerMessage_PingAnswer
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -134,6 +136,24 @@ func (x *PeerMessage) GetBallotRequest() *BallotReference {
 	return nil
 }
 
+func (x *PeerMessage) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetPingAnswer() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_PingAnswer); ok {
+			return x.PingAnswer
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -218,6 +238,14 @@ type PeerMessage_BallotRequest struct {
 	BallotRequest *BallotReference `protobuf:"bytes,41,opt,name=ballot_request,json=ballotRequest,proto3,oneof"`
 }
 
+type PeerMessage_Ping struct {
+	Ping *Ping `protobuf:"bytes,42,opt,name=ping,proto3,oneof"`
+}
+
+type PeerMessage_PingAnswer struct {
+	PingAnswer *Ping `protobuf:"bytes,43,opt,name=ping_answer,json=pingAnswer,proto3,oneof"`
+}
+
 type PeerMessage_SyncRequest struct {
 	SyncRequest *SyncRequest `protobuf:"bytes,5,opt,name=sync_request,json=syncRequest,proto3,oneof"`
 }
@@ -253,6 +281,10 @@ func (*PeerMessage_OverdueBallot) isPeerMessage_Body() {}
 func (*PeerMessage_BallotOffer) isPeerMessage_Body() {}
 
 func (*PeerMessage_BallotRequest) isPeerMessage_Body() {}
+
+func (*PeerMessage_Ping) isPeerMessage_Body() {}
+
+func (*PeerMessage_PingAnswer) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
@@ -683,14 +715,17 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xd8\x05\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xb3\x06\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\x06ballot\x12@\n" +
 	"\x0eoverdue_ballot\x18\x04 \x01(\v2\x17.declog.v1.SignedBallotH\x00R\roverdueBallot\x12;\n" +
 	"\fballot_offer\x18( \x01(\v2\x16.declog.v1.BallotOfferH\x00R\vballotOffer\x12C\n" +
-	"\x0eballot_request\x18) \x01(\v2\x1a.declog.v1.BallotReferenceH\x00R\rballotRequest\x12;\n" +
+	"\x0eballot_request\x18) \x01(\v2\x1a.declog.v1.BallotReferenceH\x00R\rballotRequest\x12%\n" +
+	"\x04ping\x18* \x01(\v2\x0f.declog.v1.PingH\x00R\x04ping\x122\n" +
+	"\vping_answer\x18+ \x01(\v2\x0f.declog.v1.PingH\x00R\n" +
+	"pingAnswer\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -763,11 +798,12 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
 	(*BallotOffer)(nil),          // 10: declog.v1.BallotOffer
 	(*BallotReference)(nil),      // 11: declog.v1.BallotReference
-	(*ArchiveMessage)(nil),       // 12: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 13: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 14: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 15: declog.v1.LoadReport
-	(*Block)(nil),                // 16: declog.v1.Block
+	(*Ping)(nil),                 // 12: declog.v1.Ping
+	(*ArchiveMessage)(nil),       // 13: declog.v1.ArchiveMessage
+	(*Probe)(nil),                // 14: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 15: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 16: declog.v1.LoadReport
+	(*Block)(nil),                // 17: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -776,22 +812,24 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	9,  // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
 	10, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
 	11, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	1,  // 6: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	5,  // 7: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	12, // 8: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	13, // 9: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	14, // 10: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	15, // 11: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	2,  // 12: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 13: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 14: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 15: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	16, // 16: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	12, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	1,  // 8: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	5,  // 9: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	13, // 10: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	14, // 11: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	15, // 12: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	16, // 13: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	2,  // 14: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 15: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 16: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 17: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	17, // 18: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -813,6 +851,8 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_OverdueBallot)(nil),
 		(*PeerMessage_BallotOffer)(nil),
 		(*PeerMessage_BallotRequest)(nil),
+		(*PeerMessage_Ping)(nil),
+		(*PeerMessage_PingAnswer)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
