@@ -32,9 +32,10 @@ type link struct {
 
 func (p *process) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 	if p.observeSend(message) {
+		encoded := p.sentStream.EncodeMessage(message)
 		for _, receiver := range p.nodes {
 			if receiver.process != nil {
-				p.transmit(receiver, lane, message)
+				p.transmit(receiver, lane, message, encoded)
 			}
 		}
 	}
@@ -43,7 +44,7 @@ func (p *process) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
 func (p *process) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	if p.observeSend(message) {
 		for _, receiver := range p.nodesByValidator[getMemberNumber(p.peers[peer])] {
-			p.transmit(receiver, lane, message)
+			p.transmit(receiver, lane, message, message)
 		}
 	}
 }
@@ -56,7 +57,8 @@ func (p *process) observeSend(message *pb.PeerMessage) bool {
 	return !p.isStopped
 }
 
-func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMessage) {
+// transmit sends message in the form onWire.
+func (p *process) transmit(receiver *node, lane runloop.Lane, message, onWire *pb.PeerMessage) {
 	conditions, target := &p.network, receiver.getRunning()
 	route := &conditions.links[p.index][receiver.index]
 	if receiver.validator == p.validator || !p.isConnectedTo(target) || route.blockCount > 0 || p.drawChance(conditions.lossRate) {
@@ -65,13 +67,13 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 	if receiver.dropsPullRequests && message.GetEvidence().GetPullRequest() != nil || conditions.dropsMessage != nil && conditions.dropsMessage(message) {
 		return
 	}
-	queueingDelay, isDropped := p.chargeTransmission(target, lane, message)
+	queueingDelay, isDropped := p.chargeTransmission(target, lane, onWire)
 	if isDropped {
 		return
 	}
 	if conditions.encodesMessages {
-		encoded := signing.Marshal(message)
-		if message = (&pb.PeerMessage{}); signing.Unmarshal(encoded, message) != nil {
+		encoded := signing.Marshal(onWire)
+		if onWire = (&pb.PeerMessage{}); signing.Unmarshal(encoded, onWire) != nil {
 			p.failf("%v sent a message that does not decode", p)
 		}
 	}
@@ -79,8 +81,10 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message *pb.PeerMe
 		if p.tracesMessages {
 			p.tracef("%v -> %v: %s", p, receiver, describeMessage(message))
 		}
-		target.chargeReception(lane, message)
-		target.handler.HandleMessage(p.self, message)
+		if decoded := target.receivedStreams[p.self].DecodeMessage(onWire); decoded != nil && decoded.GetPayloadPart() == nil {
+			target.chargeReception(lane, decoded)
+			target.handler.HandleMessage(p.self, decoded)
+		}
 	}
 	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
 	delay := route.lastArrivalAt[lane] - p.now

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
+	"github.com/pilgrim-cloud/declog/internal/net/blockstream"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -25,6 +26,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 const (
@@ -90,6 +92,8 @@ type process struct {
 	outstandingCallbacks int
 	observation          processObservation
 	usage                resourceUsage
+	sentStream           blockstream.Stream
+	receivedStreams      [validatorset.MaxValidators]blockstream.Stream
 }
 
 func (s *simulation) addNode(validator int) *node {

@@ -46,8 +46,8 @@ type Config struct {
 	Syncer      *environment.Syncer
 	Consensus   Consensus
 	Content     Content
-	// PacesRounds trades latency under light load for CPU time.
-	PacesRounds bool
+	// HasSingleCore trades latency for CPU time: the leader paces its rounds, and sends each block in one message.
+	HasSingleCore bool
 }
 
 func (c *Config) isLeader() bool { return c.Consensus.GetLeader() == c.Self }
@@ -66,6 +66,7 @@ type Mempool struct {
 	config  Config
 	pool    *ballotPool
 	quotas  *quotas
+	payload *payloadBuilder
 	outbox  *Outbox
 	overdue *overdueBallots
 	monitor *leadermonitor.Monitor
@@ -83,13 +84,14 @@ func New(config Config) *Mempool {
 		monitor: leadermonitor.New(validatorCount, config.Log.ByzantineCount, leaderTimeout, consensus.GetIdleInterval(leaderTimeout)),
 		pacer:   &roundPacer{minInterval: config.GetBlockInterval()},
 	}
-	if config.PacesRounds {
+	if config.HasSingleCore {
 		m.pacer = newRoundPacer(validatorCount, config.GetBlockInterval(), leaderTimeout)
 	}
 	m.overdue = &overdueBallots{
 		config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor, fetcher: newBallotFetcher(leaderTimeout / 14),
 		held: make([]heldBallot, validatorCount), ignoredUntil: make([]time.Duration, validatorCount),
 	}
+	m.payload = &payloadBuilder{config: config, pool: m.pool, quotas: m.quotas}
 	m.outbox = &Outbox{config: config, pool: m.pool, quotas: m.quotas, monitor: m.monitor}
 	return m
 }
@@ -100,6 +102,7 @@ func (m *Mempool) GetOutbox() *Outbox { return m.outbox }
 // HandleBallot queues a ballot that its author has sent.
 func (m *Mempool) HandleBallot(peer int, signed *pb.SignedBallot) {
 	m.pool.add(peer, signed, m.config.GetElapsed())
+	m.payload.broadcastPart()
 }
 
 // HandleOverdueBallot processes a ballot that its author reports as overdue, or that this leader has requested.
@@ -136,13 +139,7 @@ func (m *Mempool) GetRoundInterval() time.Duration { return m.pacer.getInterval(
 func (m *Mempool) HasContent() bool { return m.pool.hasContent() }
 
 // BuildPayload removes the ballots of the block in round from the pool, and encodes them.
-func (m *Mempool) BuildPayload(round uint64) []byte {
-	if m.config.Finalized.HasEpochEnded() {
-		return ballot.EncodePayload(nil)
-	}
-	m.pool.dropIneligibleBallots(m.quotas, m.config.Speculative)
-	return ballot.EncodePayload(m.pool.takeBallots(m.quotas, getTargetPayloadBytes(round)))
-}
+func (m *Mempool) BuildPayload(round uint64) []byte { return m.payload.completePayload(round) }
 
 // PrepareBlock must precede the execution of each block.
 func (m *Mempool) PrepareBlock(header *pb.BlockHeader) {
@@ -175,6 +172,7 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 // EnterTerm hands the unfinalized ballots to the leader of a new term.
 func (m *Mempool) EnterTerm(term uint64) {
 	m.pool.resetOverdue()
+	m.payload.enterTerm()
 	m.quotas.enterTerm(term)
 	m.monitor.EnterTerm(m.config.GetElapsed())
 	m.pacer.enterTerm()

@@ -14,8 +14,8 @@ import (
 
 const (
 	maxPooledBallotsPerAuthor = 16
-	// ballotFramingBytes bounds what a SignedBallot adds to its body inside a payload.
-	ballotFramingBytes = signing.SignatureSize + len(signing.Digest{}) + 18
+	// ballotFramingBytes bounds what a SignedBallot adds to its body inside a payload, even in a zstd frame of its own.
+	ballotFramingBytes = signing.SignatureSize + len(signing.Digest{}) + 32
 	// minShareBytes is the space that each author has in every block, however little the others have queued.
 	minShareBytes = 16 << 10
 	// maxExcessBytes is the total size from which a block takes no further ballot that exceeds its author's share.
@@ -38,7 +38,7 @@ func isBlockFull(round uint64, batch *ledger.Batch) bool {
 	var authorBytes [validatorset.MaxValidators]int
 	totalBytes, excessBytes := 0, 0
 	for _, included := range batch.Ballots {
-		size, author := len(included.Signed.GetBody())+ballotFramingBytes, included.Ballot.GetValidator()%validatorset.MaxValidators
+		size, author := getBallotBytes(included.Signed), included.Ballot.GetValidator()%validatorset.MaxValidators
 		if authorBytes[author] += size; authorBytes[author] > minShareBytes {
 			excessBytes += size
 		}
@@ -58,6 +58,22 @@ type ballotPool struct {
 	// contentCount counts the pooled ballots that are not mere heartbeats.
 	contentCount int
 	nextAuthor   int
+	// taken describes the ballots that the next block already has.
+	taken takenBallots
+	// shareBytes and blockBytes are an author's share of the previous block, and the size of its ballots.
+	shareBytes, blockBytes int
+}
+
+type takenBallots struct {
+	authorBytes       [validatorset.MaxValidators]int
+	totalBytes, count int
+	hasContent        bool
+}
+
+func getBallotBytes(signed *pb.SignedBallot) int { return len(signed.GetBody()) + ballotFramingBytes }
+
+func (t *takenBallots) addBallot(author, size int) {
+	t.authorBytes[author], t.totalBytes, t.count = t.authorBytes[author]+size, t.totalBytes+size, t.count+1
 }
 
 type pooledBallot struct {
@@ -109,7 +125,7 @@ func (p *ballotPool) addOverdue(author int, sequence uint64, signed *pb.SignedBa
 // resetOverdue accepts each overdue ballot again, because its block may have been orphaned.
 func (p *ballotPool) resetOverdue() { clear(p.overdueSequences) }
 
-func (p *ballotPool) hasContent() bool { return p.contentCount > 0 }
+func (p *ballotPool) hasContent() bool { return p.contentCount > 0 || p.taken.hasContent }
 
 func (p *ballotPool) dropOlderThan(oldest time.Duration) {
 	for author, queue := range p.queues {
@@ -132,19 +148,42 @@ func (p *ballotPool) dropIneligibleBallots(allowed *quotas, state *execution.Spe
 	}
 }
 
-// takeBallots removes one block's ballots: one per author in turn, so that no author can starve another.
+// takePart removes the first ballots of the next block ahead of takeBallots, if they have at least minBytes.
+// It takes only what fits in each author's share and in half of the block, so it does not affect the turns.
+func (p *ballotPool) takePart(minBytes, targetBytes int) (ballots []*pb.SignedBallot) {
+	var authors validatorset.Set
+	partBytes := 0
+	for author, queue := range p.queues {
+		if len(queue) > 0 && p.taken.authorBytes[author]+getBallotBytes(queue[0].signed) <= p.shareBytes {
+			authors.Add(author)
+			partBytes += getBallotBytes(queue[0].signed)
+		}
+	}
+	if partBytes < minBytes || p.taken.totalBytes+partBytes > targetBytes/2 || p.taken.count+authors.Count() > ballot.MaxPayloadBallots/2 {
+		return nil
+	}
+	for author := range authors.All() {
+		pooled := p.queues[author][0]
+		ballots, p.taken.hasContent = append(ballots, pooled.signed), p.taken.hasContent || pooled.hasContent
+		p.taken.addBallot(author, getBallotBytes(pooled.signed))
+		p.removeQueued(author)
+	}
+	return ballots
+}
+
+// takeBallots removes the remaining ballots of a block: one per author in turn, so that no author can starve another.
 // Authors also take turns, across blocks, at exceeding their share. Otherwise a few could make a block so large
 // that its round outlasts the leader timeout, before any quota applies.
 func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedBallot {
 	var ballots []*pb.SignedBallot
-	freeBytes, excessBytes, shareBytes := targetBytes, 0, p.getShareBytes()
-	takenBytes, firstDeferred := make([]int, len(p.queues)), -1
-	for emptyCount := 0; emptyCount < len(p.queues) && len(ballots) < ballot.MaxPayloadBallots && freeBytes > 0; {
+	p.shareBytes = p.getShareBytes()
+	excessBytes, firstDeferred := 0, -1
+	for emptyCount := 0; emptyCount < len(p.queues) && p.taken.count < ballot.MaxPayloadBallots && p.taken.totalBytes < targetBytes; {
 		author := p.nextAuthor
 		p.nextAuthor = (author + 1) % len(p.queues)
 		signed, remove := p.findNext(author, allowed)
-		size := len(signed.GetBody()) + ballotFramingBytes
-		isExcess := takenBytes[author]+size > shareBytes
+		size := getBallotBytes(signed)
+		isExcess := p.taken.authorBytes[author]+size > p.shareBytes
 		isDeferrable := isExcess && (signed != p.overdueBallots[author].signed || !hasPriority(signed))
 		if signed == nil || isDeferrable && excessBytes >= maxExcessBytes {
 			if emptyCount++; signed != nil && firstDeferred < 0 {
@@ -157,8 +196,9 @@ func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedB
 		}
 		remove(author)
 		ballots, emptyCount = append(ballots, signed), 0
-		freeBytes, takenBytes[author] = freeBytes-size, takenBytes[author]+size
+		p.taken.addBallot(author, size)
 	}
+	p.blockBytes, p.taken = p.taken.totalBytes, takenBallots{}
 	if firstDeferred >= 0 {
 		p.nextAuthor = firstDeferred
 	}
@@ -167,7 +207,7 @@ func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedB
 
 // getShareBytes returns an author's share of the next block. It follows the load, by the median of the queued bytes.
 func (p *ballotPool) getShareBytes() int {
-	queuedBytes := make([]int, len(p.queues))
+	queuedBytes := slices.Clone(p.taken.authorBytes[:len(p.queues)])
 	for author, queue := range p.queues {
 		for _, pooled := range queue {
 			queuedBytes[author] += len(pooled.signed.GetBody())

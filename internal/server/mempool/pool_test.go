@@ -71,3 +71,18 @@ func TestOverdueBallotsDoNotTakeTurns(t *testing.T) {
 		t.Errorf("block has ballot counts %v, expected %v", counts, expected)
 	}
 }
+
+func TestPartsCountTowardTheShareOfTheirAuthor(t *testing.T) {
+	pool := newBallotPool(poolAuthorCount)
+	takeBallotCounts(t, pool)
+	addBallot(pool, 0, maxExcessBytes)
+	for _, expectedCount := range []int{1, 0} {
+		addBallot(pool, 1, minShareBytes*2/3)
+		if count := len(pool.takePart(1, getTargetPayloadBytes(100))); count != expectedCount {
+			t.Errorf("part has %d ballots, expected %d", count, expectedCount)
+		}
+	}
+	if counts, expected := takeBallotCounts(t, pool), [poolAuthorCount]int{0: 1}; counts != expected {
+		t.Errorf("the rest of the block has ballot counts %v, expected %v", counts, expected)
+	}
+}

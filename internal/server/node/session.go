@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/net/blockstream"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
@@ -83,7 +84,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		WatermarkBucket: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory()), IsReadOnly: n.config.IsReadOnly,
-		Scheduler: loop, Network: peerTransport, HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
@@ -102,7 +103,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		return err
 	}
 	onStart()
-	peerTransport.Run(ctx, listener.(*net.TCPListener), handler)
+	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
 }
 

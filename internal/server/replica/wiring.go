@@ -49,7 +49,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	content := &ballotContent{}
 	r.mempool = mempool.New(mempool.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Syncer: r.syncer, Consensus: r, Content: content,
-		PacesRounds: r.config.HasSingleCore,
+		HasSingleCore: r.config.HasSingleCore,
 	})
 	r.outbox = r.mempool.GetOutbox()
 

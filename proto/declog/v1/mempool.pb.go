@@ -165,11 +165,127 @@ func (x *Ping) GetSentAtNs() int64 {
 	return 0
 }
 
+// PayloadPart is a part of the payload of the leader's next proposal, which it broadcasts while it waits for votes.
+type PayloadPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadPart) Reset() {
+	*x = PayloadPart{}
+	mi := &file_declog_v1_mempool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadPart) ProtoMessage() {}
+
+func (x *PayloadPart) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_mempool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadPart.ProtoReflect.Descriptor instead.
+func (*PayloadPart) Descriptor() ([]byte, []int) {
+	return file_declog_v1_mempool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PayloadPart) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PayloadPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// AbbreviatedProposal is a proposal without what its sender has already broadcast.
+type AbbreviatedProposal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Proposal *BlockProposal         `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// The payload follows the PayloadPart messages since the last with offset 0.
+	OmitsPayloadParts bool `protobuf:"varint,2,opt,name=omits_payload_parts,json=omitsPayloadParts,proto3" json:"omits_payload_parts,omitempty"`
+	// The parent's certificate is that of the last CertificateUpdate.
+	OmitsCertificate bool `protobuf:"varint,3,opt,name=omits_certificate,json=omitsCertificate,proto3" json:"omits_certificate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AbbreviatedProposal) Reset() {
+	*x = AbbreviatedProposal{}
+	mi := &file_declog_v1_mempool_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbbreviatedProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbbreviatedProposal) ProtoMessage() {}
+
+func (x *AbbreviatedProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_mempool_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbbreviatedProposal.ProtoReflect.Descriptor instead.
+func (*AbbreviatedProposal) Descriptor() ([]byte, []int) {
+	return file_declog_v1_mempool_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AbbreviatedProposal) GetProposal() *BlockProposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *AbbreviatedProposal) GetOmitsPayloadParts() bool {
+	if x != nil {
+		return x.OmitsPayloadParts
+	}
+	return false
+}
+
+func (x *AbbreviatedProposal) GetOmitsCertificate() bool {
+	if x != nil {
+		return x.OmitsCertificate
+	}
+	return false
+}
+
 var File_declog_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/mempool.proto\x12\tdeclog.v1\"E\n" +
+	"\x17declog/v1/mempool.proto\x12\tdeclog.v1\x1a\x19declog/v1/consensus.proto\"E\n" +
 	"\x0fBallotReference\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"C\n" +
@@ -177,7 +293,14 @@ const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"$\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
-	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNsB\x9c\x01\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\"9\n" +
+	"\vPayloadPart\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa8\x01\n" +
+	"\x13AbbreviatedProposal\x124\n" +
+	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalR\bproposal\x12.\n" +
+	"\x13omits_payload_parts\x18\x02 \x01(\bR\x11omitsPayloadParts\x12+\n" +
+	"\x11omits_certificate\x18\x03 \x01(\bR\x10omitsCertificateB\x9c\x01\n" +
 	"\rcom.declog.v1B\fMempoolProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -193,19 +316,23 @@ func file_declog_v1_mempool_proto_rawDescGZIP() []byte {
 	return file_declog_v1_mempool_proto_rawDescData
 }
 
-var file_declog_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_declog_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_declog_v1_mempool_proto_goTypes = []any{
-	(*BallotReference)(nil), // 0: declog.v1.BallotReference
-	(*BallotOffer)(nil),     // 1: declog.v1.BallotOffer
-	(*Ping)(nil),            // 2: declog.v1.Ping
+	(*BallotReference)(nil),     // 0: declog.v1.BallotReference
+	(*BallotOffer)(nil),         // 1: declog.v1.BallotOffer
+	(*Ping)(nil),                // 2: declog.v1.Ping
+	(*PayloadPart)(nil),         // 3: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil), // 4: declog.v1.AbbreviatedProposal
+	(*BlockProposal)(nil),       // 5: declog.v1.BlockProposal
 }
 var file_declog_v1_mempool_proto_depIdxs = []int32{
 	0, // 0: declog.v1.BallotOffer.ballots:type_name -> declog.v1.BallotReference
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: declog.v1.AbbreviatedProposal.proposal:type_name -> declog.v1.BlockProposal
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_mempool_proto_init() }
@@ -213,13 +340,14 @@ func file_declog_v1_mempool_proto_init() {
 	if File_declog_v1_mempool_proto != nil {
 		return
 	}
+	file_declog_v1_consensus_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_mempool_proto_rawDesc), len(file_declog_v1_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type PeerMessage struct {
 	//	*PeerMessage_BallotRequest
 	//	*PeerMessage_Ping
 	//	*PeerMessage_PingAnswer
+	//	*PeerMessage_PayloadPart
+	//	*PeerMessage_AbbreviatedProposal
 	//	*PeerMessage_SyncRequest
 	//	*PeerMessage_SyncResponse
 	//	*PeerMessage_Archive
@@ -154,6 +156,24 @@ func (x *PeerMessage) GetPingAnswer() *Ping {
 	return nil
 }
 
+func (x *PeerMessage) GetPayloadPart() *PayloadPart {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_PayloadPart); ok {
+			return x.PayloadPart
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetAbbreviatedProposal() *AbbreviatedProposal {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_AbbreviatedProposal); ok {
+			return x.AbbreviatedProposal
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_SyncRequest); ok {
@@ -246,6 +266,14 @@ type PeerMessage_PingAnswer struct {
 	PingAnswer *Ping `protobuf:"bytes,43,opt,name=ping_answer,json=pingAnswer,proto3,oneof"`
 }
 
+type PeerMessage_PayloadPart struct {
+	PayloadPart *PayloadPart `protobuf:"bytes,44,opt,name=payload_part,json=payloadPart,proto3,oneof"`
+}
+
+type PeerMessage_AbbreviatedProposal struct {
+	AbbreviatedProposal *AbbreviatedProposal `protobuf:"bytes,45,opt,name=abbreviated_proposal,json=abbreviatedProposal,proto3,oneof"`
+}
+
 type PeerMessage_SyncRequest struct {
 	SyncRequest *SyncRequest `protobuf:"bytes,5,opt,name=sync_request,json=syncRequest,proto3,oneof"`
 }
@@ -285,6 +313,10 @@ func (*PeerMessage_BallotRequest) isPeerMessage_Body() {}
 func (*PeerMessage_Ping) isPeerMessage_Body() {}
 
 func (*PeerMessage_PingAnswer) isPeerMessage_Body() {}
+
+func (*PeerMessage_PayloadPart) isPeerMessage_Body() {}
+
+func (*PeerMessage_AbbreviatedProposal) isPeerMessage_Body() {}
 
 func (*PeerMessage_SyncRequest) isPeerMessage_Body() {}
 
@@ -715,7 +747,7 @@ var File_declog_v1_peer_proto protoreflect.FileDescriptor
 
 const file_declog_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xb3\x06\n" +
+	"\x14declog/v1/peer.proto\x12\tdeclog.v1\x1a\x17declog/v1/archive.proto\x1a\x19declog/v1/consensus.proto\x1a\x18declog/v1/evidence.proto\x1a\x14declog/v1/load.proto\x1a\x13declog/v1/log.proto\x1a\x17declog/v1/mempool.proto\x1a\x16declog/v1/outage.proto\"\xc5\a\n" +
 	"\vPeerMessage\x12;\n" +
 	"\tconsensus\x18\x01 \x01(\v2\x1b.declog.v1.ConsensusMessageH\x00R\tconsensus\x128\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1a.declog.v1.EvidenceMessageH\x00R\bevidence\x121\n" +
@@ -726,6 +758,8 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x04ping\x18* \x01(\v2\x0f.declog.v1.PingH\x00R\x04ping\x122\n" +
 	"\vping_answer\x18+ \x01(\v2\x0f.declog.v1.PingH\x00R\n" +
 	"pingAnswer\x12;\n" +
+	"\fpayload_part\x18, \x01(\v2\x16.declog.v1.PayloadPartH\x00R\vpayloadPart\x12S\n" +
+	"\x14abbreviated_proposal\x18- \x01(\v2\x1e.declog.v1.AbbreviatedProposalH\x00R\x13abbreviatedProposal\x12;\n" +
 	"\fsync_request\x18\x05 \x01(\v2\x16.declog.v1.SyncRequestH\x00R\vsyncRequest\x12>\n" +
 	"\rsync_response\x18\x06 \x01(\v2\x17.declog.v1.SyncResponseH\x00R\fsyncResponse\x125\n" +
 	"\aarchive\x18\n" +
@@ -799,11 +833,13 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*BallotOffer)(nil),          // 10: declog.v1.BallotOffer
 	(*BallotReference)(nil),      // 11: declog.v1.BallotReference
 	(*Ping)(nil),                 // 12: declog.v1.Ping
-	(*ArchiveMessage)(nil),       // 13: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 14: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 15: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 16: declog.v1.LoadReport
-	(*Block)(nil),                // 17: declog.v1.Block
+	(*PayloadPart)(nil),          // 13: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),  // 14: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),       // 15: declog.v1.ArchiveMessage
+	(*Probe)(nil),                // 16: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 17: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 18: declog.v1.LoadReport
+	(*Block)(nil),                // 19: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
 	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
@@ -814,22 +850,24 @@ var file_declog_v1_peer_proto_depIdxs = []int32{
 	11, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
 	12, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
 	12, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	1,  // 8: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
-	5,  // 9: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	13, // 10: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	14, // 11: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	15, // 12: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	16, // 13: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
-	2,  // 14: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
-	3,  // 15: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
-	4,  // 16: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 17: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	17, // 18: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	14, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	1,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
+	5,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
+	15, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	16, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	17, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	18, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	2,  // 16: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
+	3,  // 17: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
+	4,  // 18: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
+	6,  // 19: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	19, // 20: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -853,6 +891,8 @@ func file_declog_v1_peer_proto_init() {
 		(*PeerMessage_BallotRequest)(nil),
 		(*PeerMessage_Ping)(nil),
 		(*PeerMessage_PingAnswer)(nil),
+		(*PeerMessage_PayloadPart)(nil),
+		(*PeerMessage_AbbreviatedProposal)(nil),
 		(*PeerMessage_SyncRequest)(nil),
 		(*PeerMessage_SyncResponse)(nil),
 		(*PeerMessage_Archive)(nil),
