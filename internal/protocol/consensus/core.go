@@ -76,7 +76,7 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	} else {
 		c.compensateLocalStall(now - c.nextTick)
 	}
-	c.nextTick = now + c.timers.idleGossip
+	c.nextTick = now + c.timers.idle
 
 	c.advanceFetch()
 	c.advanceRecovery()

@@ -12,6 +12,9 @@ import (
 // reportedLagRounds is the lag at which a progress report is answered. A lag of one round is a proposal in flight.
 const reportedLagRounds = 2
 
+// servedGossipFactor multiplies the time between the progress reports of a replica that receives proposals.
+const servedGossipFactor = 5
+
 // peerState is all that a replica keeps per validator, apart from one signature in each collector.
 type peerState struct {
 	isDisconnected bool
@@ -76,13 +79,24 @@ func (c *Core) sendToOthers(excluded validatorset.Set, message *pb.ConsensusMess
 	}
 }
 
+// getGossipInterval is longer while proposals arrive, because those bring the certificates.
+func (c *Core) getGossipInterval() time.Duration {
+	if c.isTermAbandoned() || c.now > c.termTimer.deadline {
+		return c.timers.gossip
+	}
+	interval, maxProposalGap := c.timers.idleGossip, c.timers.idle+c.timers.grace
+	if c.demand.HasWork {
+		interval, maxProposalGap = c.timers.gossip, c.timers.retransmit
+	}
+	if c.voter.proposedAt != 0 && !c.checkDeadline(c.voter.proposedAt+maxProposalGap) {
+		return servedGossipFactor * interval
+	}
+	return interval
+}
+
 // advanceGossip reports the replica's progress to one peer per interval.
 func (c *Core) advanceGossip() {
-	p := &c.peers
-	interval := c.timers.idleGossip
-	if c.demand.HasWork || c.isTermAbandoned() || c.now > c.termTimer.deadline {
-		interval = c.timers.gossip
-	}
+	p, interval := &c.peers, c.getGossipInterval()
 	if len(p.order) == 0 || !c.checkDeadline(p.reportedAt+interval) {
 		return
 	}

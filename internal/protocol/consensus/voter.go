@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,7 @@ type voter struct {
 	votedView view
 	// proposedView is the view of the latest verified proposal. Only the first proposal of a view counts.
 	proposedView view
+	proposedAt   time.Duration
 	// waiting holds verified proposals in ascending order, until their parents are in the tree.
 	waiting []waitingProposal
 	// candidate is the stored proposal on which the replica has yet to decide.
@@ -69,7 +71,7 @@ func (c *Core) handleProposal(peer int, proposal *pb.BlockProposal) error {
 			return err
 		}
 	}
-	c.voter.proposedView, c.termTimer.waitingSince = proposedView, c.now
+	c.voter.proposedView, c.voter.proposedAt, c.termTimer.waitingSince = proposedView, c.now, c.now
 	if len(c.voter.waiting) == maxWaitingProposals {
 		c.voter.waiting = slices.Delete(c.voter.waiting, 0, 1)
 	}
