@@ -28,12 +28,9 @@ const (
 
 // Batches of pushes.
 const (
-	// A batch leaves pushIdleDelay after its last push, or maxPushDelay after its first.
-	pushIdleDelay  = 4 * time.Millisecond
-	maxPushDelay   = 32 * time.Millisecond
 	maxBatchPushes = 64
-	// maxBatchPackedBytes is the size from which a larger batch would only delay the transfer.
-	maxBatchPackedBytes = 384 << 10
+	// maxBatchPackedBytes is the size from which a batch leaves before its ballot, so that its transfer ends before the next block.
+	maxBatchPackedBytes = 80 << 10
 	// maxMessageDataBytes keeps a message within the transport's pooled buffers.
 	maxMessageDataBytes = 120 << 10
 )

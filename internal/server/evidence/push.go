@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"time"
-
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -47,15 +45,13 @@ type outgoingPush struct {
 	Recipients
 }
 
-// outgoingBatch gathers the pushes of a burst of submissions. See journal/batching.md.
+// outgoingBatch gathers the pushes whose attempts wait for the same ballot. See journal/batching.md.
 type outgoingBatch struct {
-	pushes                    []outgoingPush
-	packedBytes               int
-	firstAddedAt, lastAddedAt time.Duration
-	isTimerSet                bool
+	pushes      []outgoingPush
+	packedBytes int
 }
 
-// Push sends each peer its shard and the readers also the bundle, within maxPushDelay or at FlushPushes.
+// Push sends each peer its shard and the readers also the bundle, at FlushPushes or once the batch is full.
 // It delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
 func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, recipients Recipients) {
@@ -77,30 +73,15 @@ func (s *Service) HasOpenBatch() bool { return len(s.outgoing.pushes) > 0 }
 
 func (s *Service) queuePush(push outgoingPush) {
 	batch := &s.outgoing
-	if batch.lastAddedAt = s.config.Scheduler.GetElapsed(); len(batch.pushes) == 0 {
-		batch.firstAddedAt = batch.lastAddedAt
-	}
 	batch.pushes = append(batch.pushes, push)
 	batch.packedBytes += len(push.encoded.pushed)
 	if len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes {
 		s.FlushPushes()
-	} else if !batch.isTimerSet {
-		s.flushDuePushes()
 	}
 }
 
-// flushDuePushes flushes the batch if its burst has ended or has lasted maxPushDelay, and otherwise sets a timer.
-func (s *Service) flushDuePushes() {
-	batch := &s.outgoing
-	delay := min(batch.lastAddedAt+pushIdleDelay, batch.firstAddedAt+maxPushDelay) - s.config.Scheduler.GetElapsed()
-	if batch.isTimerSet = delay > 0 && len(batch.pushes) > 0; batch.isTimerSet {
-		s.config.Scheduler.RunAfter(delay, s.flushDuePushes)
-	} else {
-		s.FlushPushes()
-	}
-}
-
-// FlushPushes sends the waiting pushes. The replica calls it when a ballot takes their attempts.
+// FlushPushes sends the waiting pushes. The replica calls it after the ballot with their attempts,
+// because no peer needs them before the block that orders that ballot.
 func (s *Service) FlushPushes() {
 	batch := &s.outgoing
 	if len(batch.pushes) == 0 {

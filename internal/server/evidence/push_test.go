@@ -241,7 +241,7 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	}
 }
 
-// pushBurst pushes a new bundle from node 0 every interval, and returns the sizes of the batches that node 1 is sent.
+// pushBurst pushes a new bundle from node 0 every interval, flushes, and returns the sizes of the batches that node 1 is sent.
 func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ...bundle.Item) (batchSizes []int) {
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
 		if batch := message.GetPushBatch(); batch != nil && to == 1 {
@@ -256,25 +256,27 @@ func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ..
 		submissions = append(submissions, s)
 		c.runFor(interval)
 	}
-	c.runFor(pushIdleDelay + 10*networkDelay)
+	c.nodes[0].FlushPushes()
+	c.runFor(10 * networkDelay)
 	for _, s := range submissions {
 		c.nodes[1].expectComplete(s)
 	}
 	return batchSizes
 }
 
-func TestPushesAreBatchedWithinTimeAndSizeLimits(t *testing.T) {
-	dump := bundle.Item{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, maxMessageDataBytes/3)}
+func TestPushesAreBatchedUntilTheFlushOrTheSizeLimit(t *testing.T) {
+	newDump := func(size int) []bundle.Item {
+		return []bundle.Item{{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, size)}}
+	}
 	for name, testCase := range map[string]struct {
 		pushCount     int
 		interval      time.Duration
 		extraItems    []bundle.Item
 		expectedSizes []int
 	}{
-		"isolated":      {2, pushIdleDelay, nil, []int{1, 1}},
-		"burst":         {5, pushIdleDelay / 2, nil, []int{5}},
-		"maximum delay": {18, maxPushDelay / 16, nil, []int{16, 2}},
-		"message size":  {3, 0, []bundle.Item{dump}, []int{2, 1}},
+		"long round":   {5, 100 * time.Millisecond, nil, []int{5}},
+		"batch size":   {3, 0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
+		"message size": {2, 0, newDump(maxMessageDataBytes / 2), []int{1, 1}},
 	} {
 		sizes := newCluster(t, 16).pushBurst(testCase.pushCount, testCase.interval, testCase.extraItems...)
 		if !slices.Equal(sizes, testCase.expectedSizes) {

@@ -167,8 +167,8 @@ func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Att
 		}
 		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
 	}
-	if len(attempts) > 0 {
-		in.config.Evidence.FlushPushes()
+	if in.config.Evidence.HasOpenBatch() { // The ballot and the block vote must not queue behind the evidence.
+		in.config.Scheduler.RunAfter(0, in.config.Evidence.FlushPushes)
 	}
 	return attempts, size
 }
