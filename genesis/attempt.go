@@ -13,12 +13,12 @@ import (
 // InspectAttempt checks that the attempt's proposal is well-formed, that its client may propose it, and that
 // policy_digest is that of the change's domain. The attempt is authentic only if the returned signature is valid too.
 func (l *Log) InspectAttempt(attempt *pb.Attempt) (signing.Claim, error) {
-	_, claim, err := l.ParseAttempt(attempt)
+	_, claim, err := l.ParseAttempt(attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 	return claim, err
 }
 
-// ParseAttempt is InspectAttempt, and also returns the parsed change.
-func (l *Log) ParseAttempt(attempt *pb.Attempt) (*justification.Change, signing.Claim, error) {
+// ParseAttempt is InspectAttempt for a caller that has the proposal ID, and also returns the parsed change.
+func (l *Log) ParseAttempt(attempt *pb.Attempt, proposalID signing.Digest) (*justification.Change, signing.Claim, error) {
 	signed := attempt.GetSignedProposal()
 	change, err := ValidateProposal(signed.GetProposal())
 	if err != nil {
@@ -31,7 +31,7 @@ func (l *Log) ParseAttempt(attempt *pb.Attempt) (*justification.Change, signing.
 	if expected := l.MatchDomain(change.WithProtocolVersion(l.GetProtocolVersion())).GetPolicyDigest(); !bytes.Equal(attempt.GetPolicyDigest(), expected) {
 		return nil, signing.Claim{}, fmt.Errorf("policy_digest is %.32x, expected %x", attempt.GetPolicyDigest(), expected)
 	}
-	message := signing.BuildProposalMessage(l.ID, signing.HashProposal(signed.GetProposal()), signed.GetExpiresAtMs())
+	message := signing.BuildProposalMessage(l.ID, proposalID, signed.GetExpiresAtMs())
 	return change, signing.Claim{Key: client.Key, Message: message, Signature: signed.GetSignature()}, nil
 }
 

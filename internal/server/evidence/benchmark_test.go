@@ -34,8 +34,9 @@ func (*idleHost) AppendShard(*pb.Shard)                      {}
 func (*idleHost) HandleShard(signing.Digest)                 {}
 func (*idleHost) HandleBundle(_, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
 }
-func (*idleHost) HandleCheck(signing.Digest)  {}
-func (*idleHost) HandleExpiry(signing.Digest) {}
+func (*idleHost) HandleCheck(signing.Digest)     {}
+func (*idleHost) IsProposed(signing.Digest) bool { return false }
+func (*idleHost) HandleExpiry(signing.Digest)    {}
 
 // benchmarkSetup is one of 64 validators with real signatures, and a stream of bundles that it has seen once.
 type benchmarkSetup struct {
@@ -72,7 +73,7 @@ func newBenchmarkSetup(b *testing.B, shape workload.Shape, cacheCapacity int) *b
 func (s *benchmarkSetup) forgetUniqueItems() {
 	clear(s.codec.cache.fingerprints)
 	clear(s.tombstones.current)
-	s.verifier.validClaims.Purge()
+	clear(s.verifier.validClaims[:])
 }
 
 func runWorkloads(b *testing.B, run func(*testing.B, *benchmarkSetup)) {

@@ -41,6 +41,8 @@ type cluster struct {
 	events  []event
 	// intercept may modify a copy of each message. It returns the extra delay, and whether to deliver the message.
 	intercept func(from, to int, message *pb.EvidenceMessage) (time.Duration, bool)
+	// isBlockDelayed makes every attempt count as not yet proposed.
+	isBlockDelayed bool
 
 	requestCount, sentBytes, bundleCount int
 }
@@ -366,6 +368,8 @@ func (n *node) addNotification(id signing.Digest, name string) {
 func (n *node) HandleShard(id signing.Digest)  { n.addNotification(id, "shard") }
 func (n *node) HandleCheck(id signing.Digest)  { n.addNotification(id, "check") }
 func (n *node) HandleExpiry(id signing.Digest) { n.addNotification(id, "expiry") }
+
+func (n *node) IsProposed(signing.Digest) bool { return !n.cluster.isBlockDelayed }
 
 func (n *node) HandleBundle(id, proposalID signing.Digest, attempt *pb.Attempt, b *bundle.Bundle, authenticChange *justification.Change) {
 	if claim, err := n.config.Log.InspectAttempt(attempt); authenticChange != nil && (err != nil || !n.config.Log.Committee.Verifier.Verify(claim)[0]) {

@@ -123,10 +123,11 @@ func TestUniqueItemsDoNotEvictSharedOnes(t *testing.T) {
 	}
 }
 
-type countingVerifier struct{ claimCount int }
+type countingVerifier struct{ claimCount, batchCount int }
 
 func (v *countingVerifier) Verify(claims ...signing.Claim) []bool {
 	v.claimCount += len(claims)
+	v.batchCount++
 	return signingtest.Verifier{}.Verify(claims...)
 }
 

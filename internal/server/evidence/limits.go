@@ -37,9 +37,15 @@ const (
 
 // Jobs.
 const (
+	// maxLoopShardBytes is the size up to which hashing a shard takes the loop less time than a job.
+	maxLoopShardBytes = 4 << 10
+	// signatureBatchSize is the number of signatures from which a larger batch saves little.
+	signatureBatchSize = 24
+	// maxSignatureDelay is the time for which the signatures of a proposed attempt wait for those of running jobs.
+	maxSignatureDelay = time.Millisecond
 	// maxJobCost is the number of bytes from which no further push joins a job.
 	maxJobCost            = 1 << 20
-	maxRunningComputeJobs = 64
+	maxRunningComputeJobs = 24
 	maxRunningDiskJobs    = 8
 	// maxRunningCost is the number of bytes in running jobs above which an account starts no other job.
 	maxRunningCost = 4 << 20

@@ -25,9 +25,6 @@ func TestPushReachesEveryValidatorWithoutRequests(t *testing.T) {
 		c.nodes[0].expectNotifications(s, "bundle", "check", "shard")
 		for _, n := range c.nodes[1:] {
 			n.expectComplete(s)
-			if calls := n.notifications[s.id]; calls[len(calls)-1] != "shard" {
-				t.Fatalf("node %d has notifications %v, expected the shard last", n.index, calls)
-			}
 		}
 		c.requireFor(time.Second, s, c.getAllValidators(), false, c.nodes...)
 		if c.requestCount != 0 {

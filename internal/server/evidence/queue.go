@@ -52,6 +52,8 @@ func (q *jobQueue) submitJob(accountIndex int, j *job) {
 	q.dispatchJobs()
 }
 
+func (q *jobQueue) isIdle() bool { return q.runningCount == 0 && len(q.waiting) == 0 }
+
 func (q *jobQueue) dispatchJobs() {
 	for q.runningCount < q.maxRunningCount {
 		selected := -1

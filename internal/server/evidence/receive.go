@@ -26,6 +26,10 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 		if v == nil {
 			continue
 		}
+		if v.input.packed == nil && len(push.GetShardData()) <= maxLoopShardBytes {
+			v.verifyOnLoop()
+			continue
+		}
 		verifications = append(verifications, v)
 		if cost += v.reserved.size; cost >= maxJobCost {
 			s.submitVerifications(verifications...)

@@ -41,10 +41,10 @@ type ShardStore interface {
 }
 
 // Handler receives each event at most once per attempt, until the attempt is released or expires.
-// It is called on the loop, never from within a method of the Service, and may call the Service.
+// It is called on the loop, never from within a method of the Service other than HandleMessage, and may call the Service.
 type Handler interface {
 	// HandleShard reports that this validator's verified shard was appended or is already stored.
-	// It follows the other events of the same push, so a CPU backlog delays it.
+	// It follows the unpacking of a bundle in the same push, so a CPU backlog delays it.
 	HandleShard(attemptID signing.Digest)
 	// HandleBundle delivers the bundle that the attempt's proposal names. Its attestations may be unverified.
 	// The Handler should call RecycleBundle once it has read the bundle.
@@ -55,6 +55,8 @@ type Handler interface {
 	HandleCheck(attemptID signing.Digest)
 	// HandleExpiry reports that an attempt was forgotten because it was not retained within the evidence timeout.
 	HandleExpiry(attemptID signing.Digest)
+	// IsProposed reports whether a block has proposed the attempt. If not, its signatures may wait for FlushSignatures.
+	IsProposed(attemptID signing.Digest) bool
 }
 
 // Config holds the dependencies of a Service. All are required.
@@ -83,7 +85,10 @@ type Service struct {
 	codec    codec
 	verifier *cachingVerifier
 
-	outgoing outgoingBatch
+	outgoing   outgoingBatch
+	signatures signatureBatch
+	// activeVerificationCounts holds, by account, the number of verifications that have left the queue and are not finished.
+	activeVerificationCounts []int
 
 	records map[signing.Digest]*record
 	// unretained lists the records that are not in the ledger, in order of expiry.
@@ -138,13 +143,14 @@ func NewService(config Config) *Service {
 			held:      newBudget(max(heldCapacity, minCapacity), accountCount),
 			unordered: newBudget(max(unorderedCapacity, minCapacity), accountCount),
 		},
-		computeJobs:        newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
-		diskJobs:           newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),
-		fetches:            limiter{maxActiveCount: maxActiveFetches},
-		speculativeFetches: limiter{maxActiveCount: maxActiveFetches},
-		retrievals:         limiter{maxActiveCount: maxActiveRetrievals},
-		repairs:            limiter{maxActiveCount: maxActiveRepairs},
-		pulls:              hedge.NewTable[*pb.PullResponse](config.Scheduler),
+		activeVerificationCounts: make([]int, accountCount),
+		computeJobs:              newJobQueue(config.Scheduler, runloop.PoolEvidence, maxRunningComputeJobs, accountCount),
+		diskJobs:                 newJobQueue(config.Scheduler, runloop.PoolDisk, maxRunningDiskJobs, accountCount),
+		fetches:                  limiter{maxActiveCount: maxActiveFetches},
+		speculativeFetches:       limiter{maxActiveCount: maxActiveFetches},
+		retrievals:               limiter{maxActiveCount: maxActiveRetrievals},
+		repairs:                  limiter{maxActiveCount: maxActiveRepairs},
+		pulls:                    hedge.NewTable[*pb.PullResponse](config.Scheduler),
 	}
 	for peer := peerCount; peer < accountCount-1; peer++ {
 		s.departed = append(s.departed, peer)
@@ -175,6 +181,7 @@ func (s *Service) HandleMessage(peer int, message *pb.EvidenceMessage) {
 // sweepState expires records and tombstones, and refills the peers' allowances.
 func (s *Service) sweepState() {
 	now := s.config.Scheduler.GetElapsed()
+	s.FlushSignatures(func() {})
 	s.expireRecords(now)
 	s.tombstones.rotateGenerations(now, s.evidenceTimeout)
 	for index := range s.peers {

@@ -7,6 +7,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // input is unverified data for an attempt. Any field may be empty.
@@ -48,14 +49,18 @@ type verification struct {
 	done     func(result)
 
 	// The job reads only the fields below. attempt is nil if the input has only a shard.
-	attempt  *pb.Attempt
-	encoding *pb.Encoding
-	input    input
+	attempt    *pb.Attempt
+	proposalID signing.Digest
+	encoding   *pb.Encoding
+	input      input
 	// The needs are read from the record when the job leaves the queue.
 	needsShard, needsBundle, needsCheck bool
 	// log is the attempt's configuration. While it is nil, the check is left to a later Require.
 	log    *genesis.Log
 	result result
+	// claims are the signatures that remain to be verified. If the first is valid, change is authentic.
+	claims []signing.Claim
+	change *justification.Change
 }
 
 // estimateMemory bounds the bytes that input occupies during and after its verification.
@@ -72,13 +77,17 @@ func (s *Service) verifyInput(r *record, reserved reservation, input input, done
 // newVerification charges reserved, which the verification holds until it applies its result to r and calls done.
 func (s *Service) newVerification(r *record, reserved reservation, input input, done func(result)) *verification {
 	s.memory.chargeReservation(reserved)
-	return &verification{service: s, record: r, reserved: reserved, done: done, attempt: r.attempt, encoding: r.encoding, input: input}
+	return &verification{service: s, record: r, reserved: reserved, done: done, attempt: r.attempt, proposalID: r.proposalID, encoding: r.encoding, input: input}
 }
 
-// submitVerifications runs verifications of one account in one job.
+// submitVerifications runs verifications of one account in one job. The job verifies their signatures too
+// if they fill a batch or the account has a backlog, so that a flood of signatures delays only its sender.
 func (s *Service) submitVerifications(verifications ...*verification) {
+	account, hasBacklog := verifications[0].reserved.account, false
 	j := &job{
 		prepare: func() {
+			s.activeVerificationCounts[account] += len(verifications)
+			hasBacklog = s.activeVerificationCounts[account] > signatureBatchSize
 			for _, v := range verifications {
 				v.readNeeds()
 			}
@@ -87,20 +96,45 @@ func (s *Service) submitVerifications(verifications ...*verification) {
 			for _, v := range verifications {
 				v.computeResult()
 			}
-			s.inspectAttempts(verifications)
+			for _, v := range verifications {
+				v.inspectAttempt()
+			}
+			if hasBacklog || countClaims(verifications) >= signatureBatchSize {
+				s.verifyClaims(verifications)
+			}
 		},
 		done: func() {
+			deferred := verifications[:0]
 			for _, v := range verifications {
-				s.memory.refundReservation(v.reserved)
-				s.applyResult(v.record, v.reserved.account, v.result)
-				v.done(v.result)
+				if len(v.claims) > 0 {
+					deferred = append(deferred, v)
+				} else {
+					v.reportResult()
+				}
 			}
+			s.deferSignatures(deferred)
 		},
 	}
 	for _, v := range verifications {
 		j.cost += v.reserved.size
 	}
-	s.computeJobs.submitJob(verifications[0].reserved.account, j)
+	s.computeJobs.submitJob(account, j)
+}
+
+// verifyOnLoop runs a verification that costs less than a job.
+func (v *verification) verifyOnLoop() {
+	v.service.activeVerificationCounts[v.reserved.account]++
+	v.readNeeds()
+	v.computeResult()
+	v.reportResult()
+}
+
+func (v *verification) reportResult() {
+	s := v.service
+	s.activeVerificationCounts[v.reserved.account]--
+	s.memory.refundReservation(v.reserved)
+	s.applyResult(v.record, v.reserved.account, v.result)
+	v.done(v.result)
 }
 
 func (v *verification) readNeeds() {
@@ -115,7 +149,7 @@ func (v *verification) readNeeds() {
 	}
 }
 
-// computeResult runs outside the loop. It leaves the rest of the check to inspectAttempts.
+// computeResult runs outside the loop. It leaves the rest of the check to inspectAttempt.
 func (v *verification) computeResult() {
 	s, encoding, outcome := v.service, v.encoding, &v.result
 	outcome.isRootConfirmed = v.input.isRootConfirmed

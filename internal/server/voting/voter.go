@@ -166,7 +166,7 @@ func (v *Voter) completeCheck(t *task) {
 		return
 	}
 	t.isLookingUpKey = true
-	signed, isUnused := t.header.GetSignedProposal(), false
+	signed, isUnused, endWork := t.header.GetSignedProposal(), false, v.delay.beginWork()
 	v.keyLookups.RunJob(func() { isUnused = v.config.IsKeyUnused(signed) }, func() {
 		if t.isLookingUpKey = isUnused; isUnused {
 			v.config.ConfirmUndecided(t.header, t.proposalID, t.attestedAtMs, func(isUndecided bool) {
@@ -174,17 +174,25 @@ func (v *Voter) completeCheck(t *task) {
 				v.markUnsent(t)
 			})
 		}
+		endWork()
 	})
 }
 
 // HandleExpiry implements evidence.Handler.
 func (v *Voter) HandleExpiry(attemptID signing.Digest) { v.removeTask(attemptID) }
 
+// IsProposed implements evidence.Handler.
+func (v *Voter) IsProposed(attemptID signing.Digest) bool {
+	t := v.tasks[attemptID]
+	return t != nil && t.proposedAt.Height > 0
+}
+
 // HandleProposed checks the signatures of a proposed block while the replica waits for the disk and the next round,
 // and starts on the block's attempts.
 func (v *Voter) HandleProposed(block execution.ProposedBlock) {
 	log, done := v.config.Finalized.GetGovernance().Log, func() {}
 	if len(block.Batch.Attempts) > 0 {
+		v.evidence.FlushSignatures(v.delay.beginWork())
 		endWork := v.delay.beginWork()
 		done = func() {
 			v.judgeProposed(block.Height, block.Batch)
