@@ -35,7 +35,7 @@ func ValidateManifest(manifest *pb.Manifest, maxBytes uint64) error {
 	if len(items) > MaxItems {
 		return fmt.Errorf("%w: %d items, the limit is %d", ErrTooLarge, len(items), MaxItems)
 	}
-	names := make([]string, 0, 16) // The capacity keeps the usual case on the stack.
+	names := make([]string, 0, 64) // The capacity keeps the usual case on the stack.
 	var totalSize uint64
 	for index, item := range items {
 		if err := validateItem(item); err != nil {
@@ -89,7 +89,7 @@ func validateText(field, value string, maxLength int) error {
 		return fmt.Errorf("%s has %d bytes, expected 1 to %d", field, len(value), maxLength)
 	}
 	for _, character := range value {
-		if unicode.IsControl(character) || character == utf8.RuneError {
+		if (character < ' ' || character > '~') && (unicode.IsControl(character) || character == utf8.RuneError) {
 			return fmt.Errorf("%s %q contains a control character or invalid UTF-8", field, value)
 		}
 	}

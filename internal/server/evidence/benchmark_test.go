@@ -1,180 +1,192 @@
 package evidence
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
-	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const benchmarkBundleCount = 1000
+const (
+	benchmarkBundleCount, benchmarkValidatorCount = 1024, 64
+	benchmarkReaderCount, benchmarkCheckerCount   = 32, 8
+	// benchmarkBlockSize is the number of attempts in a block at 2,000 per second and rounds of 16 ms.
+	benchmarkBlockSize = 32
+)
 
-// idleHost discards all effects, and runs jobs when the benchmark asks.
-type idleHost struct {
+// benchmarkCluster runs the services of all validators on one goroutine, with real signatures and encoded messages.
+type benchmarkCluster struct {
+	services                []*Service
+	submissions             []submission
+	callbacks               []func()
+	sentCount, sentBytes    int
+	shardCount, checkCount  int
+	bundleCount, shardBytes int
+}
+
+// benchmarkHost implements the dependencies of one service. It has no timers, and discards shards.
+type benchmarkHost struct {
 	ShardStore
-	work, done func()
+	runloop.Network
+	*benchmarkCluster
+	self  int
+	frame []byte
 }
 
-func (*idleHost) GetElapsed() time.Duration                  { return 0 }
-func (*idleHost) GetWallClockMs() int64                      { return 0 }
-func (*idleHost) RunAfter(time.Duration, func())             {}
-func (h *idleHost) RunJob(_ runloop.Pool, work, done func()) { h.work, h.done = work, done }
-func (*idleHost) AppendShard(*pb.Shard)                      {}
-func (*idleHost) HandleShard(signing.Digest)                 {}
-func (*idleHost) HandleBundle(_, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
-}
-func (*idleHost) HandleCheck(signing.Digest)     {}
-func (*idleHost) IsProposed(signing.Digest) bool { return false }
-func (*idleHost) HandleExpiry(signing.Digest)    {}
+func (*benchmarkHost) GetElapsed() time.Duration      { return 0 }
+func (*benchmarkHost) GetWallClockMs() int64          { return 0 }
+func (*benchmarkHost) HandleExpiry(signing.Digest)    {}
+func (*benchmarkHost) IsProposed(signing.Digest) bool { return false }
+func (h *benchmarkHost) HandleShard(signing.Digest)   { h.shardCount++ }
+func (h *benchmarkHost) HandleCheck(signing.Digest)   { h.checkCount++ }
+func (h *benchmarkHost) AppendShard(shard *pb.Shard)  { h.shardBytes += proto.Size(shard) }
 
-// benchmarkSetup is one of 64 validators with real signatures, and a stream of bundles that it has seen once.
-type benchmarkSetup struct {
-	*Service
-	host        *idleHost
-	submissions []submission
+func (h *benchmarkHost) HandleBundle(id, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
+	h.bundleCount++
+	h.services[h.self].RecycleBundle(id)
 }
 
-func newBenchmarkSetup(b *testing.B, shape workload.Shape, cacheCapacity int) *benchmarkSetup {
-	fixture := genesistest.New(64, signing.Ed25519Verifier{})
-	generator := mustCreate(workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape}))
-	host := &idleHost{}
-	setup := &benchmarkSetup{host: host, Service: NewService(Config{
-		FindConfiguration: func(uint64) *genesis.Log { return fixture.Log },
-		Log:               fixture.Log, Self: 1, Scheduler: host, Store: host, Handler: host, Logger: slog.New(slog.DiscardHandler),
-	})}
-	setup.codec.cache = newItemCache(cacheCapacity)
-	for index := range uint64(2 * benchmarkBundleCount) { // The first half warms the caches.
+func (h *benchmarkHost) RunAfter(delay time.Duration, callback func()) {
+	if delay == 0 {
+		h.callbacks = append(h.callbacks, callback)
+	}
+}
+
+func (h *benchmarkHost) RunJob(_ runloop.Pool, work, done func()) {
+	h.callbacks = append(h.callbacks, work, done)
+}
+
+func (h *benchmarkHost) Send(peer int, _ runloop.Lane, sent *pb.PeerMessage) {
+	received := &pb.PeerMessage{}
+	h.frame = mustCreate(proto.MarshalOptions{}.MarshalAppend(h.frame[:0], sent))
+	mustCreate(0, signing.Unmarshal(h.frame, received))
+	h.sentCount, h.sentBytes = h.sentCount+1, h.sentBytes+len(h.frame)
+	h.RunAfter(0, func() { h.services[peer].HandleMessage(h.self, received.GetEvidence()) })
+}
+
+func newBenchmarkCluster(shape workload.Shape) *benchmarkCluster {
+	c, fixture := &benchmarkCluster{}, genesistest.New(benchmarkValidatorCount, signing.Ed25519Verifier{})
+	for self := range benchmarkValidatorCount {
+		host := &benchmarkHost{benchmarkCluster: c, self: self}
+		c.services = append(c.services, NewService(Config{
+			FindConfiguration: func(uint64) *genesis.Log { return fixture.Log },
+			Log:               fixture.Log, Self: self, Scheduler: host, Network: host, Store: host, Handler: host, Logger: slog.New(slog.DiscardHandler),
+		}))
+	}
+	generator := mustCreate(workload.New(workload.Config{Seed: 1, LogID: fixture.Log.ID, Signers: fixture.Attestors, Shape: shape, NowMs: 1_800_000_000_000}))
+	for index := range uint64(2 * benchmarkBundleCount) {
 		generated := mustCreate(generator.Generate(index, workload.Options{}))
-		s := newSubmission(fixture, generated.Bundle, mustCreate(setup.Encode(fixture.Log, generated.Bundle)))
+		if index < benchmarkBundleCount {
+			c.warmCaches(generated.Bundle)
+			continue
+		}
+		s := newSubmission(fixture, generated.Bundle, &Encoded{})
 		proposal := s.attempt.GetSignedProposal().GetProposal()
 		proposal.Change = generated.Change
 		s = s.withProposal(fixture.SignProposal(proposal, int64(index)))
 		s.attempt.PolicyDigest = fixture.Log.FindDomain(generated.Domain).GetPolicyDigest()
-		s.id = signing.HashAttempt(s.attempt)
-		setup.submissions = append(setup.submissions, s)
+		c.submissions = append(c.submissions, s)
 	}
-	setup.submissions = setup.submissions[benchmarkBundleCount:]
-	b.ReportAllocs()
-	return setup
+	return c
+}
+
+func (c *benchmarkCluster) warmCaches(b *bundle.Bundle) {
+	for _, service := range c.services {
+		for index, item := range b.Manifest.GetItems() {
+			service.codec.cache.observeItem(signing.Digest(item.GetDigest()), b.Contents[index])
+		}
+	}
 }
 
 // forgetUniqueItems makes the next pass over the bundles look like new traffic.
-func (s *benchmarkSetup) forgetUniqueItems() {
-	clear(s.codec.cache.fingerprints)
-	clear(s.tombstones.current)
-	clear(s.verifier.validClaims[:])
+func (c *benchmarkCluster) forgetUniqueItems() {
+	for _, service := range c.services {
+		clear(service.codec.cache.fingerprints)
+		clear(service.tombstones.current)
+		service.verifier = newCachingVerifier(signing.Ed25519Verifier{})
+	}
 }
 
-func runWorkloads(b *testing.B, run func(*testing.B, *benchmarkSetup)) {
-	for _, name := range []string{"typical", "incompressible"} {
-		for _, cacheCapacity := range []int{itemCacheCapacity, 0} {
-			b.Run(fmt.Sprintf("%s/cache=%t", name, cacheCapacity > 0), func(b *testing.B) {
-				run(b, newBenchmarkSetup(b, mustCreate(workload.ParseShape(name)), cacheCapacity))
-			})
+func (c *benchmarkCluster) runCallbacks() {
+	for index := 0; index < len(c.callbacks); index++ {
+		c.callbacks[index]()
+	}
+	c.callbacks = slices.Delete(c.callbacks, 0, len(c.callbacks))
+}
+
+// runBlock takes submissions from their ingresses, in batches of batchSize, to their release on all validators.
+func (c *benchmarkCluster) runBlock(submissions []submission, batchSize int, random *rand.Rand) {
+	for batch := range slices.Chunk(submissions, batchSize) {
+		self, recipients := random.IntN(benchmarkValidatorCount), Recipients{}
+		for offset := 1; offset <= benchmarkReaderCount; offset++ {
+			if recipients.Readers.Add((self + offset) % benchmarkValidatorCount); offset == benchmarkCheckerCount {
+				recipients.Checkers = recipients.Readers
+			}
+		}
+		ingress := c.services[self]
+		for _, s := range batch {
+			encoded := mustCreate(ingress.Encode(ingress.config.Log, s.bundle))
+			s.attempt.Encoding = encoded.Encoding
+			ingress.Push(s.attempt, encoded, recipients)
+		}
+		ingress.FlushPushes()
+	}
+	c.runCallbacks()
+	for _, service := range c.services {
+		service.FlushSignatures(func() {})
+	}
+	c.runCallbacks()
+	for _, s := range submissions {
+		id := signing.HashAttempt(s.attempt)
+		for _, service := range c.services {
+			service.Retain(id)
+			service.Release(id)
 		}
 	}
 }
 
-func BenchmarkEncode(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, setup *benchmarkSetup) {
-		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
-			if index == 0 {
-				setup.forgetUniqueItems()
-			}
-			mustCreate(setup.Encode(setup.config.Log, setup.submissions[index].bundle))
-		}
-	})
+func getProcessTime() time.Duration {
+	var usage syscall.Rusage
+	mustCreate(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkReceive measures a push from its decoded message to its release. The receiver checks its usual share.
-func BenchmarkReceive(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, setup *benchmarkSetup) {
-		var messages []*pb.EvidenceMessage
-		var messageBytes, shardBytes int
-		for _, s := range setup.submissions {
-			message := s.buildPush(1)
-			messages = append(messages, message)
-			messageBytes += len(signing.Marshal(message))
-			shardBytes += len(getFirstPush(message).GetShardData()) + len(getFirstPush(message).GetShardProof())
-		}
-		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
-			if index == 0 {
-				setup.forgetUniqueItems()
-			}
-			id := setup.submissions[index].id
-			setup.HandleMessage(0, messages[index])
-			setup.host.work()
-			setup.host.done()
-			if !setup.records[id].isSettled() {
-				b.Fatalf("push %d was not accepted", index)
-			}
-			setup.Retain(id)
-			setup.RecycleBundle(id)
-			setup.Release(id)
-		}
-		b.ReportMetric(float64(messageBytes)/benchmarkBundleCount, "push-bytes")
-		b.ReportMetric(float64(shardBytes)/benchmarkBundleCount, "shard-bytes")
-	})
-}
-
-// BenchmarkReceiveFloor only decompresses and hashes the joined items of a push, in a reused buffer.
-func BenchmarkReceiveFloor(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, setup *benchmarkSetup) {
-		buffer := make([]byte, setup.codec.maxBundleBytes)
-		for index := 0; b.Loop(); index = (index + 1) % benchmarkBundleCount {
-			verified := setup.submissions[index].encoded.verified
-			size, remaining := verified.packed.contentSize, buffer
-			for _, itemIndex := range verified.packed.separateIndexes {
-				size -= verified.manifest.GetItems()[itemIndex].GetSize()
-			}
-			sha256.Sum256(mustCreate(unpackContent(verified.packed.joined, int(size), &remaining)))
-		}
-	})
-}
-
-// BenchmarkCodingUnit measures the whole cluster's work on shards if one coding, attempt and acknowledgement cover several
-// bundles: the ingress codes, eight checkers code again, and 63 validators decode a message and verify their shard.
-func BenchmarkCodingUnit(b *testing.B) {
-	setup := newBenchmarkSetup(b, workload.Typical, itemCacheCapacity)
-	for _, bundleCount := range []int{1, 4, 20} {
-		b.Run(fmt.Sprint("bundles=", bundleCount), func(b *testing.B) {
-			var shardBytes int
-			for index := 0; b.Loop(); index = (index + bundleCount) % benchmarkBundleCount {
-				var packed []byte
-				for _, s := range setup.submissions[index : index+bundleCount] {
-					packed = append(packed, s.encoded.verified.complete...)
+// BenchmarkDissemination measures the work of 64 validators on each bundle, without the kernel, TLS, storage and judges.
+func BenchmarkDissemination(b *testing.B) {
+	for _, shape := range []string{"typical", "incompressible"} {
+		for _, batchSize := range []int{1, 2, 4, 8, 16} {
+			b.Run(fmt.Sprintf("%s/batch=%d", shape, batchSize), func(b *testing.B) {
+				c, random := newBenchmarkCluster(mustCreate(workload.ParseShape(shape))), rand.New(rand.NewPCG(1, 1))
+				startTime := getProcessTime()
+				for b.Loop() {
+					c.forgetUniqueItems()
+					for block := range slices.Chunk(c.submissions, benchmarkBlockSize) {
+						c.runBlock(block, batchSize, random)
+					}
 				}
-				encoding, shards := setup.coder.Encode(packed)
-				for checker := range 8 {
-					mustCreate(setup.coder.DeriveShard(encoding, packed, checker))
+				count := b.N * benchmarkBundleCount
+				if c.shardCount != count*benchmarkValidatorCount || c.bundleCount != count*(benchmarkReaderCount+1) || c.checkCount != count*(benchmarkCheckerCount+1) {
+					b.Fatalf("%d pushes delivered %d shards, %d bundles and %d checks", count, c.shardCount, c.bundleCount, c.checkCount)
 				}
-				s := submission{encoded: &Encoded{Encoding: encoding, shards: shards}}.withProposal(setup.submissions[index].attempt.GetSignedProposal())
-				frame := signing.Marshal(wrapPushes(s.buildSharedPush(1)))
-				for range 63 {
-					message := &pb.EvidenceMessage{}
-					require.NoError(b, signing.Unmarshal(frame, message))
-					setup.HandleMessage(0, message)
-					setup.host.work()
-					setup.host.done()
-					setup.Retain(s.id)
-					setup.Release(s.id)
-					clear(setup.tombstones.current)
-				}
-				shardBytes += len(shards[1].GetData()) + len(shards[1].GetProof())
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*bundleCount), "us/bundle")
-			b.ReportMetric(float64(shardBytes)/float64(b.N*bundleCount), "shard-bytes/bundle")
-		})
+				b.ReportMetric(float64((getProcessTime()-startTime).Microseconds())/float64(count), "CPU-us/bundle")
+				b.ReportMetric(float64(c.sentCount)/float64(count), "messages/bundle")
+				b.ReportMetric(float64(c.sentBytes)/float64(count), "sent-bytes/bundle")
+				b.ReportMetric(float64(c.shardBytes)/float64(count), "stored-bytes/bundle")
+			})
+		}
 	}
 }
