@@ -16,6 +16,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -47,13 +48,14 @@ type benchmarkHost struct {
 	frame []byte
 }
 
-func (*benchmarkHost) GetElapsed() time.Duration      { return 0 }
-func (*benchmarkHost) GetWallClockMs() int64          { return 0 }
-func (*benchmarkHost) HandleExpiry(signing.Digest)    {}
-func (*benchmarkHost) IsProposed(signing.Digest) bool { return false }
-func (h *benchmarkHost) HandleShard(signing.Digest)   { h.shardCount++ }
-func (h *benchmarkHost) HandleCheck(signing.Digest)   { h.checkCount++ }
-func (h *benchmarkHost) AppendShard(shard *pb.Shard)  { h.shardBytes += proto.Size(shard) }
+func (*benchmarkHost) GetElapsed() time.Duration          { return 0 }
+func (*benchmarkHost) GetWallClockMs() int64              { return 0 }
+func (*benchmarkHost) HandleExpiry(signing.Digest)        {}
+func (*benchmarkHost) IsProposed(signing.Digest) bool     { return false }
+func (*benchmarkHost) GetRedactions() *storage.Redactions { return nil }
+func (h *benchmarkHost) HandleShard(signing.Digest)       { h.shardCount++ }
+func (h *benchmarkHost) HandleCheck(signing.Digest)       { h.checkCount++ }
+func (h *benchmarkHost) AppendShard(shard *pb.Shard)      { h.shardBytes += proto.Size(shard) }
 
 func (h *benchmarkHost) HandleBundle(id, _ signing.Digest, _ *pb.Attempt, _ *bundle.Bundle, _ *justification.Change) {
 	h.bundleCount++

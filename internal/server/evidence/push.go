@@ -49,9 +49,12 @@ type outgoingPush struct {
 type outgoingBatch struct {
 	pushes      []outgoingPush
 	packedBytes int
+	// ballotPushCount counts the pushes since the last ballot, and meanBallotPushCount is its moving average at a ballot.
+	ballotPushCount     int
+	meanBallotPushCount float64
 }
 
-// Push sends each peer its shard and the readers also the bundle, at FlushPushes or once the batch is full.
+// Push sends each peer its shard and the readers also the bundle, at the latest after HandleBallot.
 // It delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
 func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, recipients Recipients) {
@@ -75,13 +78,25 @@ func (s *Service) queuePush(push outgoingPush) {
 	batch := &s.outgoing
 	batch.pushes = append(batch.pushes, push)
 	batch.packedBytes += len(push.encoded.pushed)
-	if len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes {
+	switch batch.ballotPushCount++; {
+	case len(batch.pushes) == maxBatchPushes || batch.packedBytes >= maxBatchPackedBytes:
 		s.FlushPushes()
+	case len(batch.pushes) == 1 && batch.meanBallotPushCount < minBallotPushCount:
+		s.config.Scheduler.RunAfter(pushDelay, s.FlushPushes)
 	}
 }
 
-// FlushPushes sends the waiting pushes. The replica calls it after the ballot with their attempts,
-// because no peer needs them before the block that orders that ballot.
+// HandleBallot is called while each ballot is built. The waiting pushes leave after it, so that it does not queue behind them.
+func (s *Service) HandleBallot() {
+	batch := &s.outgoing
+	// The limit keeps one burst from counting as a sustained load.
+	batch.meanBallotPushCount += (min(float64(batch.ballotPushCount), 2*minBallotPushCount) - batch.meanBallotPushCount) / 8
+	if batch.ballotPushCount = 0; s.HasOpenBatch() {
+		s.config.Scheduler.RunAfter(0, s.FlushPushes)
+	}
+}
+
+// FlushPushes sends the waiting pushes.
 func (s *Service) FlushPushes() {
 	batch := &s.outgoing
 	if len(batch.pushes) == 0 {

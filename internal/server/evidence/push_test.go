@@ -238,8 +238,8 @@ func TestEncodeRefusesWhatInspectRefuses(t *testing.T) {
 	}
 }
 
-// pushBurst pushes a new bundle from node 0 every interval, flushes, and returns the sizes of the batches that node 1 is sent.
-func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ...bundle.Item) (batchSizes []int) {
+// pushRound pushes a new bundle from node 0 every interval, sends a ballot, and returns the sizes of the batches that node 1 is sent.
+func (c *cluster) pushRound(pushCount int, interval time.Duration, extraItems ...bundle.Item) (batchSizes []int) {
 	c.intercept = func(_, to int, message *pb.EvidenceMessage) (time.Duration, bool) {
 		if batch := message.GetPushBatch(); batch != nil && to == 1 {
 			batchSizes = append(batchSizes, len(batch.GetPushes()))
@@ -253,7 +253,7 @@ func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ..
 		submissions = append(submissions, s)
 		c.runFor(interval)
 	}
-	c.nodes[0].FlushPushes()
+	c.nodes[0].HandleBallot()
 	c.runFor(10 * networkDelay)
 	for _, s := range submissions {
 		c.nodes[1].expectComplete(s)
@@ -261,22 +261,30 @@ func (c *cluster) pushBurst(pushCount int, interval time.Duration, extraItems ..
 	return batchSizes
 }
 
-func TestPushesAreBatchedUntilTheFlushOrTheSizeLimit(t *testing.T) {
+func TestPushesWaitForTheirBallotOnlyUnderASustainedLoad(t *testing.T) {
 	newDump := func(size int) []bundle.Item {
 		return []bundle.Item{{Name: "dump", Kind: "blob", Content: generateRandomBytes(0, size)}}
 	}
+	loadedRounds := slices.Repeat([]int{5}, 8)
 	for name, testCase := range map[string]struct {
-		pushCount     int
-		interval      time.Duration
-		extraItems    []bundle.Item
-		expectedSizes []int
+		earlierPushCounts []int
+		interval          time.Duration
+		extraItems        []bundle.Item
+		expectedSizes     []int
 	}{
-		"long round":   {5, 100 * time.Millisecond, nil, []int{5}},
-		"batch size":   {3, 0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
-		"message size": {2, 0, newDump(maxMessageDataBytes / 2), []int{1, 1}},
+		"isolated":      {nil, pushDelay, nil, []int{1, 1, 1}},
+		"burst":         {nil, pushDelay / 2, nil, []int{2, 1}},
+		"after a burst": {[]int{40}, pushDelay, nil, []int{1, 1, 1}},
+		"loaded":        {loadedRounds, 100 * time.Millisecond, nil, []int{3}},
+		"after a load":  {append(slices.Clone(loadedRounds), 0, 0), pushDelay, nil, []int{1, 1, 1}},
+		"batch size":    {loadedRounds, 0, newDump(maxBatchPackedBytes / 2), []int{2, 1}},
+		"message size":  {loadedRounds, 0, newDump(maxMessageDataBytes / 2), []int{1, 1, 1}},
 	} {
-		sizes := newCluster(t, 16).pushBurst(testCase.pushCount, testCase.interval, testCase.extraItems...)
-		if !slices.Equal(sizes, testCase.expectedSizes) {
+		c := newCluster(t, 16)
+		for _, pushCount := range testCase.earlierPushCounts {
+			c.pushRound(pushCount, 0)
+		}
+		if sizes := c.pushRound(3, testCase.interval, testCase.extraItems...); !slices.Equal(sizes, testCase.expectedSizes) {
 			t.Errorf("%s: batch sizes are %v, expected %v", name, sizes, testCase.expectedSizes)
 		}
 	}

@@ -167,9 +167,7 @@ func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Att
 		}
 		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
 	}
-	if in.config.Evidence.HasOpenBatch() { // The ballot and the block vote must not queue behind the evidence.
-		in.config.Scheduler.RunAfter(0, in.config.Evidence.FlushPushes)
-	}
+	in.config.Evidence.HandleBallot()
 	return attempts, size
 }
 
