@@ -95,6 +95,33 @@ func TestFetchSucceedsOverSlowLinks(t *testing.T) {
 	c.nodes[5].expectComplete(s)
 }
 
+func TestPullIsNotHedgedWithinTheLatenessOfAllPushes(t *testing.T) {
+	const inboundDelay = 1500 * time.Millisecond
+	for _, hasTimelyPush := range []bool{false, true} {
+		c := newCluster(t, 16)
+		receiver, s := c.nodes[5], c.nodes[0].prepareSubmission(c.newBundle())
+		c.intercept = func(_, to int, _ *pb.EvidenceMessage) (time.Duration, bool) {
+			if to == receiver.index {
+				return inboundDelay, true
+			}
+			return 0, true
+		}
+		s.recipients.Readers.Remove(receiver.index)
+		receiver.Retain(s.id)
+		c.nodes[0].pushSubmission(s)
+		if c.runFor(inboundDelay); hasTimelyPush {
+			receiver.HandleMessage(1, c.nodes[1].prepareSubmission(c.newBundle()).buildPush(receiver.index))
+		}
+		c.requireFor(2*time.Second, s, s.recipients.Readers, false, receiver)
+		if c.requestCount > 1 != hasTimelyPush {
+			t.Errorf("with a timely push: %t, the pull took %d requests", hasTimelyPush, c.requestCount)
+		}
+		if !hasTimelyPush {
+			receiver.expectComplete(s)
+		}
+	}
+}
+
 func TestPendingBundleIsRebuiltAfterAClusterRestart(t *testing.T) {
 	for _, validatorCount := range []int{4, 16} {
 		c := newCluster(t, validatorCount)

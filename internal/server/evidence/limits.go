@@ -83,6 +83,8 @@ const (
 	bundlePullTimeout     = time.Second
 	shardPullTimeout      = 8 * time.Second
 	assumedBytesPerSecond = 32 << 20
+	// maxInboundDelay bounds the time by which late pushes extend the pull of a bundle, and the age of those pushes.
+	maxInboundDelay = 3 * time.Second
 	// maxPushWait is how long Require waits for a push that has arrived but is not yet processed.
 	maxPushWait = 2 * time.Second
 	// The delay after a failed fetch doubles from minFetchBackoff to maxFetchBackoff.

@@ -14,7 +14,7 @@ type pull = hedge.Request[*pb.PullResponse]
 func (s *Service) startPull(p *pull, request *pb.PullRequest, responseSize uint64) uint64 {
 	s.lastRequestID++
 	request.RequestId = s.lastRequestID
-	p.HedgeDelay, p.Timeout = hedgeDelay+estimateTransferTime(responseSize), p.Timeout+estimateTransferTime(responseSize)
+	p.HedgeDelay, p.Timeout = p.HedgeDelay+hedgeDelay+estimateTransferTime(responseSize), p.Timeout+estimateTransferTime(responseSize)
 	p.OnOverdue = func(overdue validatorset.Set) { s.slowPeers = s.slowPeers.Union(overdue) }
 	p.Send = func(source int) {
 		s.sendMessage(source, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{PullRequest: request}})
@@ -45,9 +45,9 @@ func (s *Service) orderSources(holders validatorset.Set) []int {
 // pullBundle asks sources for the attempt's packed bundle until r is settled, and charges it to account.
 // It returns the request ID.
 func (s *Service) pullBundle(r *record, account int, sources []int, done func()) uint64 {
-	packedSize := r.attempt.GetEncoding().GetPackedSize()
+	packedSize, inboundDelay := r.attempt.GetEncoding().GetPackedSize(), s.estimateInboundDelay()
 	p := &pull{
-		Sources: sources, MissingCount: 1, Timeout: bundlePullTimeout,
+		Sources: sources, MissingCount: 1, HedgeDelay: inboundDelay, Timeout: bundlePullTimeout + inboundDelay,
 		Verify: func(_ int, response *pb.PullResponse, report func(bool)) {
 			input := input{packed: response.GetPacked()}
 			reserved := reservation{account: account, size: s.estimateMemory(input), isOrdered: r.isRetained()}

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
@@ -64,10 +65,10 @@ func (s *Service) admitPush(peer int, push *pb.Push) (*verification, error) {
 	} else if r.attempt != nil && push.GetChecker() {
 		r.needsCheck = true // The bundle may have been pulled before its push arrived.
 	}
-	if r != nil && r.isRetained() {
-		s.peers[peer].pushLateness = s.config.Scheduler.GetElapsed() - r.retainedAt
+	if sender, now := &s.peers[peer], s.config.Scheduler.GetElapsed(); r != nil && r.isRetained() {
+		sender.pushLateness, sender.pushedAt = now-r.retainedAt, now
 	} else if !isLate {
-		s.peers[peer].pushLateness = 0
+		sender.pushLateness, sender.pushedAt = 0, now
 	}
 	if released.hasShard || r != nil && r.isSettled() {
 		return nil, nil
@@ -124,6 +125,20 @@ func decodeEncoding(attempt []byte) (encoding *pb.Encoding, manifestPrefix uint6
 
 // GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.
 func (s *Service) GetPushLateness(peer int) time.Duration { return s.peers[peer].pushLateness }
+
+// estimateInboundDelay returns the lateness that the recent pushes of all peers share. A pull would be as slow from any source.
+func (s *Service) estimateInboundDelay() time.Duration {
+	var latenesses []time.Duration
+	for _, peer := range s.peers {
+		if peer.pushedAt > max(s.config.Scheduler.GetElapsed()-maxInboundDelay, 0) {
+			latenesses = append(latenesses, peer.pushLateness)
+		}
+	}
+	if len(latenesses) == 0 {
+		return 0
+	}
+	return min(slices.Min(latenesses), maxInboundDelay)
+}
 
 // IgnorePushedBundles makes the service take only the shard of each push, or the bundle again. Require still obtains a bundle.
 func (s *Service) IgnorePushedBundles(isIgnored bool) { s.ignoresPushedBundles = isIgnored }

@@ -118,8 +118,8 @@ type peerState struct {
 	unorderedShardBytes uint64
 	queuedRequestCount  int
 	servedBytes         uint64
-	// pushLateness is the time by which the latest push followed the admission of its attempt.
-	pushLateness time.Duration
+	// pushLateness is the time by which the latest push, which arrived at pushedAt, followed the admission of its attempt.
+	pushLateness, pushedAt time.Duration
 }
 
 // NewService returns a running Service. It is called on the loop.
