@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"slices"
+
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -52,10 +54,26 @@ func (v *Voter) judgeProposed(height uint64, batch *ledger.Batch) {
 	if height != v.config.Speculative.GetCheckpoint().GetHeight()+1 {
 		return
 	}
+	tasks := make([]*task, 0, len(batch.Attempts))
 	for attemptID, draw := range v.config.Speculative.PredictDraws(batch, v.config.Self) {
 		if t := v.tasks[attemptID]; t != nil {
-			t.predictedDraw = &draw
-			v.startJudging(t)
+			t.predictedDraw, tasks = &draw, append(tasks, t)
 		}
 	}
+	for _, t := range interleaveClients(tasks) {
+		v.startJudging(t)
+	}
+}
+
+// interleaveClients sorts each client's first task before any second one, and so on. If a burst has more verdicts
+// than are ready by the block vote, only the burst then loses a round.
+func interleaveClients(tasks []*task) []*task {
+	counts := make(map[string]int, len(tasks))
+	for _, t := range tasks {
+		client := t.header.GetSignedProposal().GetProposal().GetClient()
+		t.clientRank = counts[client]
+		counts[client]++
+	}
+	slices.SortStableFunc(tasks, func(a, b *task) int { return a.clientRank - b.clientRank })
+	return tasks
 }

@@ -35,6 +35,8 @@ type judgment struct {
 	isAuthentic bool
 	// predictedDraw is set if the ledger is expected to count the attempt when its block is finalized.
 	predictedDraw *ledger.Draw
+	// clientRank is the number of such attempts of the same client that precede it in the block.
+	clientRank int
 	// inheritedVote is the verdict on an orphaned attempt of the same proposal, or nil.
 	inheritedVote *pb.Vote
 	// retryDelay is the backoff after the last failed call, or 0.
