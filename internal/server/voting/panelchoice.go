@@ -46,6 +46,17 @@ func NewPanelChooser(environment *environment.Environment, speculative *executio
 	return &PanelChooser{environment: environment, speculative: speculative, evidence: service, random: rand.New(rand.NewChaCha8(seed))}
 }
 
+// HandleProposed notes whose ballots a block lacks. It needs no signatures, because a leader may omit any ballot anyway.
+func (c *PanelChooser) HandleProposed(batch *ledger.Batch) {
+	committee, authors := c.environment.Log.Committee, validatorset.Set{}
+	for index := range batch.Ballots {
+		if author := batch.Ballots[index].Ballot.GetValidator(); author < uint32(committee.GetSize()) {
+			authors.Add(int(author))
+		}
+	}
+	c.monitor.observeAuthors(authors, committee)
+}
+
 // HandleFinalized updates the validators' health from a finalized block.
 func (c *PanelChooser) HandleFinalized(result *ledger.Result) {
 	c.monitor.observeActivity(result.Panels)
@@ -70,7 +81,7 @@ func (c *PanelChooser) AssignPanel(attempt *pb.Attempt, keyID signing.Digest) ev
 	}
 	log := c.speculative.GetGovernance().Log
 	healthy := c.speculative.GetResponsive().Subtract(c.speculative.GetUnusable()).Subtract(c.monitor.suspects)
-	timely, readers := healthy.Subtract(c.monitor.lagging), validatorset.NewRange(len(log.Validators))
+	timely, readers := healthy.Subtract(c.monitor.lagging).Subtract(c.monitor.silent), validatorset.NewRange(len(log.Validators))
 	if domain := log.FindDomainByPolicy(attempt.GetPolicyDigest()); domain != nil && domain.Rule != nil && log.Sequence == attempt.GetConfigurationSequence() {
 		forecast := panelForecast{rule: domain.Rule, healthy: healthy, timely: timely, waivedLineage: c.speculative.GetWaivedLineage(domain)}
 		if healthy.Subtract(timely).Count()*maxLaggingDivisor > len(log.Validators) {

@@ -52,6 +52,24 @@ func TestValidatorLagsAfterThreeLateAcknowledgements(t *testing.T) {
 	}
 }
 
+func TestValidatorIsSilentAfterTwoBlocksWithoutItsBallot(t *testing.T) {
+	var monitor panelMonitor
+	committee, others := genesistest.New(4, signingtest.Verifier{}).Log.Committee, validatorset.New(0, 1, 3)
+	for index, step := range []struct{ authors, silent validatorset.Set }{
+		{validatorset.New(0), validatorset.New()},
+		{validatorset.New(0), validatorset.New()},
+		{others, validatorset.New()},
+		{others, validatorset.New(2)},
+		{validatorset.New(), validatorset.New(2)},
+		{validatorset.New(2), validatorset.New()},
+		{others, validatorset.New()},
+	} {
+		if monitor.observeAuthors(step.authors, committee); monitor.silent != step.silent {
+			t.Errorf("block %d: silent validators are %v, expected %v", index, monitor.silent, step.silent)
+		}
+	}
+}
+
 func TestChosenStagesHaveAReserveAndSpreadTheLoad(t *testing.T) {
 	const drawCount = 4000
 	rule, random := genesistest.NewWithPanels(64, signingtest.Verifier{}).Log.ListDomains()[0].Rule, rand.New(rand.NewPCG(1, 2))

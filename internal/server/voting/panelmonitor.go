@@ -2,6 +2,7 @@ package voting
 
 import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -27,6 +28,8 @@ type panelMonitor struct {
 
 	lagScores [validatorset.MaxValidators]int8
 	lagging   validatorset.Set
+	// missingAuthors had no ballot in the last block with those of a quorum, and silent had none in the last two.
+	missingAuthors, silent validatorset.Set
 }
 
 // observeActivity clears a validator at its first valid endorsement.
@@ -50,6 +53,16 @@ func (m *panelMonitor) observeActivity(activity ledger.PanelActivity) {
 		m.missCounts[validator] = 0
 	}
 	m.suspects = m.suspects.Subtract(cleared)
+}
+
+// observeAuthors takes the authors of a proposed block's ballots. It shows a stopped validator three rounds before it lags.
+func (m *panelMonitor) observeAuthors(authors validatorset.Set, committee *signing.Committee) {
+	missing := validatorset.NewRange(committee.GetSize()).Subtract(authors)
+	if authors.Count() < committee.GetQuorumSize() { // The others may have had nothing to state.
+		m.missingAuthors, m.silent = m.missingAuthors.Intersect(missing), m.silent.Intersect(missing)
+		return
+	}
+	m.missingAuthors, m.silent = missing, m.missingAuthors.Intersect(missing)
 }
 
 // observeAcknowledgers takes PanelActivity.Acknowledgers. Judges do not delay an acknowledgement, so slow ones make nobody lag.
