@@ -32,6 +32,16 @@ func TestRequirePullsADroppedPushFromAHolder(t *testing.T) {
 	}
 }
 
+func TestValidatorsOutsideAPanelPullFromDifferentMembers(t *testing.T) {
+	c, panel, sources := newCluster(t, 16), validatorset.NewRange(8), validatorset.Set{}
+	for _, n := range c.nodes[8:] {
+		sources.Add(n.orderSources(panel)[0])
+	}
+	if sources != panel {
+		t.Fatalf("first sources are %b, expected %b", sources[0], panel[0])
+	}
+}
+
 func TestRequireWaitsForAQueuedPush(t *testing.T) {
 	c := newCluster(t, 4)
 	c.nodes[1].busyUntil[c.nodes[1].computeJobs.pool] = time.Second

@@ -72,7 +72,7 @@ const (
 	// maxWaitingPulls bounds the operations that wait in each limiter.
 	maxWaitingPulls = 8192
 	// maxBundleSources is the number of peers asked for a whole bundle before it is rebuilt from shards.
-	maxBundleSources = 4
+	maxBundleSources = 8
 )
 
 // Times.

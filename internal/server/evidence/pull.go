@@ -23,13 +23,12 @@ func (s *Service) startPull(p *pull, request *pb.PullRequest, responseSize uint6
 	return request.GetRequestId()
 }
 
-// orderSources lists all peers: holders before others, and slow peers last. The starting peer rotates between pulls.
+// orderSources lists all peers: holders before others, and slow peers last. The start of each group differs between
+// validators and between pulls, so that those that a widening adds do not all ask the same holder.
 func (s *Service) orderSources(holders validatorset.Set) []int {
-	peerCount := len(s.peers)
-	first := int((s.lastRequestID + uint64(s.config.Self)) % uint64(peerCount))
 	var groups [3][]int
-	for offset := range peerCount {
-		switch peer := (first + offset) % peerCount; {
+	for peer := range s.peers {
+		switch {
 		case peer == s.config.Self:
 		case s.slowPeers.Contains(peer):
 			groups[2] = append(groups[2], peer)
@@ -39,7 +38,12 @@ func (s *Service) orderSources(holders validatorset.Set) []int {
 			groups[1] = append(groups[1], peer)
 		}
 	}
-	return slices.Concat(groups[:]...)
+	sources := make([]int, 0, len(s.peers))
+	for _, group := range groups {
+		first := (s.lastRequestID + uint64(s.config.Self)) % uint64(max(len(group), 1))
+		sources = append(append(sources, group[first:]...), group[:first]...)
+	}
+	return sources
 }
 
 // pullBundle asks sources for the attempt's packed bundle until r is settled, and charges it to account.
