@@ -73,6 +73,8 @@ const (
 	maxWaitingPulls = 8192
 	// maxBundleSources is the number of peers asked for a whole bundle before it is rebuilt from shards.
 	maxBundleSources = 8
+	// maxSpareShardCount further holders are asked for a shard once some have been slow.
+	maxSpareShardCount = 4
 )
 
 // Times.

@@ -15,7 +15,12 @@ func (s *Service) startPull(p *pull, request *pb.PullRequest, responseSize uint6
 	s.lastRequestID++
 	request.RequestId = s.lastRequestID
 	p.HedgeDelay, p.Timeout = p.HedgeDelay+hedgeDelay+estimateTransferTime(responseSize), p.Timeout+estimateTransferTime(responseSize)
-	p.OnOverdue = func(overdue validatorset.Set) { s.slowPeers = s.slowPeers.Union(overdue) }
+	p.OnOverdue = func(overdue validatorset.Set) {
+		// Otherwise the last missing shard could wait for t silent holders in turn.
+		if s.slowPeers = s.slowPeers.Union(overdue); request.GetShardRoot() != nil {
+			p.SpareCount = min(overdue.Count(), maxSpareShardCount)
+		}
+	}
 	p.Send = func(source int) {
 		s.sendMessage(source, &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PullRequest{PullRequest: request}})
 	}
