@@ -48,7 +48,7 @@ func loadShippedCommitteeOfSize(validatorCount int, scenarioName string) committ
 			validator.PublicKey = source.Configuration.Validators[index].GetPublicKey()
 		}
 		for _, profile := range shipped.GetProfiles() {
-			profile.ExpiresAtMs = math.MaxInt64
+			profile.JudgedAtMs, profile.ExpiresAtMs = source.GetCreatedAtMs(), math.MaxInt64 // The host's clock must not reach the log ID.
 		}
 		source.Configuration.Validators, source.Configuration.Profiles, source.Configuration.Parameters = shipped.Validators, shipped.Profiles, shipped.Parameters
 		fixture.Log = require.Value(genesis.New(source, signingtest.Verifier{}))
