@@ -128,7 +128,7 @@ The rehearsal violated no promise in 834,180 entries. Its slowest first commit a
 
 | Edit | Verdict |
 |---|---|
-| Archive seeds wait for a window that is not full | **Weaker.** Every seed made its Byzantine validator honest and could start the 10 s late. Without the edit, 1 of 120 seeds fails: its leader fills the tiny window with forged ballots. The exception now applies only after such a behavior, and the other behaviors stay on |
+| Archive seeds wait for a window that is not full | **Weaker.** Every seed made its Byzantine validator honest and could start the 10 s late. Without the edit, 1 of 120 seeds fails: its leader fills the tiny window with forged ballots. The exception now applies only after such a behavior, and the other behaviors stay on. It was later removed, after 144 of 144 seeds with a forging leader passed without it |
 | Shard durability ignores a rival attempt with a wrong size | As strict: the acknowledged shard must still be durable and valid for an attempt at that position |
 | Membership seeds correct a wrong clock | The old script exceeded the fault budget. The edit was **broader than needed**: it also corrected the clock before the final checks, and gave departed validators 2 s more. It now does so only before another change |
 | The final evidence check waits for the latest epoch | As strict: no wait can restore evidence with fewer than `t+1` shards, and a node that never arrives fails. But beside it, two checks accepted "pruned" for any entry of an archive seed. They now require the retention period to have passed |
@@ -137,7 +137,7 @@ Every edit of an existing fault test between `3bb881a` and `477349e` was reviewe
 
 - Random runs with more than `f` lying validators do not forge attempts, after 2 of 3,000 seeds put an unsigned proposal into the log. That behavior is new, so no old
   check was lost, and the promises state the limit. But the product is weaker: the ledger used to verify each client signature itself, and now trusts `f+1` checkers.
-  No random run shows that such an entry has no valid receipt.
+  This was [later fixed](judging-after-admission.md#authentication-in-detail).
 - Three mutants accept a second failure message. Each must still fail its test.
 
 A fourth model reviewed the three tightened checks: the archive script, the membership script's clocks and "pruned". Each is at least as strict as before.

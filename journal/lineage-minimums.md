@@ -58,7 +58,7 @@ Counting only endorsed cases is not enough either, because one judge that endors
 
 In the veto scenarios on 64 VMs, 244 of 1,515 harmful proposals were undecided after 22 s. I guessed slow judges. In the simulator, with the shipped profiles, seven proposals escalated within 0.8 s
 under a rate limit and 13.4 s with judges of up to 13 s. With evidence 14 s late they took 122 s: the members outside the panel pull the bundle, and no pull waited that long.
-Their votes could still have committed the change, so the rule was right to wait.
+Their votes could still have committed the change, so the rule was right to wait. Pulls now adapt to response times of up to 30 s instead of 8, and the seven take 34 to 70 s.
 
 It also waited where it had no reason to. With 48 endorsements, 15 rejections and one abstention at `q` = 49, nothing can change, and the proposal now escalates at once.
 Unresponsive validators count as able to vote, because a partition alone must escalate nothing. My first version returned `DEADLINE` where a verifier derives `LINEAGE_MINIMUM`; the reference test found that.

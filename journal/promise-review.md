@@ -48,11 +48,11 @@ Keeping them for the day in which `explain` looks for results would take 24 time
 | The chaos client waits 5 minutes instead of 20 s | As strict: no check used the timeout, and the 10 s after a heal count only commits decided after it. Fewer calls are abandoned, so that path gets less exercise |
 | Longer waits for one idle block per second | The read barrier's mutant is detected. `TestRetriesOutliveTheDuplicateWindow` missed its mutant, because the key had not expired on the steady clock. It now waits for that, and asserts the gap |
 | The overload refusal under slow evidence may take 5.8 s instead of 4 s | Weaker by that time, since a constant delay no longer counts as overload. The assertion on the term is unchanged |
-| The straggler test with liars and eight down lost its p99 limit | Weaker: eight proposals could take any time. The 250 ms are back, except for a proposal that escalates after all working judges have answered |
+| The straggler test with liars and eight down lost its p99 limit | Weaker: eight proposals could take any time. The 250 ms are back, except for a proposal that escalates after all working judges have answered. That exception was later removed |
 | The dissent test requires the whole lineage's votes, not those of all validators | As strict: it now covers all eight lineages, and still needs one widening to all |
 | The probe of the catch-up test is a firewall change | As strict: a deletion is meant to wait for the lineage |
 | The bypass test checks the chosen panels instead of comparing latencies | Stricter |
-| With `max_pending_per_ingress` 1, any new commit counts after a heal if the probe is refused for that limit | Changed by this review, and weaker for that value only. In parameter seed 19, commits resumed after 4 s, but the probe was last of seven at one decision per second |
+| With `max_pending_per_ingress` 1, any new commit counts after a heal if the probe is refused for that limit | Changed by this review, and weaker for that value only. In parameter seed 19, commits resumed after 4 s, but the probe was last of seven at one decision per second. Later restored: the trace showed that retries of two proposals held all seven slots, which they no longer can |
 
 ## Limits that remain under defaults
 

@@ -55,12 +55,11 @@ type node struct {
 	// staysDown makes the heal cut the power of a Byzantine node instead of starting it.
 	staysDown bool
 
-	resources           resourceModel
-	hasWastedBlockSpace bool
-	clockOffset         time.Duration
-	judgeLatency        time.Duration
-	diskLatency         time.Duration
-	evidenceDelay       time.Duration
+	resources     resourceModel
+	clockOffset   time.Duration
+	judgeLatency  time.Duration
+	diskLatency   time.Duration
+	evidenceDelay time.Duration
 	// dropsPullRequests keeps the node from serving bundles and shards.
 	dropsPullRequests bool
 	// blockDelay holds back fetched blocks. Executing them takes no simulated time, so they would otherwise outrun a snapshot.

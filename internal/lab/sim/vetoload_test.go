@@ -9,7 +9,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// The cases are the veto scenarios of `declog bench`. A slow lineage is heard twice: in the panel, and after one widening.
+// The cases are the veto scenarios of `declog bench`. Each timeout is below the decision deadline.
 func TestVetoedProposalsEscalateOnceTheLineageIsHeard(t *testing.T) {
 	for name, test := range map[string]struct {
 		hinderMember func(*node)
@@ -17,7 +17,7 @@ func TestVetoedProposalsEscalateOnceTheLineageIsHeard(t *testing.T) {
 	}{
 		"rate limit":    {func(n *node) { n.process.adversary.SetBehaviors([]adversary.Behavior{adversary.RateLimitedJudge}) }, 30 * time.Second},
 		"slow judges":   {func(n *node) { n.judgeLatency = 13 * time.Second }, 27 * time.Second},
-		"slow evidence": {func(n *node) { n.evidenceDelay = 14 * time.Second }, 125 * time.Second},
+		"slow evidence": {func(n *node) { n.evidenceDelay = 14 * time.Second }, 115 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithoutHeal(t, func(s *simulation) {

@@ -6,8 +6,12 @@ import (
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
-// maxResponseTime bounds a measurement, and the time for which it is remembered.
-const maxResponseTime = 8 * time.Second
+const (
+	// maxResponseTime bounds a measurement. No request succeeds with much slower sources.
+	maxResponseTime = 30 * time.Second
+	// estimateLifetime is the least time for which a measurement is remembered, and the time for which a request without a response counts.
+	estimateLifetime = 8 * time.Second
+)
 
 // responseTimer measures how long the fastest source of a request takes, even if the request has ended by then.
 // That time is the receiver's own queue or a general one, so hedges and repeated requests would only lengthen it.
@@ -39,7 +43,7 @@ func (t *responseTimer) recordResponse(id uint64, source int, now time.Duration)
 }
 
 func (t *responseTimer) getEstimate(now time.Duration) time.Duration {
-	if now-t.estimatedAt > maxResponseTime {
+	if now-t.estimatedAt > max(estimateLifetime, t.estimate) {
 		return 0
 	}
 	return t.estimate
@@ -48,7 +52,7 @@ func (t *responseTimer) getEstimate(now time.Duration) time.Duration {
 // GetResponseTime returns the time that the fastest source recently needed, or has needed so far. It is 0 without recent requests.
 func (t *Table[Response]) GetResponseTime() time.Duration {
 	now, measured := t.timers.GetElapsed(), &t.responses.measured
-	if age := now - measured.startedAt; !measured.sources.IsEmpty() && age <= maxResponseTime {
+	if age := now - measured.startedAt; !measured.sources.IsEmpty() && age <= estimateLifetime {
 		return max(age, t.responses.getEstimate(now))
 	}
 	return t.responses.getEstimate(now)
