@@ -207,7 +207,9 @@ func WriteProposalFile(path string, request Request) error {
 }
 
 // plainFileName cannot match the substitute names, which start with an underscore.
-var plainFileName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`)
+var plainFileName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+const maxFileNameBytes = 200
 
 // WriteEvidenceFiles stores each item and its attestation in directory, and returns the file names in manifest
 // order. Another client may have chosen the names: an item whose name is not a plain, distinct file name is stored
@@ -225,7 +227,7 @@ func WriteEvidenceFiles(directory string, evidence *bundle.Bundle) ([]string, er
 	isUsed := map[string]bool{} // By lower-case name, for file systems that ignore case.
 	for index, item := range evidence.Manifest.GetItems() {
 		name, foldedName := item.GetName(), strings.ToLower(item.GetName())
-		if !plainFileName.MatchString(name) || isUsed[foldedName] || strings.HasSuffix(foldedName, AttestationSuffix) {
+		if len(name) > maxFileNameBytes || !plainFileName.MatchString(name) || isUsed[foldedName] || strings.HasSuffix(foldedName, AttestationSuffix) {
 			name = fmt.Sprintf("_item-%d", index+1)
 		}
 		isUsed[foldedName] = true

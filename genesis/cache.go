@@ -42,8 +42,9 @@ func (c *compileCache) deriveRule(profile *pb.Profile, validators []*pb.Validato
 	return getOrBuild(c.rules, key, func() (*policy.Rule, error) { return policy.NewRule(profile, validators, byzantineCount) })
 }
 
-func (c *compileCache) parseKey(encoded []byte) (*signing.PublicKey, error) {
-	return getOrBuild(c.keys, string(encoded), func() (*signing.PublicKey, error) { return signing.ParsePublicKey(encoded) })
+func (c *compileCache) openKey(encoded []byte) *signing.PublicKey {
+	key, _ := getOrBuild(c.keys, string(encoded), func() (*signing.PublicKey, error) { return signing.OpenPublicKey(encoded), nil })
+	return key
 }
 
 func getOrBuild[K comparable, V any](cache *lru.Cache[K, V], key K, build func() (V, error)) (V, error) {

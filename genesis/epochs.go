@@ -88,7 +88,7 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 	}
 	configuration := l.buildEpochConfiguration(membership)
 	configuration.Validators = membership.GetValidators()
-	start, err := l.compileVersion(0, membership, configuration)
+	start, err := l.compileVersion(0, membership, configuration, l.root.mode)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,9 @@ import (
 type EpochStore struct{ directory string }
 
 // ReadLatestEpoch loads a genesis file and verifies the proofs in its store. It returns the start of their last epoch.
+// Unlike ReadFile, it validates a client's key and an obligation only at the first use.
 func ReadLatestEpoch(genesisPath string) (*Log, *EpochStore, error) {
-	log, err := ReadFile(genesisPath)
+	log, err := readGenesis(genesisPath, validateOnUse)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -47,6 +47,7 @@ type Log struct {
 	root            *Log
 	chain           *epochChain
 	cache           *compileCache
+	mode            validationMode // Set only in the root.
 	getCommitment   func() *commitment
 	operatorKeys    map[string]*signing.PublicKey
 	clientsByName   map[string]*Client
@@ -78,19 +79,32 @@ func (c *Client) HasRole(role pb.Role) bool { return c != nil && slices.Contains
 
 // New validates source, which the caller must not modify afterwards.
 func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
+	return compileGenesis(source, verifier, validateAll)
+}
+
+// validationMode says when the clients' keys and the obligations of a configuration are validated.
+type validationMode bool
+
+const (
+	validateAll validationMode = false
+	// validateOnUse suits a verifier: a receipt needs one of thousands of keys, and no obligation.
+	validateOnUse validationMode = true
+)
+
+func compileGenesis(source *pb.Genesis, verifier signing.Verifier, mode validationMode) (*Log, error) {
 	if source.GetVersion() != signing.FormatVersion {
 		return nil, fmt.Errorf("genesis has version %d, expected %d", source.GetVersion(), signing.FormatVersion)
 	}
 	if _, err := proto.Marshal(source); err != nil {
 		return nil, fmt.Errorf("genesis is not encodable: %w", err)
 	}
-	log := &Log{ID: signing.HashGenesis(source), Genesis: source, Configuration: source.GetConfiguration(), cache: newCompileCache()}
+	log := &Log{ID: signing.HashGenesis(source), Genesis: source, Configuration: source.GetConfiguration(), cache: newCompileCache(), mode: mode}
 	log.root, log.chain = log, &epochChain{starts: []*Log{log}}
 	log.Membership = &pb.Membership{Epoch: Epoch, Validators: log.Configuration.GetValidators(), ByzantineCount: log.Configuration.GetByzantineCount()}
 	if err := log.compileConfiguration(verifier); err != nil {
 		return nil, err
 	}
-	if err := log.compilePredicates(); err != nil {
+	if err := log.completeValidation(mode); err != nil {
 		return nil, err
 	}
 	for _, domain := range log.domains {
@@ -105,7 +119,7 @@ func New(source *pb.Genesis, verifier signing.Verifier) (*Log, error) {
 	return log, nil
 }
 
-// compileConfiguration validates l.Configuration, except for the obligations, and derives the other fields from it.
+// compileConfiguration validates l.Configuration, except for the clients' keys and the obligations, and derives the other fields from it.
 func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	configuration := l.Configuration
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
@@ -134,7 +148,15 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	return nil
 }
 
-func (l *Log) compilePredicates() error {
+func (l *Log) completeValidation(mode validationMode) error {
+	if mode == validateOnUse {
+		return nil
+	}
+	for _, client := range l.Configuration.GetClients() {
+		if err := validateKey("client", client.GetName(), l.FindClient(client.GetName()).Key); err != nil {
+			return err
+		}
+	}
 	for _, domain := range l.domains {
 		if err := domain.Policy.CompilePredicates(); err != nil {
 			return err
@@ -144,12 +166,14 @@ func (l *Log) compilePredicates() error {
 }
 
 // ReadFile loads and validates a genesis file.
-func ReadFile(path string) (*Log, error) {
+func ReadFile(path string) (*Log, error) { return readGenesis(path, validateAll) }
+
+func readGenesis(path string, mode validationMode) (*Log, error) {
 	source := &pb.Genesis{}
 	if err := textfile.ReadMessage(path, source); err != nil {
 		return nil, fmt.Errorf("read genesis: %w", err)
 	}
-	log, err := New(source, signing.Ed25519Verifier{})
+	log, err := compileGenesis(source, signing.Ed25519Verifier{}, mode)
 	if err != nil {
 		return nil, fmt.Errorf("genesis %s: %w", path, err)
 	}

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +60,22 @@ type keyRegistry struct {
 }
 
 func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.PublicKey, error) {
+	key, err := r.registerUnvalidatedKey(kind, name, publicKey)
+	if err != nil {
+		return nil, err
+	}
+	return key, validateKey(kind, name, key)
+}
+
+func validateKey(kind, name string, key *signing.PublicKey) error {
+	if err := key.Validate(); err != nil {
+		return fmt.Errorf("%s %q: %w", kind, name, err)
+	}
+	return nil
+}
+
+// registerUnvalidatedKey checks only the length of the key.
+func (r keyRegistry) registerUnvalidatedKey(kind, name string, publicKey []byte) (*signing.PublicKey, error) {
 	if err := validateName(kind, name); err != nil {
 		return nil, err
 	}
@@ -69,11 +86,11 @@ func (r keyRegistry) registerKey(kind, name string, publicKey []byte) (*signing.
 	if owner, isUsed := r.ownersByKey[string(publicKey)]; isUsed {
 		return nil, fmt.Errorf("%s has the same public key as %s", member, owner)
 	}
-	key, err := r.cache.parseKey(publicKey)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", member, err)
-	}
 	r.members[member], r.ownersByKey[string(publicKey)] = true, member
+	key := r.cache.openKey(publicKey)
+	if len(publicKey) != ed25519.PublicKeySize {
+		return nil, validateKey(kind, name, key)
+	}
 	return key, nil
 }
 
@@ -88,7 +105,7 @@ func (l *Log) addMembers(configuration *pb.Configuration) error {
 	}
 	l.clientsByName, l.clientsByKey = map[string]*Client{}, map[string]*Client{}
 	for _, source := range configuration.GetClients() {
-		key, err := registry.registerKey("client", source.GetName(), source.GetPublicKey())
+		key, err := registry.registerUnvalidatedKey("client", source.GetName(), source.GetPublicKey())
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func (l *Log) DeriveEpoch(configuration *pb.Configuration, members []*pb.Member)
 	if len(members) > 0 {
 		sizes = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(sizes), uint32(len(l.Validators))))))
 	}
-	next, err := l.compileVersion(l.Sequence+1, l.buildNextMembership(configuration, sizes), configuration)
+	next, err := l.compileVersion(l.Sequence+1, l.buildNextMembership(configuration, sizes), configuration, validateAll)
 	if err == nil {
 		err = l.checkParameterChange(next)
 	}

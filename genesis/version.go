@@ -27,13 +27,13 @@ func (l *Log) GetDigest() signing.Digest {
 
 // Derive validates the configuration that would follow l. The caller must not modify it afterwards.
 func (l *Log) Derive(configuration *pb.Configuration) (*Log, error) {
-	return l.compileVersion(l.Sequence+1, l.Membership, configuration)
+	return l.compileVersion(l.Sequence+1, l.Membership, configuration, validateAll)
 }
 
-func (l *Log) compileVersion(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) (*Log, error) {
+func (l *Log) compileVersion(sequence uint64, membership *pb.Membership, configuration *pb.Configuration, mode validationMode) (*Log, error) {
 	compiled, err := l.compileExcerpt(sequence, membership, configuration)
 	if err == nil {
-		err = compiled.compilePredicates()
+		err = compiled.completeValidation(mode)
 	}
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (l *Log) compileVersion(sequence uint64, membership *pb.Membership, configu
 	return compiled, nil
 }
 
-// compileExcerpt is compileVersion without the obligations, which are compiled if a full certificate needs them.
+// compileExcerpt is compileVersion with validateOnUse.
 func (l *Log) compileExcerpt(sequence uint64, membership *pb.Membership, configuration *pb.Configuration) (*Log, error) {
 	if size := proto.Size(configuration); size > MaxConfigurationBytes {
 		return nil, fmt.Errorf("configuration has %d bytes, limit is %d", size, MaxConfigurationBytes)
@@ -125,7 +125,7 @@ func (l *Log) openVersion(version *pb.ConfigurationVersion) (*Log, error) {
 	if !bytes.Equal(signing.Marshal(approved), signing.Marshal(configuration)) {
 		return nil, errors.New("validators, parameters or operators differ from those that operators approved")
 	}
-	compiled, err := l.compileVersion(version.GetSequence(), membership, configuration)
+	compiled, err := l.compileVersion(version.GetSequence(), membership, configuration, l.root.mode)
 	if err != nil {
 		return nil, err
 	}

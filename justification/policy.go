@@ -23,7 +23,7 @@ type Policy struct {
 	Digest signing.Digest
 
 	digestValue ref.Val
-	match       *expression // Nil if the policy covers every change with one of its actions.
+	loadMatch   func() (*expression, error) // Nil if the policy covers every change with one of its actions.
 	predicates  []func() (*expression, error)
 
 	sharedItem atomic.Pointer[parsedItem]
@@ -41,7 +41,7 @@ func CompilePolicy(source *pb.Policy) (*Policy, error) {
 	return policy, nil
 }
 
-// OpenPolicy is CompilePolicy, except that it compiles each obligation at its first use. A receipt uses none.
+// OpenPolicy is CompilePolicy, except that it compiles each expression at its first use. A receipt uses one match.
 func OpenPolicy(source *pb.Policy) (*Policy, error) {
 	policy := &Policy{Source: source}
 	if err := policy.compileSource(); err != nil {
@@ -52,7 +52,7 @@ func OpenPolicy(source *pb.Policy) (*Policy, error) {
 	return policy, nil
 }
 
-func (p *Policy) compileSource() (err error) {
+func (p *Policy) compileSource() error {
 	obligations := p.Source.GetObligations()
 	switch {
 	case p.Source.GetDomain() == "":
@@ -63,9 +63,7 @@ func (p *Policy) compileSource() (err error) {
 		return fmt.Errorf("has %d obligations, expected 1 to %d", len(obligations), MaxObligations)
 	}
 	if p.Source.GetMatch() != "" {
-		if p.match, err = compileExpression(loadMatchEnvironment, p.Source.GetMatch()); err != nil {
-			return fmt.Errorf("match: %w", err)
-		}
+		p.loadMatch = sync.OnceValues(func() (*expression, error) { return compileExpression(loadMatchEnvironment, p.Source.GetMatch()) })
 	}
 	for index, obligation := range obligations {
 		if slices.ContainsFunc(obligations[:index], func(other *pb.Obligation) bool { return other.GetName() == obligation.GetName() }) {
@@ -78,6 +76,11 @@ func (p *Policy) compileSource() (err error) {
 
 // CompilePredicates completes the validation of a result of OpenPolicy.
 func (p *Policy) CompilePredicates() error {
+	if p.loadMatch != nil {
+		if _, err := p.loadMatch(); err != nil {
+			return fmt.Errorf("policy %q: match: %w", p.Source.GetDomain(), err)
+		}
+	}
 	for index, loadPredicate := range p.predicates {
 		if _, err := loadPredicate(); err != nil {
 			return fmt.Errorf("policy %q: obligation %d (%q): %w", p.Source.GetDomain(), index+1, p.Source.GetObligations()[index].GetName(), err)
@@ -113,8 +116,12 @@ func (p *Policy) Matches(change *Change) bool {
 
 // EvaluateMatch returns nil if the policy's match is absent or true for change, whatever its action.
 func (p *Policy) EvaluateMatch(change *Change) error {
-	if p.match == nil {
+	if p.loadMatch == nil {
 		return nil
 	}
-	return p.match.evaluate(&activation{policy: p, change: change})
+	match, err := p.loadMatch()
+	if err != nil {
+		return err
+	}
+	return match.evaluate(&activation{policy: p, change: change})
 }

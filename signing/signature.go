@@ -54,25 +54,48 @@ func (k PrivateKey) Sign(message Digest) []byte {
 // GetPublicKey returns the encoded public key.
 func (k PrivateKey) GetPublicKey() []byte { return k[ed25519.SeedSize:] }
 
-// PublicKey is a validated Ed25519 public key.
+// PublicKey is an Ed25519 public key. No signature verifies under a key that fails Validate.
 type PublicKey struct {
 	Bytes       []byte
+	validate    func() error
 	getExpanded func() (*voi.ExpandedPublicKey, error)
 }
 
-// ParsePublicKey refuses keys that are not canonical or have a small-order component:
-// anyone can sign for a small-order key, and one private key has eight mixed-order public keys.
+// OpenPublicKey is ParsePublicKey, except that the key is validated at its first use.
+func OpenPublicKey(encoded []byte) *PublicKey {
+	validate := sync.OnceValue(func() error { return validatePoint(encoded) })
+	expand := func() (*voi.ExpandedPublicKey, error) {
+		if err := validate(); err != nil {
+			return nil, err
+		}
+		return voi.NewExpandedPublicKey(encoded)
+	}
+	return &PublicKey{Bytes: encoded, validate: validate, getExpanded: sync.OnceValues(expand)}
+}
+
+// ParsePublicKey returns a key that has passed Validate.
 func ParsePublicKey(encoded []byte) (*PublicKey, error) {
+	key := OpenPublicKey(encoded)
+	if err := key.Validate(); err != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+// Validate refuses keys that are not canonical or have a small-order component:
+// anyone can sign for a small-order key, and one private key has eight mixed-order public keys.
+func (k *PublicKey) Validate() error { return k.validate() }
+
+func validatePoint(encoded []byte) error {
 	compressed, err := curve.NewCompressedEdwardsYFromBytes(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("public key has %d bytes, expected %d", len(encoded), ed25519.PublicKeySize)
+		return fmt.Errorf("public key has %d bytes, expected %d", len(encoded), ed25519.PublicKeySize)
 	}
 	point, err := curve.NewEdwardsPoint().SetCompressedY(compressed)
 	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
-		return nil, errors.New("public key is not a canonical Ed25519 point of prime order")
+		return errors.New("public key is not a canonical Ed25519 point of prime order")
 	}
-	expand := func() (*voi.ExpandedPublicKey, error) { return voi.NewExpandedPublicKey(encoded) }
-	return &PublicKey{Bytes: encoded, getExpanded: sync.OnceValues(expand)}, nil
+	return nil
 }
 
 // Claim is a signature to verify.
