@@ -14,7 +14,7 @@ type stagedStatements struct {
 	attempts   []stagedAttempt
 	votes      []stagedVotes
 	timedVotes []timedVote
-	// rows backs the citation tables in votes.
+	// rows backs those citation tables in votes that fit in the memory of their proposals.
 	rows []byte
 
 	// The remaining fields are buffers of stageStatements.
@@ -37,6 +37,8 @@ type stagedVotes struct {
 	isChanged bool
 	table     voteTable
 }
+
+func (s *stagedVotes) fitsProposal() bool { return len(s.table.rows) <= cap(s.proposal.votes.rows) }
 
 // stageStatements replaces l.staged with the effects of the batch's validly signed ballots.
 func (l *Ledger) stageStatements(batch *Batch) {
@@ -137,9 +139,12 @@ func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 		}
 		number = vote.nextNumber
 	}
-	start := len(s.rows)
-	s.workingRows, s.rows = table.rows, append(s.rows, table.rows...)
-	table.rows = s.rows[start:]
+	if s.workingRows = table.rows; staged.fitsProposal() {
+		s.rows = append(s.rows, table.rows...)
+		table.rows = s.rows[len(s.rows)-len(table.rows):]
+	} else {
+		table.rows = slices.Clone(table.rows)
+	}
 }
 
 func (s *stagedStatements) discardChanges() {
@@ -167,7 +172,9 @@ func (l *Ledger) applyStatements() {
 		if len(staged.table.rows) > len(p.votes.rows) && p.confirmAtMs != 0 {
 			l.setConfirmationTimer(p, min(p.confirmAtMs, l.steadyMs+confirmationDelayMs))
 		}
-		staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
+		if staged.fitsProposal() {
+			staged.table.rows = append(p.votes.rows[:0], staged.table.rows...)
+		}
 		p.votes = staged.table
 	}
 	for _, vote := range l.staged.timedVotes {
