@@ -144,6 +144,7 @@ func (v *Voter) retryJudging(t *task, err error) {
 	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.config.GetStaggerDelay(t.retryDelay/2)
 	v.config.Scheduler.RunAfter(delay, func() {
 		t.isJudgeStarted = false
+		v.activateTask(t)
 		v.startJudging(t)
 	})
 }

@@ -36,6 +36,7 @@ func (t *task) setProposingBlock(blockID signing.Digest) {
 
 // markUnsent queues the task for the next ballot. A task without a position is queued when it gets one.
 func (v *Voter) markUnsent(t *task) {
+	v.activateTask(t)
 	if _, hasPosition := v.findPosition(t); hasPosition && !t.isUnsent && !t.isRemoved {
 		t.isUnsent = true
 		v.unsent = append(v.unsent, t)

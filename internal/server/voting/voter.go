@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,8 +26,10 @@ type Voter struct {
 	config   Config
 	evidence *evidence.Service
 	tasks    map[signing.Digest]*task
-	// orderedTasks lists the tasks by age, for deterministic iteration. It may contain removed ones.
+	// orderedTasks lists the tasks that are not parked, for deterministic iteration. It may contain removed ones.
 	orderedTasks []*task
+	// parked is in ascending order of until.
+	parked []parkedTask
 	// unsent lists the tasks that may have something new to state.
 	unsent         []*task
 	judgeCallCount uint64
@@ -45,6 +48,8 @@ type Voter struct {
 type task struct {
 	id        signing.Digest
 	createdAt time.Duration
+	// parkedUntil is 0 while the task is in orderedTasks.
+	parkedUntil time.Duration
 	// admitted is the ledger's record, once the attempt is in a finalized block.
 	admitted   *ledger.Attempt
 	admittedAt time.Duration
@@ -101,6 +106,7 @@ func (v *Voter) ensureTask(id signing.Digest) *task {
 		v.tasks[id] = t
 		v.orderedTasks = append(v.orderedTasks, t)
 	}
+	v.activateTask(t)
 	return t
 }
 
@@ -290,6 +296,7 @@ func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 
 // AdoptLedger replaces all tasks by those of a restored ledger.
 func (v *Voter) AdoptLedger() {
+	v.activateParked(math.MaxInt64)
 	for _, t := range v.orderedTasks {
 		if !t.isRemoved && t.admitted != nil && v.config.Speculative.FindAttempt(t.id) == nil {
 			v.removeTask(t.id)
@@ -310,6 +317,7 @@ func (v *Voter) Reconcile() {
 	v.orderedTasks = slices.DeleteFunc(v.orderedTasks, func(t *task) bool { return t.isRemoved })
 	v.unsent = slices.DeleteFunc(v.unsent, func(t *task) bool { return t.isRemoved })
 	v.judgeQueue.Tick(now)
+	v.activateParked(now)
 	for _, t := range v.orderedTasks {
 		switch {
 		case t.admitted != nil && isParticipating:
@@ -327,4 +335,5 @@ func (v *Voter) Reconcile() {
 	v.fallbacks.runFallbacks()
 	v.reconcileDraws(now)
 	v.RequeueLost()
+	v.parkIdleTasks(now)
 }

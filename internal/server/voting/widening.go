@@ -7,7 +7,10 @@ import (
 // handleWidened starts the new stage without waiting for the next reconciliation.
 func (v *Voter) handleWidened(attemptID signing.Digest) {
 	t := v.tasks[attemptID]
-	if t == nil || !v.isAsked(t) || !v.config.IsParticipating() {
+	if t == nil || !v.isAsked(t) {
+		return
+	}
+	if v.activateTask(t); !v.config.IsParticipating() {
 		return
 	}
 	if t.header == nil {
