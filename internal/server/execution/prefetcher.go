@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -43,15 +44,19 @@ func (p *prefetcher) startJobs() {
 		if next.getBatch != nil {
 			continue
 		}
-		payload, log := next.payload, p.finalized.GetGovernance().Log
-		getBatch := sync.OnceValue(func() *ledger.Batch {
-			batch := ledger.DecodeBatch(payload)
-			batch.VerifySignatures(log)
-			return batch
-		})
+		getBatch := newBatchGetter(next.payload, p.finalized.GetGovernance().Log)
 		next.getBatch = getBatch
 		p.scheduler.RunJob(runloop.PoolOrdering, func() { getBatch() }, func() {})
 	}
+}
+
+// newBatchGetter returns a function whose first caller decodes the payload and verifies its signatures.
+func newBatchGetter(payload []byte, log *genesis.Log) func() *ledger.Batch {
+	return sync.OnceValue(func() *ledger.Batch {
+		batch := ledger.DecodeBatch(payload)
+		batch.VerifySignatures(log)
+		return batch
+	})
 }
 
 // takeBatch returns the decoded payload of the next block to execute.

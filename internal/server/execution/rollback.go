@@ -2,12 +2,15 @@ package execution
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // rollbackRetryInterval is the time after which a rollback reads again a block that was unreadable.
@@ -46,12 +49,24 @@ func (e *Executor) rebuildLedger(snapshot *ledger.Snapshot, height uint64) (rebu
 	} else if rebuilt, _, err = ledger.Restore(e.environment.Log, snapshot.Parts); err != nil {
 		return nil, fmt.Errorf("restore the snapshot at height %d: %w", snapshot.Height, err)
 	}
+	type decodingBlock struct {
+		header   *pb.BlockHeader
+		getBatch func() *ledger.Batch
+	}
+	var queue []decodingBlock
+	var decoders sync.WaitGroup
+	defer decoders.Wait()
 	for next := rebuilt.GetCheckpoint().GetHeight() + 1; next <= height; next++ {
 		block, err := e.environment.Store.GetBlock(next)
 		if err != nil {
 			return nil, fmt.Errorf("read block %d: %w", next, err)
 		}
-		rebuilt.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload()))
+		getBatch := newBatchGetter(block.GetPayload(), rebuilt.GetGovernance().Log)
+		decoders.Go(func() { getBatch() })
+		queue = append(queue, decodingBlock{block.GetHeader(), getBatch})
+		for ; len(queue) == maxDecodedBlocks || next == height && len(queue) > 0; queue = slices.Delete(queue, 0, 1) {
+			rebuilt.Execute(queue[0].header, queue[0].getBatch())
+		}
 	}
 	return rebuilt, nil
 }
