@@ -124,7 +124,9 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 	p.mutex.Unlock()
 	if isFirst {
 		defer close(state.referenceDone)
-		return p.fetchReference(ctx, proposalID, time.After(connectionRaceDelay))
+		source, isKnown := p.fetchReference(ctx, proposalID, time.After(connectionRaceDelay))
+		p.preferEndpoint(source) // A client with one submission then needs one connection.
+		return isKnown
 	}
 	if isDue {
 		go p.fetchReference(context.WithoutCancel(ctx), proposalID, nil)
@@ -137,17 +139,30 @@ func (p *pool) refreshReference(ctx context.Context, proposalID signing.Digest) 
 }
 
 // fetchReference ignores errors, because a submission needs no hint and reports its own failures.
-func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, earlyHedges <-chan time.Time) (isKnown bool) {
+func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, earlyHedges <-chan time.Time) (source *endpoint, isKnown bool) {
 	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
 	defer cancel()
-	response, _ := execute(ctx, p, operation[*pb.GetDecisionResponse]{
+	answer, _ := execute(ctx, p, operation[sourcedAnswer[*pb.GetDecisionResponse]]{
 		hedgeDelay: referenceHedgeDelay, earlyHedges: earlyHedges,
-		send: func(ctx context.Context, target *endpoint, _ []*endpoint) (*pb.GetDecisionResponse, error) {
+		send: attachSource(func(ctx context.Context, target *endpoint) (*pb.GetDecisionResponse, error) {
 			return lookUpProposal(ctx, target, proposalID, nil)
-		},
+		}),
 	})
-	p.recordHint(response.GetIngressHint(), true)
-	return response.GetState() != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
+	p.recordHint(answer.value.GetIngressHint(), true)
+	return answer.source, answer.value.GetState() != pb.ProposalState_PROPOSAL_STATE_UNSPECIFIED
+}
+
+// preferEndpoint makes a hinted endpoint the first choice until the next hint.
+func (p *pool) preferEndpoint(target *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hint := &p.current.Load().steering.latest
+	listOthers := func(endpoints []*endpoint) []*endpoint {
+		return slices.DeleteFunc(slices.Clone(endpoints), func(other *endpoint) bool { return other == target })
+	}
+	if slices.Contains(hint.preferred, target) || slices.Contains(hint.spare, target) {
+		hint.preferred, hint.spare = slices.Insert(listOthers(hint.preferred), 0, target), listOthers(hint.spare)
+	}
 }
 
 // lookUpProposal also asks whether the domain of deferred, unless that is nil, still waits.

@@ -67,6 +67,29 @@ func TestNewClientRacesTwoValidatorsAndFollowsTheHint(t *testing.T) {
 	}
 }
 
+func TestNewClientUploadsOnItsFirstConnectionAndThenFollowsTheHint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hint := &pb.IngressHint{Epoch: 1, Preferred: []uint32{1, 2, 3}, Spare: []uint32{0}}
+		giveHint := func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
+			if _, isLookup := request.(*pb.GetDecisionRequest); isLookup {
+				return &pb.GetDecisionResponse{IngressHint: hint}, nil
+			}
+			return alterResponse(func(response *pb.SubmitResponse) { response.IngressHint = hint })(ctx, request, honest)
+		}
+		c, validators := newInProcessCluster(newMockLog(), giveHint, giveHint, giveHint, giveHint)
+		for index, target := range c.pool.listEndpoints() {
+			c.pool.current.Load().byValidator[uint32(index)] = target
+		}
+		requireDecision(t, c, "a")
+		requireDecision(t, c, "b")
+		for index, expected := range []int64{2, 1, 0, 0} {
+			if count := validators[index].requestCount.Load(); count != expected {
+				t.Errorf("validator %d received %d requests, expected %d", index, count, expected)
+			}
+		}
+	})
+}
+
 func TestBurstSpreadsOverSpareIngressesUnlessTheClusterIsCongested(t *testing.T) {
 	t.Parallel()
 	c, _ := startSteeredCluster(t, slices.Repeat([]behavior{answerHonestly}, 6)...)

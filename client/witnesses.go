@@ -12,21 +12,26 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/clock"
 )
 
+type sourcedAnswer[T any] struct {
+	source *endpoint
+	value  T
+}
+
+// attachSource returns the send function of an operation whose result names the endpoint that answered.
+func attachSource[T any](request func(context.Context, *endpoint) (T, error)) func(context.Context, *endpoint, []*endpoint) (sourcedAnswer[T], error) {
+	return func(ctx context.Context, target *endpoint, _ []*endpoint) (sourcedAnswer[T], error) {
+		value, err := request(ctx, target)
+		return sourcedAnswer[T]{target, value}, err
+	}
+}
+
 // collectAnswers asks validators in parallel, until answers holds those of getCount distinct ones.
 // An answer can reveal a membership change, which changes the count.
 func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoint]T, getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
-	type sourcedAnswer struct {
-		source *endpoint
-		value  T
-	}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (sourcedAnswer, error) {
-		value, err := request(ctx, target)
-		return sourcedAnswer{target, value}, err
-	}
 	failures := &failureRecord{}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		op := operation[sourcedAnswer]{send: send, hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers))}
-		received := make([]sourcedAnswer, max(getCount()-len(answers), 0))
+		op := operation[sourcedAnswer[T]]{send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers))}
+		received := make([]sourcedAnswer[T], max(getCount()-len(answers), 0))
 		group, groupCtx := errgroup.WithContext(ctx)
 		for index := range received {
 			group.Go(func() (err error) {

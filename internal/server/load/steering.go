@@ -67,7 +67,11 @@ func (s *Steering) SelectIngresses(sample Sample, reports *Reports, avoided vali
 	for _, validator := range usable[:preferredCount] {
 		s.preferred.Add(int(validator))
 	}
-	return usable[:preferredCount], usable[preferredCount:min(preferredCount+spareCount, len(usable))]
+	listedCount, self := min(preferredCount+spareCount, len(usable)), uint32(reports.self)
+	if spare = usable[preferredCount:listedCount]; slices.Contains(usable[listedCount:], self) {
+		spare = append(spare, self) // A new client is already connected to this validator.
+	}
+	return usable[:preferredCount], spare
 }
 
 // findSlowIngresses adds none during an overload, in which the delays follow the clients.
