@@ -35,7 +35,7 @@ func (p *Plan) ListExemptResources() (exempt []ExemptResource) {
 // findExemption returns nil unless one exemption covers all that the plan does with the resource.
 func (p *Plan) findExemption(r *resourceChange) *pb.Exemption {
 	if len(p.Exemptions.GetExemptions()) == 0 || !r.isManaged() || !r.hasRegularActions() || r.changesProtectionTag() ||
-		p.document.Configuration.RootModule.hasProvisioner(r.Type, r.Name) {
+		p.mayRunProvisioner(r) {
 		return nil
 	}
 	values, names := p.readRequestedValues(r)

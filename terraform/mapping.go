@@ -217,7 +217,7 @@ func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) e
 }
 
 func (m *resourceMapper) mapResource() {
-	if m.plan.document.Configuration.RootModule.hasProvisioner(m.resource.Type, m.resource.Name) {
+	if m.plan.mayRunProvisioner(m.resource) {
 		m.addGap("a provisioner runs commands")
 	}
 	if m.mapping.addChanges != nil {

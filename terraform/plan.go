@@ -45,6 +45,7 @@ type Plan struct {
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
 	unplanned                     []resourceChange
 	callerAccounts, stateAccounts []string
+	hasSensitiveProviderTags      bool
 	sensitiveTexts                map[string]bool
 }
 
@@ -201,6 +202,14 @@ func (m *moduleConfiguration) indexResources(prefix string, index map[string]*re
 	for name, call := range m.ModuleCalls {
 		call.Module.indexResources(prefix+"module."+name+".", index)
 	}
+}
+
+// mayRunProvisioner reports whether applying the change can run commands. Only a saved plan shows those of a removed block.
+func (p *Plan) mayRunProvisioner(r *resourceChange) bool {
+	if configured := p.findConfiguration(r.Address); configured != nil {
+		return len(configured.Provisioners) > 0
+	}
+	return p.document.Configuration.RootModule.hasProvisioner(r.Type, r.Name) || p.hasSourceWith("removed", "provisioner", r.Type, r.Name)
 }
 
 // hasProvisioner reports whether a resource of this type and name, in this module or below, runs commands.

@@ -22,6 +22,8 @@ const (
 	maxSourceBytes  = 64 << 20
 )
 
+var letterEscape = compileLazily(`\\(u|U0000)00[3-7]`)
+
 // SavedPlan is the output of `terraform plan -out`, which is the file that a pipeline applies.
 type SavedPlan struct {
 	Path string
@@ -127,8 +129,13 @@ func (p *Plan) mayBeDynamicBlock(r *resourceChange, name string) bool {
 	if marks, hasMarks := r.Change.AfterSensitive.(attributes); hasMarks && marks[name] == nil {
 		return false
 	}
-	return p.sources == nil || slices.ContainsFunc(p.sources, func(text string) bool {
-		hasEscape := strings.Contains(text, `\u`) || strings.Contains(text, `\U`) // An escape can spell either word.
-		return hasEscape || strings.Contains(text, "dynamic") && strings.Contains(text, name)
+	return p.sources == nil || p.hasSourceWith("dynamic", name)
+}
+
+// hasSourceWith reports whether one configuration file may contain all of words.
+func (p *Plan) hasSourceWith(words ...string) bool {
+	return slices.ContainsFunc(p.sources, func(text string) bool {
+		hasEscape := letterEscape().MatchString(text) // An escape can spell any word.
+		return hasEscape || !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 	})
 }

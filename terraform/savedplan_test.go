@@ -45,3 +45,24 @@ func TestSavedPlanMustMatchItsJSON(t *testing.T) {
 		t.Errorf("error for another saved plan is %v, expected a mismatch", err)
 	}
 }
+
+func TestOnlyTheProvisionersOfAResourceEscalateIt(t *testing.T) {
+	const values = `{` + sshRule + `,"cidr_blocks":["10.0.0.0/8"]}`
+	deletion := formatPlan("aws_security_group_rule", `"actions":["delete"],"before":`+values)
+	creation := addMembers(formatPlan("aws_security_group_rule", `"actions":["create"],"after":`+values),
+		`"configuration":{"root_module":{"resources":[{"address":"aws_security_group_rule.a"}],"module_calls":{"other":{"module":{"resources":[
+		{"address":"aws_security_group_rule.a","type":"aws_security_group_rule","name":"a","provisioners":[{}]}]}}}}}`)
+	for _, test := range []struct {
+		text, source string
+		changeCount  int
+	}{
+		{deletion, `removed { from = aws_security_group_rule.a }`, 1},
+		{deletion, "removed {\nfrom = aws_security_group_rule.a\nprovisioner \"local-exec\" {}\n}", 2},
+		{creation, "", 1},
+	} {
+		changes := require.Value(require.Value(createSavedPlan(t, test.text, test.source).ReadPlan(t.Context())).ListChanges(nil))
+		if len(changes) != test.changeCount {
+			t.Errorf("source %q gives the changes %q, expected %d", test.source, summarizeChanges(changes), test.changeCount)
+		}
+	}
+}

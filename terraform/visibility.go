@@ -32,7 +32,7 @@ var (
 	// inheritingName matches the objects whose members are all descriptive.
 	inheritingName = compileLazily(`^(tags|tags_all|labels|Principal|NotPrincipal|Condition)$`)
 	// userDefinedName matches the objects whose member names say nothing about their values.
-	userDefinedName = compileLazily(`^(variables|environment_variables|env|app_settings|data|input|output|triggers)$`)
+	userDefinedName = compileLazily(`^(data|input|output|query|result)$|(^|_)(variables|vars|env|app_settings|annotations|arguments|keepers|parameters|substitutions|triggers|triggers_replace)$`)
 	identifierName  = compileLazily(`(?i)(^|_|not)(action|name|resource)s?$`)
 )
 
@@ -105,6 +105,36 @@ func (p *Plan) showText(text string, context showContext) any {
 	return text
 }
 
+// maskProviderTags hides the tags that values gets from a provider block, if those may derive from a sensitive variable.
+// Providers copy them without the mark.
+func (p *Plan) maskProviderTags(values attributes) {
+	for mergedName, ownName := range map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"} {
+		merged, _ := values[mergedName].(attributes)
+		if merged == nil || !p.hasSensitiveProviderTags {
+			continue
+		}
+		own, _ := values[ownName].(attributes)
+		marks := attributes{}
+		for key := range merged {
+			marks[key] = own[key] == nil
+		}
+		values[mergedName] = maskValue(merged, marks, sensitiveValue)
+	}
+}
+
+// maySelectVariable reports whether expression refers to the root variable, or to a value whose origin the plan does not show.
+func maySelectVariable(expression any, name string) bool {
+	switch expression := expression.(type) {
+	case []any:
+		return slices.ContainsFunc(expression, func(element any) bool { return maySelectVariable(element, name) })
+	case attributes:
+		return maySelectVariable(expression["tags"], name) || maySelectVariable(expression["references"], name)
+	case string:
+		return expression == "var."+name || strings.HasPrefix(expression, "local.") || strings.HasPrefix(expression, "module.")
+	}
+	return false
+}
+
 // holdsSecret reports whether text contains a credential, or a value that is marked sensitive anywhere in the plan.
 func (p *Plan) holdsSecret(text string) bool {
 	for sensitive := range p.sensitiveTexts {
@@ -124,6 +154,10 @@ func (p *Plan) collectSensitiveTexts() {
 	}
 	for name, variable := range p.document.Configuration.RootModule.Variables {
 		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
+		for _, provider := range p.document.Configuration.Providers {
+			tags := []any{findValue(provider, "expressions.default_tags"), findValue(provider, "expressions.default_labels")}
+			p.hasSensitiveProviderTags = p.hasSensitiveProviderTags || variable.Sensitive && maySelectVariable(tags, name)
+		}
 	}
 }
 

@@ -3,12 +3,14 @@ package pipeline
 import (
 	"context"
 	"os"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/terraform"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -93,4 +95,12 @@ func submitChange(ctx context.Context, cluster *client.Client, reader *requestRe
 		}
 	}
 	return Result{Decision: decision, Reasons: reasons, Err: verify.WriteCertificateFile(path, decision.Certificate)}
+}
+
+// formatAddress omits instance keys that hold a credential.
+func formatAddress(address string) string {
+	if block, _, hasKey := strings.Cut(address, "["); hasKey && secrets.ScanContent([]byte(address)) != nil {
+		return block + "[...]"
+	}
+	return address
 }
