@@ -26,7 +26,7 @@ const (
 
 // ClaimChanges claims all of the verified decisions or none, and returns the entry that granted the claim.
 // Apply their changes only if the error is nil. A call with the same options.ClaimID and decisions passes again,
-// until one of them is withdrawn or expires, or the claim is recorded as applied. A change of a Terraform plan needs all others of that plan.
+// until one of them is withdrawn or expires, or the claim is recorded as applied. The decisions on a Terraform plan need options.PlanChanges.
 func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, decisions ...*verify.Decision) (*verify.Decision, error) {
 	var indexes []uint64
 	for _, decision := range decisions {
@@ -36,7 +36,8 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.checkExecutable(ctx, decisions, options, time.Now()), verify.CheckWholePlans(decisions...)); err != nil {
+	checkExecutable := func(decision *verify.Decision) error { return decision.CheckExecutable(options, time.Now()) }
+	if err := cmp.Or(c.checkDecisions(ctx, decisions, checkExecutable), verify.CheckWholePlan(options.PlanChanges, decisions...)); err != nil {
 		return nil, err
 	}
 	granted, err := c.submitClaim(ctx, claim)
@@ -49,7 +50,7 @@ func (c *Client) ClaimChanges(ctx context.Context, options verify.GateOptions, d
 		granted, err = c.findUnappliedClaim(ctx, claim, err)
 	}
 	if err == nil {
-		err = c.checkExecutable(ctx, decisions, options, now)
+		err = c.checkDecisions(ctx, decisions, func(decision *verify.Decision) error { return decision.CheckValidity(options, now) })
 	}
 	if err != nil {
 		return nil, err
@@ -120,13 +121,13 @@ func (c *Client) buildClaim(kind pb.ClaimKind, claimID, note string, entryIndexe
 	return claim, nil
 }
 
-// checkExecutable also fetches again each decision that a retired committee signed, because the ledger vouches only for its index.
-func (c *Client) checkExecutable(ctx context.Context, decisions []*verify.Decision, options verify.GateOptions, now time.Time) error {
+// checkDecisions also fetches again each decision that a retired committee signed, because the ledger vouches only for its index.
+func (c *Client) checkDecisions(ctx context.Context, decisions []*verify.Decision, checkDecision func(*verify.Decision) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRefreshes)
 	for _, decision := range decisions {
 		group.Go(func() error {
-			if err := decision.CheckExecutable(options, now); err != nil || decision.Certificate == nil || c.verifier.CheckCommittee(decision.Certificate) == nil {
+			if err := checkDecision(decision); err != nil || decision.Certificate == nil || c.verifier.CheckCommittee(decision.Certificate) == nil {
 				return err
 			}
 			current, err := c.GetByIndex(ctx, decision.Index)

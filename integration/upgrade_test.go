@@ -67,6 +67,7 @@ func TestUpgrade(t *testing.T) {
 		c.checkHistory()
 		c.attestEvidence()
 		c.requireFailure("submit cluster/examples/commit.json --idempotency-key before-upgrade --config cluster/client.toml --timeout 3s", "no decision within")
+		c.requireFailure("status --config cluster/client.toml --timeout 20s", "cannot commit (upgrade_pending)")
 
 		c.runCommand("governance apply --upgrade" + operatorFlags)
 		c.requireCommit("after-upgrade")

@@ -7,16 +7,10 @@ import (
 	"hash"
 	"maps"
 	"slices"
-	"strconv"
-
-	"github.com/tidwall/gjson"
 )
 
 // maxValueBytes bounds the old and the new values in a change's content, each.
 const maxValueBytes = 4 << 10
-
-// unknownChangeCount is PlanChanges until all changes are mapped. No count is longer, so the final content fits too.
-const unknownChangeCount = 999_999_999
 
 // resourceDescription shows a resource to judges and operators, and binds a change to it.
 type resourceDescription struct {
@@ -31,9 +25,8 @@ type resourceDescription struct {
 	// ValuesFile is the digest of Change.Values.
 	ValuesFile string `json:"values_file,omitempty"`
 	Digest     string `json:"digest"`
-	// Plan identifies the plan, and PlanChanges is the number of its changes. They are resolved and claimed together.
-	Plan        string `json:"plan"`
-	PlanChanges int    `json:"plan_changes"`
+	// Plan identifies the plan, whose changes are resolved and claimed together.
+	Plan string `json:"plan"`
 }
 
 // describeResource sets m.description. If values do not fit into it, it returns all of them as a JSON document.
@@ -41,7 +34,7 @@ func (m *resourceMapper) describeResource(isUnmapped bool) (values []byte) {
 	r := m.resource
 	m.description = resourceDescription{
 		Address: shortenText(r.Address), Type: shortenText(r.Type), Operations: r.Change.Actions, Deposed: r.Deposed, Target: m.findTarget(),
-		Plan: m.plan.computeID(m.plan.digestKey), PlanChanges: unknownChangeCount,
+		Plan: m.plan.computeID(m.plan.digestKey),
 	}
 	m.setDigest(isUnmapped)
 	before, after, changed := maps.Clone(m.before), maps.Clone(m.after), r.listChangedAttributes()
@@ -101,12 +94,4 @@ func (p *Plan) startDigest(digestKey []byte) hash.Hash {
 // computeID returns 12 hexadecimal digits that identify the plan in one workspace.
 func (p *Plan) computeID(digestKey []byte) string {
 	return fmt.Sprintf("%.6x", p.startDigest(digestKey).Sum(nil))
-}
-
-// setChangeCount replaces unknownChangeCount in all changes of a plan.
-func setChangeCount(changes []Change) {
-	for _, change := range changes {
-		member := gjson.Get(change.Content, "terraform.plan_changes")
-		change.Content = change.Content[:member.Index] + strconv.Itoa(len(changes)) + change.Content[member.Index+len(member.Raw):]
-	}
 }

@@ -129,7 +129,6 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 			}
 		}
 	}
-	setChangeCount(changes)
 	return changes, nil
 }
 

@@ -99,6 +99,14 @@ func OpenWorkspace(directory string, plan *Plan) (*Workspace, error) {
 	return &Workspace{Directory: directory, PlanID: plan.computeID(key), Changes: changes, ExemptResources: plan.ListExemptResources(), Exemptions: plan.Exemptions}, nil
 }
 
+// ListPlanChanges returns the value of verify.GateOptions.PlanChanges.
+func (w *Workspace) ListPlanChanges() (changes []*pb.Change) {
+	for _, change := range w.Changes {
+		changes = append(changes, change.Change)
+	}
+	return changes
+}
+
 func (w *Workspace) writeChange(change Change) error {
 	if err := os.MkdirAll(w.GetEvidenceDirectory(change), 0o700); err != nil {
 		return err

@@ -34,5 +34,5 @@ func (v *Verifier) AuthorizeExemptions(receipt *pb.Certificate, list *pb.Exempti
 	if err := v.CheckCommittee(receipt); err != nil {
 		return nil, err
 	}
-	return decision, decision.checkValidity(options, now)
+	return decision, decision.CheckValidity(options, now)
 }

@@ -26,6 +26,8 @@ type GateOptions struct {
 	AllowSimulation bool
 	// ClaimID lets a retry of client.Client.AuthorizeChange or ClaimChanges pass again. If it is empty, each call has a random one.
 	ClaimID string
+	// PlanChanges are all changes of a Terraform plan. client.Client.ClaimChanges needs them to claim any of its decisions.
+	PlanChanges []*pb.Change
 }
 
 // AuthorizeChange returns a nil error only if certificate allows change to be applied at the time now.
@@ -68,15 +70,15 @@ func (d *Decision) CheckExecutable(options GateOptions, now time.Time) error {
 	case isResolution && !options.AcceptResolution:
 		return ErrResolution
 	}
-	if err := d.checkValidity(options, now); err != nil || d.client == nil {
+	if err := d.CheckValidity(options, now); err != nil || d.client == nil {
 		return err
 	}
 	// VerifyEntry leaves the signature out, and only f+1 validators need have verified it.
 	return d.verifyClientSignature(d.Entry.GetDecision().GetSignedProposal())
 }
 
-// checkValidity makes the checks of a gate that do not depend on the kind of the entry.
-func (d *Decision) checkValidity(options GateOptions, now time.Time) error {
+// CheckValidity makes the checks of a gate that do not depend on the kind of the entry.
+func (d *Decision) CheckValidity(options GateOptions, now time.Time) error {
 	// Clients tolerate the same clock skew when they sign a proposal.
 	maxSkew := time.Duration(d.Configuration.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond
 	decidedAt := time.UnixMilli(d.Entry.GetLedgerTimeMs()).UTC()

@@ -3,36 +3,26 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/gjson"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// ErrPartialPlan means that decisions lack some changes of a Terraform plan, which is authorized only as a whole.
+// ErrPartialPlan means that decisions do not cover exactly one Terraform plan, which is authorized only as a whole.
 var ErrPartialPlan = errors.New("a plan passes only with all of its changes")
 
-// CheckWholePlans returns nil only if decisions have either all or none of the changes of each Terraform plan.
-func CheckWholePlans(decisions ...*Decision) error {
-	type planKey struct {
-		id          string
-		changeCount int64
-	}
-	changesByPlan := map[planKey]map[[3]string]bool{}
-	for _, decision := range decisions {
-		change := decision.GetProposal().GetChange()
-		description := gjson.Get(change.GetContent(), "terraform")
-		plan := planKey{description.Get("plan").String(), description.Get("plan_changes").Int()}
-		if plan.changeCount == 0 {
-			continue
+// CheckWholePlan returns nil only if decisions concern planChanges, in that order. Without planChanges, none may belong to a plan.
+func CheckWholePlan(planChanges []*pb.Change, decisions ...*Decision) error {
+	if len(planChanges) == 0 {
+		for _, decision := range decisions {
+			if plan := gjson.Get(decision.GetProposal().GetChange().GetContent(), "terraform.plan"); plan.Exists() {
+				return fmt.Errorf("%w: entry %d belongs to plan %.40q", ErrPartialPlan, decision.Index, plan.String())
+			}
 		}
-		if changesByPlan[plan] == nil {
-			changesByPlan[plan] = map[[3]string]bool{}
-		}
-		changesByPlan[plan][[3]string{change.GetAction(), change.GetResource(), change.GetContent()}] = true
-	}
-	for plan, changes := range changesByPlan {
-		if int64(len(changes)) != plan.changeCount {
-			return fmt.Errorf("%w: plan %.40q has %d, and the decisions cover %d", ErrPartialPlan, plan.id, plan.changeCount, len(changes))
-		}
+	} else if !slices.EqualFunc(decisions, planChanges, func(decision *Decision, change *pb.Change) bool { return decision.CheckChange(change) == nil }) {
+		return fmt.Errorf("%w: the %d decisions are not those on its %d changes", ErrPartialPlan, len(decisions), len(planChanges))
 	}
 	return nil
 }

@@ -142,7 +142,7 @@ func TestStatusReportsJudgesWhoseVotesNeverCount(t *testing.T) {
 func TestStatusReportsTheEffectsOfLostObjectStores(t *testing.T) {
 	c := startStatusCluster(t, 4, scenario.Archive{SegmentBytes: 16 << 10, HotWindowBytes: 2 << 20, IdempotencyWindowMs: 10_000, ScrubIntervalSeconds: 1})
 	c.startCommand("bench --rate 10 --duration 3m --timeout 1s --workload incompressible")
-	for require.Value(c.Client.GetStatus(c.ctx, 0)).GetArchive().GetFirstHotIndex() == 0 {
+	for require.Value(c.Client.GetStatus(c.ctx, 0)).GetArchive().GetSealedSegments() == 0 {
 		time.Sleep(statusInterval)
 	}
 	for validator := range 4 {

@@ -152,7 +152,7 @@ func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Ve
 	if err != nil {
 		return err
 	}
-	g.workspace, g.list = workspace, newChangeList(workspace)
+	g.workspace, g.list, g.options.PlanChanges = workspace, newChangeList(workspace), workspace.ListPlanChanges()
 	g.decisions, g.failures = make([]*verify.Decision, len(workspace.Changes)), make([]error, len(workspace.Changes))
 	var group errgroup.Group
 	group.SetLimit(maxParallelCertificates)
@@ -177,7 +177,7 @@ func (g *gateCommand) checkChange(verifier *verify.Verifier, path string, change
 		err = decision.CheckExecutable(g.options, time.Now())
 	}
 	if err == nil && g.workspace == nil {
-		err = verify.CheckWholePlans(decision)
+		err = verify.CheckWholePlan(nil, decision)
 	}
 	if g.decisions[index] = decision; decision != nil {
 		report.Index = &decision.Index

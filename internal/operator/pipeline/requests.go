@@ -39,7 +39,7 @@ func (r *requestReader) measureBundles() ([]int64, error) {
 			if request, err := r.readRequest(change); err == nil {
 				sizes[index] = int64(min(request.Bundle.GetSize(), maxPendingBytes))
 			} else {
-				failures[index] = fmt.Errorf("resource %s: %w", change.Address, err)
+				failures[index] = fmt.Errorf("resource %s: %w", formatAddress(change.Address), err)
 				hasFailed.Store(true)
 			}
 			return nil
