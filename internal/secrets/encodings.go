@@ -18,7 +18,8 @@ const (
 	// minRunLength encodes 24 bytes in base64, about the length of the shortest credentials.
 	minRunLength = 32
 	// minTextLength is the number of consecutive printable bytes that random data seldom has.
-	minTextLength = 20
+	minTextLength      = 20
+	maxLinePrefixBytes = 256
 
 	digits           = "0123456789"
 	upperCaseLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
@@ -53,8 +54,9 @@ func (a *alphabet) findStart(text []byte, end int) int {
 }
 
 var (
-	base64Alphabet, base64URLAlphabet = newAlphabet(alphanumerics + "+/"), newAlphabet(alphanumerics + "-_")
-	hexAlphabet, paddingAlphabet      = newAlphabet(digits + "abcdefABCDEF"), newAlphabet("=")
+	base64Alphabet, base64URLAlphabet  = newAlphabet(alphanumerics + "+/"), newAlphabet(alphanumerics + "-_")
+	hexAlphabet, paddingAlphabet       = newAlphabet(digits + "abcdefABCDEF"), newAlphabet("=")
+	closingAlphabet, lineBreakAlphabet = newAlphabet(" \t\"'\\,;)]}"), newAlphabet("\r\n")
 )
 
 // decoder yields the offset and the content of each encoded part of text. It may also yield parts that only look encoded.
@@ -100,52 +102,49 @@ func (e runEncoding) decodeRuns(text []byte) iter.Seq2[int, []byte] {
 // after any indentation or prefix, as in YAML and in the log of a CI job.
 func (a *alphabet) findRuns(text []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		var wrapped []byte
-		var wrappedOffset, width, lineOffset int
-		flushWrapped := func() bool {
-			run := wrapped
-			wrapped = nil
-			return run == nil || yield(wrappedOffset, run)
-		}
-		for lineOffset < len(text) {
-			line := text[lineOffset:]
-			if length := bytes.IndexAny(line, "\r\n"); length >= 0 {
-				line = line[:length]
+		for start := 0; start+minRunLength <= len(text); {
+			if skippedCount := a.findStart(text[start:], minRunLength); skippedCount > 0 {
+				start += skippedCount
+				continue
 			}
-			var last []byte
-			var lastOffset int
-			for start, end := 0, 0; start < len(line); start = end + 1 {
-				if end = a.findEnd(line, start); end > start && isLineSuffix(line[end:], start == 0) {
-					last, lastOffset = line[start:end], lineOffset+start
-					break
-				}
-				if end-start >= minRunLength && !yield(lineOffset+start, line[start:end]) {
-					return
-				}
+			partStart, partEnd := start, a.findEnd(text, start)
+			run, width := slices.Clip(text[start:partEnd]), partEnd-start
+			for partEnd-partStart == width {
+				partStart, partEnd = a.findContinuation(text, partEnd, width)
+				run = append(run, text[partStart:partEnd]...)
 			}
-			// A longer line starts another run, and a shorter one is the last.
-			if len(last) > width && !flushWrapped() {
+			if !yield(start, run) {
 				return
 			}
-			if wrapped != nil {
-				if wrapped = append(wrapped, last...); len(last) < width && len(line) > 0 && !flushWrapped() {
-					return
-				}
-			}
-			if wrapped == nil && len(last) >= minRunLength {
-				wrapped, wrappedOffset, width = slices.Clip(last), lastOffset, len(last)
-			}
-			lineOffset += len(line) + 1
+			start = partStart // A shorter line can also be the first of another run.
 		}
-		flushWrapped()
 	}
 }
 
-// isLineSuffix reports whether suffix has only padding and closing punctuation, or ends an element or a multi-line string.
-func isLineSuffix(suffix []byte, followsFirstRun bool) bool {
-	suffix = suffix[paddingAlphabet.findEnd(suffix, 0):]
-	return len(suffix) <= len(`\n"}]},`) && len(bytes.Trim(suffix, " \t\"'\\,;)]}")) == 0 || bytes.HasPrefix(suffix, []byte("</")) ||
-		followsFirstRun && bytes.HasPrefix(suffix, []byte(`"`))
+// findContinuation returns the range of at most width symbols that continues the run before runEnd, or an empty range at runEnd.
+func (a *alphabet) findContinuation(text []byte, runEnd, width int) (start, end int) {
+	lineEnd := closingAlphabet.findEnd(text, runEnd)
+	lineStart := lineBreakAlphabet.findEnd(text, lineEnd)
+	if lineStart == lineEnd {
+		return runEnd, runEnd
+	}
+	for start = lineStart; start < min(lineStart+maxLinePrefixBytes, len(text)) && !lineBreakAlphabet[text[start]]; start = max(end, start+1) {
+		end = a.findEnd(text, start)
+		if end > start && end-start <= width && isEndOfData(text[end:], start == lineStart) {
+			return start, end
+		}
+		if end-start >= minRunLength {
+			break
+		}
+	}
+	return runEnd, runEnd
+}
+
+// isEndOfData reports whether rest, after any padding, ends a line, an XML element or a string of several lines.
+func isEndOfData(rest []byte, isFirstInLine bool) bool {
+	rest = rest[paddingAlphabet.findEnd(rest, 0):]
+	lineEnd := closingAlphabet.findEnd(rest, 0)
+	return lineEnd == len(rest) || lineBreakAlphabet[rest[lineEnd]] || bytes.HasPrefix(rest, []byte("</")) || isFirstInLine && rest[0] == '"'
 }
 
 // appendDecimalBytes reads a list such as "104, 105", which is how many languages print bytes.

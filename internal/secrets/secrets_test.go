@@ -123,14 +123,17 @@ var encodings = map[string]struct {
 	"zlib in a PDF": {func(text string) string {
 		return "%PDF-1.7\nstream\n" + compressWithZlib("a") + compressWithZlib(text) + "\nendstream"
 	}, 3},
-	"gzip after text":             {func(text string) string { return "HTTP/1.1 200 OK\r\n\r\n" + compressText(strings.Repeat(text, 3)) }, 3},
-	"zip after text":              {func(text string) string { return "#!/bin/sh\n" + createZip("output.txt", strings.Repeat(text, 3)) }, 3},
-	"hex":                         {func(text string) string { return fmt.Sprintf("%#X", text) }, 1},
-	"hex dump":                    {func(text string) string { return "$ hexdump -C file\n" + hex.Dump([]byte(text)) }, 2},
-	"hex escapes":                 {func(text string) string { return `\x` + wrapLines(hex.EncodeToString([]byte(text)), 2, `\x`) }, 1},
-	"decimal bytes":               {func(text string) string { return fmt.Sprint([]byte(text)) }, 1},
-	"form value":                  {url.QueryEscape, 1},
-	"base32":                      {func(text string) string { return base32.StdEncoding.EncodeToString([]byte(text)) }, 1},
+	"gzip after text": {func(text string) string { return "HTTP/1.1 200 OK\r\n\r\n" + compressText(strings.Repeat(text, 3)) }, 3},
+	"zip after text":  {func(text string) string { return "#!/bin/sh\n" + createZip("output.txt", strings.Repeat(text, 3)) }, 3},
+	"hex":             {func(text string) string { return fmt.Sprintf("%#X", text) }, 1},
+	"hex dump":        {func(text string) string { return "$ hexdump -C file\n" + hex.Dump([]byte(text)) }, 2},
+	"hex escapes":     {func(text string) string { return `\x` + wrapLines(hex.EncodeToString([]byte(text)), 2, `\x`) }, 1},
+	"decimal bytes":   {func(text string) string { return fmt.Sprint([]byte(text)) }, 1},
+	"form value":      {url.QueryEscape, 1},
+	"base32":          {func(text string) string { return base32.StdEncoding.EncodeToString([]byte(text)) }, 1},
+	"base64 in XML": {func(text string) string {
+		return "<a>b</a><c>" + encodeBase64(alphanumerics) + "</c><d>" + encodeBase64(text) + "</d>"
+	}, 1},
 	"base64 in a path":            {func(text string) string { return "https://example.com/blob/" + encodeBase64(text) }, 1},
 	"base64 with a binary header": {func(text string) string { return encodeBase64("\x80\x04\x95" + text) }, 1},
 	"base64 in a CI log": {func(text string) string {
@@ -333,4 +336,16 @@ func BenchmarkScanContent(b *testing.B) {
 			}
 		})
 	}
+}
+
+func FuzzScanContent(f *testing.F) {
+	for _, encoding := range encodings {
+		f.Add([]byte(encoding.encode("first line\npassword=example-value\n" + alphanumerics)))
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		original := slices.Clone(content)
+		if _ = ScanContent(content); !bytes.Equal(content, original) {
+			t.Error("the scan has changed content")
+		}
+	})
 }
