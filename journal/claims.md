@@ -46,6 +46,10 @@ That is 2.4 to 3.1 CPU-ms per claim on 64 validators, without storage, archive a
 ingress could use up any authorization. Checks by `f+1` validators, as for attempts, would save most of that for one more round; it was not built.
 A plan has one signature, whatever its size.
 
+A profile of `bench --validators 8 --rate 300 --duration 5s --workload small --gates`, one run on a loaded machine, gave per claim 61 us on each validator
+for decoding and the signature, 21 us on its loop, 220 us in the ingress's handler and 200 us for the gate's checks of the decision.
+Those checks verified the proposer's signature twice, and now do so once; that gain was not timed.
+
 ## Wrong guesses
 
 - The first limit was 16,384 changes. The API's bound on JSON tokens refused such a claim, so it is 10,000.
@@ -54,9 +58,15 @@ A plan has one signature, whatever its size.
 
 ## Entries of format version 1
 
-Their snapshots have no clients or domains of past commits. They form one group, which every withdrawal hits, and which begins at the last configuration change.
-That errs toward blocking, with two exceptions that end with the execution window after the upgrade. Any proposer can claim such an entry. And a harmful label
-on an escalation does not block its approval if both predate the upgrade.
+Their snapshots have no clients or domains of past commits.
+
+| Option | Verdict |
+|---|---|
+| One group for all of them, which every withdrawal hits | Built first. Any proposer could claim such an entry, also one that an offline gate had already passed |
+| Read their clients from the log | A validator that starts from a snapshot lacks those entries, and their use is still unknown |
+| None can be claimed | Chosen. It costs one resubmission for each change that was committed but not applied at the upgrade |
+
+A version 1 snapshot records that an entry has a label, but not which. Either one therefore withdraws a later approval.
 
 ## Growth during the first day
 

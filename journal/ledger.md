@@ -90,7 +90,7 @@ part 0 is the checkpoint's `snapshot_digest`.
 | One per element of `key_buckets` | The first 16 bytes of each decided idempotency key's digest |
 | One per element of `cooldown_buckets` | The first 16 bytes of a change's digest, once per dissent or canary |
 | One per element of `position_buckets` | For each block with attempts: `u64(height) \|\| u32(count) \|\|` its attempt IDs |
-| One per element of `resolution_buckets` | The first 16 bytes of the action key of each resolution and label, and of `H("harmful-key", u64(entry_index))` for a harmful label |
+| One per element of `resolution_buckets` | The first 16 bytes of the action key of each resolution and label, and of `H("harmful-key", u64(entry_index))` for a harmful label, or `"valid-key"` for the other label on an entry of version 1 |
 | One per element of `cooldown_summaries` | In ascending order, the first 4 bytes of the records that have left `cooldown_buckets` early |
 | Two per page of `authorization_buckets` | For 65,536 entries: `u64(page number)`, then per authorization a 16-bit offset and a 24-bit number in `authorizations.groups`; and a bitmap of the claimed entries, lowest bit first |
 

@@ -37,7 +37,7 @@ func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archi
 	judges.Archive = archive
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: validatorCount, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, require.Value(exec.LookPath("declog"))))
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(func() {
 		cancel()
 		require.NoError(t, cluster.Stop())
@@ -165,4 +165,19 @@ func TestStatusReportsALineageThatRejectsOrIsDown(t *testing.T) {
 	c.waitForStatus(console.ExitFailure, `(?s)lineage-3 has an outage.*firewall commits without the veto of lineage-3.*deletion cannot commit \(blocked\)`)
 	c.runCommand(0, "governance waive lineage-3"+operatorKeyFlags)
 	c.waitForStatus(0, "operators have waived lineage lineage-3")
+}
+
+func TestStatusReportsFailedSubmissionsUntilACommit(t *testing.T) {
+	c := startStatusCluster(t, 4, scenario.Archive{})
+	c.setFaults("", &pb.Faults{BlockedPeers: []uint32{0, 1, 2, 3}})
+	c.waitForStatus(console.ExitFailure, "no validator is ready")
+	for endpoint := range 4 {
+		for len(require.Value(c.Client.GetStatus(c.ctx, endpoint)).GetFailingDomains()) == 0 {
+			c.runCommand(console.ExitNoDecision, "submit examples/commit.json --timeout 2s")
+		}
+	}
+	c.setFaults("", &pb.Faults{})
+	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(failing\): \d+ submissions failed`)
+	c.runCommand(0, "submit examples/commit.json")
+	c.waitForStatus(0, "firewall +active")
 }
