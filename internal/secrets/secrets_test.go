@@ -128,7 +128,7 @@ var encodings = map[string]struct {
 	"hex":             {func(text string) string { return fmt.Sprintf("%#X", text) }, 1},
 	"hex dump":        {func(text string) string { return "$ hexdump -C file\n" + hex.Dump([]byte(text)) }, 2},
 	"hex escapes":     {func(text string) string { return `\x` + wrapLines(hex.EncodeToString([]byte(text)), 2, `\x`) }, 1},
-	"decimal bytes":   {func(text string) string { return fmt.Sprint([]byte(text)) }, 1},
+	"decimal bytes":   {func(text string) string { return fmt.Sprintf("%d", []byte(text)) }, 1},
 	"form value":      {url.QueryEscape, 1},
 	"base32":          {func(text string) string { return base32.StdEncoding.EncodeToString([]byte(text)) }, 1},
 	"base64 in XML": {func(text string) string {
