@@ -47,6 +47,7 @@ func TestUnacknowledgedUploadIsRepeatedEarly(t *testing.T) {
 	}{
 		"one silent validator":  {[]behavior{staySilent, reportDelay(90)}, 30, 30},
 		"two silent validators": {[]behavior{staySilent, staySilent, reportDelay(90)}, 60, 60},
+		"one slow validator":    {[]behavior{staySilent, reportDelay(1000), reportDelay(90)}, 136, 136},
 		"slow cluster":          {[]behavior{staySilent, reportDelay(1000)}, 150, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {

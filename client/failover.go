@@ -124,7 +124,7 @@ func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error)
 
 func (e *execution[T]) run(ctx context.Context) (T, error) {
 	var zero T
-	timer := time.NewTimer(e.hedgeDelay)
+	firstHedgeAt, timer := time.Now().Add(e.hedgeDelay), time.NewTimer(e.hedgeDelay)
 	defer timer.Stop()
 	e.startRequest(ctx)
 	for ctx.Err() == nil {
@@ -149,8 +149,7 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			}
 			e.inFlight = slices.Delete(e.inFlight, position, position+1)
 			if errors.Is(received.err, errKeepWaiting) {
-				e.isInProgress = true
-				timer.Reset(e.extendProgressDelay())
+				timer.Reset(e.recordProgress(firstHedgeAt))
 				continue
 			}
 			if ctx.Err() != nil {
@@ -172,8 +171,12 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 	return zero, e.failures.wrapError(ctx.Err())
 }
 
-func (e *execution[T]) extendProgressDelay() time.Duration {
-	if len(e.inFlight) == 0 {
+// recordProgress returns the delay before the next request, after one has ended with errKeepWaiting.
+func (e *execution[T]) recordProgress(firstHedgeAt time.Time) time.Duration {
+	if remaining := time.Until(firstHedgeAt); remaining > 0 && len(e.inFlight) > 0 {
+		return remaining // An early hedge must not postpone the regular one.
+	}
+	if e.isInProgress = true; len(e.inFlight) == 0 {
 		return minPollInterval
 	}
 	delay := max(min(e.progressDelay, maxProgressDelay), 2*e.hedgeDelay)
