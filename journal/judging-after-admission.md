@@ -68,3 +68,4 @@ A forged attempt is removed with its votes, and is charged to its ingress's quot
 
 With more than `f` liars, 2 of 3,000 seeds logged an unsigned proposal. Asking for `t+1` checkers would nearly quadruple their work. But every voter has verified the signature too,
 and a commit has at least 28 of them. So an entry now needs more than `t` checkers and voters together, or the ledger's own verification. Random runs beyond `f` forge attempts again.
+Seed 7100190 then showed that entries were not all: a falsely checked forgery gave the real client a final key conflict. The same confirmation now precedes a conflict and dormancy.

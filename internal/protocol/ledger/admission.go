@@ -70,7 +70,7 @@ func (l *Ledger) checkKey(source *pb.Proposal, proposalID, keyID signing.Digest)
 	if l.decidedKeys.getCount(keyID) > 0 {
 		return fmt.Errorf("%w: key %q of client %q", ErrDuplicateKey, source.GetIdempotencyKey(), source.GetClient())
 	}
-	if other := l.proposals[keyID]; other != nil && other.id != proposalID && l.hasAuthenticAttempts(other) {
+	if other := l.proposals[keyID]; other != nil && other.id != proposalID && l.isSignatureConfirmed(other) {
 		return fmt.Errorf("%w: key %q of client %q names proposal %s", ErrKeyConflict, source.GetIdempotencyKey(), source.GetClient(), other.id)
 	}
 	return nil

@@ -125,33 +125,31 @@ func (l *Ledger) authenticateAttempts(attempts []*Attempt) {
 	l.verifySubjects(subjects...)
 	for index, attempt := range attempts {
 		err := l.authenticity[subjects[index].getKey()]
-		if attempt.isVerified = err == nil; !attempt.isVerified {
-			l.removeForged(attempt, err)
+		if attempt.isVerified = err == nil; attempt.isVerified {
+			continue
 		}
+		for ingress := range attempt.ingresses.All() {
+			l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: attempt.ID, Ingress: ingress, Err: err})
+		}
+		l.throttle.undoAdmission(attempt.proposal)
+		l.removeProposal(attempt.proposal, false)
 	}
 }
 
-func (l *Ledger) removeForged(attempt *Attempt, err error) {
-	for ingress := range attempt.ingresses.All() {
-		l.result.Ignored = append(l.result.Ignored, Ignored{AttemptID: attempt.ID, Ingress: ingress, Err: err})
-	}
-	l.throttle.undoAdmission(attempt.proposal)
-	l.removeProposal(attempt.proposal, false)
+// isSignatureConfirmed is hasAuthenticAttempts for up to t liars. Voters have verified the signature too, so as a rule it costs nothing.
+func (l *Ledger) isSignatureConfirmed(p *proposal) bool {
+	return len(p.attempts) == 0 || p.attempts[0].isVerified || l.isAuthentic(p.attempts[0]) &&
+		p.attempts[0].CheckedBy.Union(p.votes.endorsedBy).Union(p.votes.rejectedBy).Count() > l.log.Committee.GetFaultTolerance()
 }
 
-// confirmSignature reports whether the signature that the entry of an available proposal would hold is valid, and otherwise
-// removes the proposal. That holds with up to t liars. Checkers and voters have verified the signature, and as a rule number more than t.
+// confirmSignature removes a forged proposal and then reports false. It precedes the proposal's entry, its dormancy and any other use of its key.
 func (l *Ledger) confirmSignature(p *proposal) bool {
-	first := p.available.Header.GetSignedProposal()
-	isSameSignature := p.available.Position == p.firstPosition && p.signed.GetExpiresAtMs() == first.GetExpiresAtMs()
-	if isSameSignature && p.available.CheckedBy.Union(p.votes.endorsedBy).Union(p.votes.rejectedBy).Count() > l.log.Committee.GetFaultTolerance() {
+	if l.isSignatureConfirmed(p) {
 		return true
 	}
-	err := l.verifySubject(authenticitySubject{p.configuration.Log, p.id, &pb.Attempt{SignedProposal: p.signed, PolicyDigest: p.getPolicyDigest()}})
-	if err != nil {
-		l.removeForged(p.available, err)
-	}
-	return err == nil
+	first := p.attempts[0]
+	l.authenticateAttempts([]*Attempt{first})
+	return first.isVerified
 }
 
 // takeUnauthenticated dequeues up to maxCount attempts that have waited at least ageMs for their checks. The caller must examine them.
@@ -187,9 +185,7 @@ func (l *Ledger) authenticateOverdue() {
 
 // authenticateRival is called if a new attempt has the key of p. It examines both, and may remove p.
 func (l *Ledger) authenticateRival(p *proposal, subject authenticitySubject) error {
-	if !l.hasAuthenticAttempts(p) {
-		l.authenticateAttempts(p.attempts)
-	}
+	l.confirmSignature(p)
 	if p.hasEquivalentAttempt(subject) {
 		return nil
 	}
@@ -223,7 +219,7 @@ func (l *Ledger) verifyRivals(batch *Batch) {
 			subjects = append(subjects, first, subject)
 		case rival == nil:
 			newSubjects[candidate.keyID] = subject
-		case !l.hasAuthenticAttempts(rival):
+		case !l.isSignatureConfirmed(rival):
 			subjects = append(subjects, rival.attempts[0].getSubject(), subject)
 		case !rival.hasEquivalentAttempt(subject):
 			subjects = append(subjects, subject)

@@ -179,3 +179,15 @@ func TestChecksOfTValidatorsLogNoForgedProposal(t *testing.T) {
 	requireEqual(t, "entry count", len(result.Entries), 0)
 	requireIDs(t, "closed", result.Closed, id)
 }
+
+func TestChecksOfTValidatorsReserveNoKeyForAForgedProposal(t *testing.T) {
+	h := newHarness(t)
+	for key, ageMs := range map[string]int64{"pending": 1, "dropped": h.Log.Parameters.GetEvidenceTimeoutMs()} {
+		id := h.admitAttempt(3, forgeAttempt(h.newAttempt(newProposal(key, "forged"), 60_000)))
+		h.queueStatement(newSpan(0, 21), id, ballot.Statement{Checked: true})
+		h.runFor(ageMs)
+		genuine := h.newAttempt(newProposal(key, "network"), 60_000)
+		require.ErrorIs(t, h.checkAdmission(genuine), nil)
+		h.admitAttempt(0, genuine)
+	}
+}

@@ -231,7 +231,9 @@ func (l *Ledger) dropUnavailable() {
 	}
 	slices.SortFunc(expired, compareAttempts)
 	for _, attempt := range expired {
-		l.dropAttempt(attempt)
+		if l.confirmSignature(attempt.proposal) {
+			l.dropAttempt(attempt)
+		}
 	}
 }
 
