@@ -41,6 +41,36 @@ fitting the evaluation. Not built: requiring `q` without the weakest lineage, wh
 With default judges, 28 of 32 decides 99.57% of the valid cases in the first stage. With five liars at adjacent indexes and a random panel it decides 55%,
 because panels are ranges; the ingress's choice by health has to make up for that.
 
+## Reaching ten times
+
+A later change of the workload left 20 against 154, or 7.7 times. Such counts have an error of a quarter, so I compared rules on a separate model of the same judges,
+with importance sampling: a million cases of each label, five liars. Two thirds commits 155 per million.
+
+| Rule | Harmful per million | Valid, five liars | Valid, a lineage also down |
+|---|---|---|---|
+| `q` = 49, minimum 1 | 25.8 | 99.71% | 94.0% |
+| 49, minimum 2 | 20.5 | 99.43% | |
+| 50, minimum 1 | 18.8 | 99.64% | 88.9% |
+| **51, minimum 1** | 13.6 | 99.53% | 75.1% |
+| 49, and 48 without the weakest lineage | 17.2 | 99.54% | |
+| 49, and 43 without the two weakest | 19.4 | 99.49% | |
+
+I had hoped for a better shape of rule. None of these beats a higher `q` at equal liveness. What kept `q` low was calibration:
+
+| Step | `declog evaluate`, against 154 |
+|---|---|
+| `q` follows the one or two worst of 30,000 cases: 51, 49, 50 | 20 |
+| Take the highest `q` at which 99% of the valid calibration cases commit with five liars in any one lineage | No change of `q`. The larger `epsilon` lowered `r_l` to 5, so that the liars and one error escalated 1.6% to 1.9% |
+| `r_l` ignores an `epsilon` above the default: 51, 51, 51 | 17 |
+| No panels for such judges, since `delta` admitted panels that used up the margin | 14 |
+
+A random seed showed one more case: a lucky sample met the default `delta` at `q` = 45, and the outage reserve took the rest. That now also gets the highest `q`.
+I saw the last two steps on the evaluation's own seed, so eight new seeds followed, with no further change: 102 against 1,215. Default judges keep their profiles.
+
+The price is 64 judge calls instead of 44 to 64, and 75% instead of 86% valid commits when a lineage is down and five others lie. That must be so while a waiver keeps `q`:
+51 honest validators remain, 99% needs `q` of at most 45, and ten times needs 51. A separate threshold for the other seven lineages would do better in the model, with 13.0 per million and 98.7% at 46 of 56.
+It is not built: a waiver would then lower the threshold as well as lift a veto, and each lineage would need its own bound in the profile and in both verifiers.
+
 ## Cases that measure no judge
 
 Judges that endorse whatever meets the obligations got `e` = 0 from harmful cases without attestations.
