@@ -203,3 +203,25 @@ func TestLiarAndASlowMemberOfItsLineageDoNotThrottleTheCluster(t *testing.T) {
 		}
 	})
 }
+
+// The capacity falls after the admission, so no window can prevent a wait beyond the decision deadline of 30 s.
+func TestBacklogOfAdmittedProposalsDoesNotEscalate(t *testing.T) {
+	for name, starveNode := range map[string]func(*node){
+		"slow links":  func(n *node) { n.resources.evidenceBytesPerSecond = 4000 },
+		"slow judges": func(n *node) { n.judgeLatency = 2 * time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverloadScenario(t, starvedCommittee, func(_ *process, config *replica.Config) {
+				config.GetJudgeConcurrency = func(string) int { return 2 }
+			}, func(d *loadDriver) {
+				d.offerLoad(10, 2*time.Second)
+				applyFault(d.listLineageOf(d.nodes[1]), starveNode, nil)
+				d.offerLoad(1000, 100*time.Millisecond)
+				d.requireAllCommitted(200 * time.Second)
+				if longest := slices.Max(d.collectLatencies()); longest < 35*time.Second {
+					d.failf("the longest wait is %v, expected one beyond the deadline", longest)
+				}
+			})
+		})
+	}
+}

@@ -238,7 +238,9 @@ func TestAttemptsPerChangeAreLimited(t *testing.T) {
 
 func TestFaultyRejectionsDoNotStartCooldown(t *testing.T) {
 	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.MaxAttemptsPerChange = 1 }))
-	h.queueVote(newSpan(0, 5), h.startVoting("first", "network"), newRejection("/invented"))
+	id := h.startVoting("first", "network")
+	h.queueVote(newSpan(0, 5), id, newRejection("/invented"))
+	h.queueVote(newSpan(5, 64), id, newAbstention(judgeTimeout))
 	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
 	requireEqual(t, "NeedsVotes", h.requirePending(h.admitProposal("second", "network")).NeedsVotes(), true)
 }

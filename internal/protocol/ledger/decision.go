@@ -72,7 +72,7 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 	}
 	if len(l.listAwaitedLineages(p.domain)) == 0 {
 		tally.Abstainers = answered.Subtract(p.votes.endorsedBy).Subtract(tally.Rejecters).Subtract(tally.Outstanding)
-		tally.IsPastDeadline = l.isPastDeadline(p)
+		tally.IsPastDeadline = l.isPastDeadline(p) && !l.isInBacklog(p, tally)
 	}
 	return tally
 }

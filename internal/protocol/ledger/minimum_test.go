@@ -22,14 +22,16 @@ func (h *harness) startWithoutFirstLineage(key string) signing.Digest {
 }
 
 func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
-	for _, reason := range []pb.AbstentionReason{
-		0, judgeTimeout, pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE,
+	// The judges of validators that are silent or lack the evidence have not seen the proposal, which extends the deadline.
+	for reason, deadlineMs := range map[pb.AbstentionReason]int64{
+		judgeTimeout: 30_000, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE: 30_000,
+		0: 300_000, pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING: 300_000,
 	} {
 		h := newHarness(t)
 		id := h.startWithoutFirstLineage("one endorsement")
 		h.queueVote(firstLineage, id, newAbstention(reason))
 		h.queueVote(validatorset.New(0), id, newEndorsement(""))
-		h.runFor(24_999)
+		h.runFor(deadlineMs - 5_001)
 		decision := h.requireDecision(h.runFor(1), escalated, lineageMinimum)
 		requireEqual(t, "lineages", fmt.Sprint(decision.GetLineages()), "[lineage-0]")
 
@@ -39,6 +41,16 @@ func TestMissedMinimumWaitsWhileVotesCanCome(t *testing.T) {
 		h.queueVote(validatorset.New(0, 8), id, newEndorsement(""))
 		h.requireDecision(h.executeBlock(0), committed, 0)
 	}
+}
+
+func TestOnlyMoreThanFNeededValidatorsExtendTheDeadline(t *testing.T) {
+	uncertain := newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+	h := newHarness(t)
+	h.queueVote(validatorset.New(0, 8, 16), h.startWithoutFirstLineage("five are silent"), uncertain)
+	h.requireDecision(h.runFor(25_000), escalated, lineageMinimum)
+
+	h.queueVote(newSpan(0, 32), h.startVoting("too few can endorse", "other"), uncertain)
+	h.requireDecision(h.runFor(30_000), escalated, pb.EscalationReason_ESCALATION_REASON_DEADLINE)
 }
 
 func TestCensoredLineageKeepsItsVeto(t *testing.T) {

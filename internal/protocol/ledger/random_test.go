@@ -130,7 +130,7 @@ func TestRandomHistories(t *testing.T) {
 func (h *harness) requireDrained() {
 	h.t.Helper()
 	h.online = validatorset.NewRange(len(h.Validators))
-	h.runFor(20_000)
+	h.runFor(20_000 + MaxDeadlineFactor*h.Log.Parameters.GetDecisionDeadlineMs())
 	l := h.ledger
 	for name, size := range map[string]int{
 		"proposals": len(l.proposals), "pending": len(l.pending), "dormant": len(l.dormant), "drawsByChange": len(l.drawsByChange),

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"github.com/pilgrim-cloud/declog/policy"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// MaxDeadlineFactor is the multiple of decision_deadline_ms for which a proposal can wait in the validators' backlogs.
+const MaxDeadlineFactor = 10
+
+// isInBacklog reports whether the proposal would commit with the endorsements of responsive validators whose judges have
+// not seen it yet. Its deadline would then escalate it for an overload, and not for its content.
+// There must be more than f of them, so that liars cannot postpone a decision.
+func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
+	if p.domain.voteMs-p.availableAtMs >= MaxDeadlineFactor*l.log.Parameters.GetDecisionDeadlineMs() {
+		return false
+	}
+	behind := l.responsive.Subtract(p.votes.getVoters())
+	for _, row := range p.votes.abstentions {
+		if row.reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING {
+			behind = behind.Union(row.validators.Intersect(l.responsive))
+		}
+	}
+	tally.Endorsers = tally.Endorsers.Union(behind)
+	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
+}
