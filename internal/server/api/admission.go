@@ -49,8 +49,9 @@ func getMaxRequestBytes(log *genesis.Log) int64 {
 type caller struct {
 	client *genesis.Client
 	// state is the governance state in which client was found.
-	state governance.State
-	lease *lease
+	state     governance.State
+	lease     *lease
+	procedure string
 	// checkAccess repeats the check of the key and the role, which governance may have revoked.
 	checkAccess func(context.Context) error
 	// sendAcknowledgement tells the client that its request has arrived.
@@ -165,7 +166,7 @@ func (a *admission) serveAdmitted(response http.ResponseWriter, request *http.Re
 	}
 	defer lease.close()
 	request = request.WithContext(context.WithValue(ctx, callerKey{}, caller{
-		client: client, state: authorized.state, lease: lease, checkAccess: checkAccess,
+		client: client, state: authorized.state, lease: lease, procedure: procedure, checkAccess: checkAccess,
 		sendAcknowledgement: func() { rpc.SendAcknowledgement(response, request) },
 	}))
 	if request.ContentLength < 0 { // gRPC declares no length. net/http enforces a declared one.

@@ -70,7 +70,8 @@ func callOnLoop[T any](ctx context.Context, backend *Backend, start func(done fu
 		err   error
 	}
 	results := make(chan result, 1)
-	backend.Post(func() {
+	origin, _ := ctx.Value(callerKey{}).(caller) // A read barrier has none.
+	backend.postRequest(origin.procedure, func() {
 		start(func(value T, err error) {
 			select {
 			case results <- result{value, err}:

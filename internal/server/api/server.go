@@ -46,9 +46,12 @@ type Backend struct {
 	Log     *genesis.Log
 	Replica *replica.Replica
 	Store   *storage.Store
-	// Post runs a function on the replica's loop, or drops it once Stopped is closed.
-	Post    func(func())
-	Stopped <-chan struct{}
+	// Post runs a function on the replica's loop, or drops it once Stopped is closed. PostUrgent overtakes it.
+	Post, PostUrgent func(func())
+	Stopped          <-chan struct{}
+
+	// postedCounts holds the number of waiting callbacks of each reserved procedure.
+	postedCounts [len(reservedProcedures)]atomic.Int64
 }
 
 // Config connects a Server to its validator. All functions must be safe for concurrent use.

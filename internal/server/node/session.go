@@ -127,7 +127,8 @@ func (n *node) startReplica(ctx context.Context, loop *runloop.Loop, config repl
 	}
 	n.backend.Store(&api.Backend{
 		Log: n.log, Replica: started, Store: config.Store, Stopped: loop.GetStopped(),
-		Post: func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
+		Post:       func(callback func()) { loop.Post(runloop.LaneBulk, callback) },
+		PostUrgent: func(callback func()) { loop.Post(runloop.LaneOrdering, callback) },
 	})
 	return wrapHandler(started), nil
 }
