@@ -42,6 +42,9 @@ type Call struct {
 	startedAt       time.Duration
 }
 
+// GetStartTime returns the time at which the call last left the queue.
+func (c *Call) GetStartTime() time.Duration { return c.startedAt }
+
 func compareCalls(a, b *Call) int {
 	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.sequence, b.sequence))
 }

@@ -83,7 +83,7 @@ func (v *Voter) startJudging(t *task) {
 	}
 	t.isJudgeStarted, t.judgeStartedAt = true, v.config.GetElapsed()
 	t.call.Client, t.call.Start = t.getClient(), func() { v.callJudge(t) }
-	t.call.Deadline = t.judgeStartedAt + time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
+	t.call.Deadline = t.judgeStartedAt + ledger.MaxDeadlineFactor*time.Duration(v.config.Log.Parameters.GetDecisionDeadlineMs())*time.Millisecond
 	v.judgeQueue.AddCall(&t.call, t.judgeStartedAt)
 }
 
@@ -191,7 +191,7 @@ func (v *Voter) checkJudgeTimeout(t *task, now time.Duration) {
 	}
 	timeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
 	switch {
-	case t.isJudgeStarted && now-t.judgeStartedAt >= timeout:
+	case t.judging != nil && now-t.call.GetStartTime() >= timeout: // A call that is still queued is no failure of the judge.
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT))
 	case t.header == nil && v.isAsked(t) && now-t.admittedAt >= timeout:
 		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING))
