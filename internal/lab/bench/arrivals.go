@@ -82,11 +82,11 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 	}
 	return func(yield func(Arrival) bool) {
 		random := rand.New(rand.NewPCG(load.Seed, 0))
-		generators := assignGenerators(len(keys.Clients), max(load.GeneratorCount, 1), load.HasController)
-		minQuietRank := len(keys.Clients) / 2
+		minQuietRank, floodingCount := len(keys.Clients)/2, 0
 		if floods := load.listFloods(); len(floods) > 0 {
-			minQuietRank = floods[0].clientCount
+			minQuietRank, floodingCount = floods[0].clientCount, floods[0].clientCount
 		}
+		generators := assignGenerators(len(keys.Clients), floodingCount, max(load.GeneratorCount, 1), load.HasController)
 		var index uint64
 		for group := range scheduleGroups(random, load, len(keys.Clients)) {
 			var process *clientProcess

@@ -67,12 +67,21 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 }
 
 // assignGenerators returns the generator of each client, such that all generators have about the same rate.
-func assignGenerators(clientCount, generatorCount int, hasController bool) []int {
+// If the first floodingCount clients flood, the others get the last generator to themselves, so that its lag is not in their latency.
+func assignGenerators(clientCount, floodingCount, generatorCount int, hasController bool) []int {
 	generators, rates := make([]int, clientCount), make([]float64, generatorCount)
 	if hasController {
 		rates[0] = math.Inf(1)
 	}
+	lastGenerator := generatorCount - 1
+	if floodingCount > 0 && lastGenerator > 1 {
+		rates = rates[:lastGenerator]
+	}
 	for rank := range generators {
+		if len(rates) == lastGenerator && rank >= floodingCount {
+			generators[rank] = lastGenerator
+			continue
+		}
 		generators[rank] = slices.Index(rates, slices.Min(rates))
 		rates[generators[rank]] += math.Pow(float64(rank+1), -clientSkew)
 	}

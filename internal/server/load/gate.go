@@ -133,7 +133,8 @@ func (g *Gate) hasStorageCapacity(client string) bool {
 	if g.unstored.total < limit {
 		return true
 	}
-	if 4*g.recent.sumCapped(client) < 3*g.recent.total {
+	isStartingFlood := g.hasRefused && g.unstored.byClient[client] >= minBurstSize/2
+	if 4*g.recent.sumCapped(client) < 3*g.recent.total && !isStartingFlood {
 		limit *= quietWindowFactor
 	}
 	return g.unstored.sumCapped(client) < limit

@@ -10,10 +10,11 @@ const (
 	// rateHeadroom lets clients shift load between ingresses.
 	rateHeadroom = 2
 
-	// The queue may hold minBurstSize and queueLengthPerValidator submissions per validator, plus what the cluster stores in assumedDelay.
-	// Blocks are then large enough that their fixed cost is about a tenth of the CPU time, whatever the speed of the CPUs.
-	queueLengthPerValidator = 6
-	assumedDelay            = 100 * time.Millisecond
+	// The queue may hold minBurstSize and queueLengthPerValidator submissions per validator, so that blocks are large enough
+	// to amortize their fixed cost, whatever the speed of the CPUs. It also holds what the cluster stores in its pipeline delay,
+	// in which fast machines transfer, verify and sync in turn. That is pipelineDelayPerValidator, but at least minPipelineDelay.
+	queueLengthPerValidator                     = 6
+	pipelineDelayPerValidator, minPipelineDelay = 4 * time.Millisecond, 100 * time.Millisecond
 	// baseDelayFactor is the multiple of the base delay that the queue may last.
 	baseDelayFactor    = 1.5
 	shortQueueFraction = 0.75
@@ -49,6 +50,8 @@ type StorageWindow struct {
 	rateAge, delayAge, baseDelayAge, idleTime time.Duration
 	// excessTime is the time for which the queue has exceeded its target, and fallbackTime that without a fallback budget.
 	excessTime, fallbackTime time.Duration
+	// limitAge is the time since the last call of limitSize.
+	limitAge time.Duration
 	// overloadTime is what remains of overloadTimeout.
 	overloadTime         time.Duration
 	wasClusterOverloaded bool
@@ -71,7 +74,7 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 		w.fallbackTime = 0
 	}
 	w.updateRate(sample)
-	w.delayAge += sample.Interval
+	w.delayAge, w.limitAge = w.delayAge+sample.Interval, w.limitAge+sample.Interval
 	w.resizeWindow(sample, w.updateDelays(sample))
 	if w.idleTime += sample.Interval; len(sample.Stored) > 0 || sample.UnstoredCount > 0 {
 		w.idleTime = 0
@@ -98,13 +101,17 @@ func (w *StorageWindow) updateRate(sample Sample) {
 	w.peakRate, w.rateAge = max(w.peakRate, w.rate), 0
 }
 
+func (w *StorageWindow) getPipelineDelay() float64 {
+	return max(time.Duration(w.validatorCount)*pipelineDelayPerValidator, minPipelineDelay).Seconds()
+}
+
 // getShortQueueLength returns the length whose delay, taken for the base delay, hardly raises the target.
 func (w *StorageWindow) getShortQueueLength() float64 {
 	return shortQueueFraction * w.getMinTargetLength()
 }
 
 func (w *StorageWindow) getMinTargetLength() float64 {
-	return float64(minBurstSize+queueLengthPerValidator*w.validatorCount) + w.peakRate*assumedDelay.Seconds()
+	return float64(minBurstSize+queueLengthPerValidator*w.validatorCount) + w.peakRate*w.getPipelineDelay()
 }
 
 // updateDelays returns the mean queue length of the stored submissions.
@@ -139,6 +146,9 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 	if !w.isProbing && sample.IsClusterOverloaded && (!w.wasClusterOverloaded || w.baseDelayAge > baseDelayLifetime+8*convertToDuration(w.baseDelay)) {
 		w.isProbing, w.baseDelayAge = true, 0
 	}
+	if w.isProbing && max(w.delay, sample.Oldest.Delay.Seconds()) < 2*w.getPipelineDelay() { // The smallest target suffices.
+		w.baseDelay, w.isProbing = 0, false
+	}
 	w.isProbing = w.isProbing && sample.IsClusterOverloaded
 	return queueLength
 }
@@ -156,7 +166,7 @@ func (w *StorageWindow) getTargetLength() float64 {
 
 // getUnlimitedSize returns a burst, plus this ingress's part of what the cluster stores within the base delay.
 func (w *StorageWindow) getUnlimitedSize(sample Sample) float64 {
-	share := max(w.ownRate, w.peakRate/float64(max(sample.ActiveIngressCount, minPreferredCount))) * (w.baseDelay + assumedDelay.Seconds())
+	share := max(w.ownRate, w.peakRate/float64(max(sample.ActiveIngressCount, minPreferredCount))) * (w.baseDelay + sample.Interval.Seconds()/2)
 	if w.fallbackTime > overloadTimeout { // Admissions refill that budget, so only bursts and growth are refused.
 		return minBurstSize + share
 	}
@@ -180,6 +190,7 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 		w.limitSize(share * targetLength)
 	case !w.isLimited || w.size >= unlimitedSize && w.excessTime == 0 && !w.HasRefusedRecently() && !sample.IsClusterOverloaded:
 		w.size, w.isLimited = unlimitedSize, false
+	case queueLength > targetLength && w.delay > w.limitAge.Seconds(): // These submissions predate the limit.
 	case len(sample.Stored) > 0:
 		change := queueGain*share*(targetLength-queueLength) + shareGain*(targetLength/ingressCount-w.size)
 		if queueLength <= targetLength && !w.HasRefusedRecently() && !sample.IsClusterOverloaded {
@@ -195,5 +206,5 @@ func (w *StorageWindow) resizeWindow(sample Sample, queueLength float64) {
 }
 
 func (w *StorageWindow) limitSize(maxSize float64) {
-	w.size, w.isLimited = max(min(w.size, maxSize), minWindowSize), true
+	w.size, w.isLimited, w.limitAge = max(min(w.size, maxSize), minWindowSize), true, 0
 }
