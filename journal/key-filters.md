@@ -49,3 +49,16 @@ The estimate was 0.5 CPU-ms per decision, or 8 us per validator. Three runs of e
 The builder saved about 1.6 us per decision, and the log lost 1.1 us, because it could no longer reuse its buffer. The estimate was wrong about where the time goes:
 half of the builder's is the compression, coding and hashing of all 64 rows of each stripe, which every validator needs for the root that it acknowledges.
 Another 13% verifies each evidence shard. That check stays, because the archive then drops the shard's proof.
+
+## Later changes
+
+On 64 VMs at 2,000/s, storage and the archive took 40 of a validator's 531 us per decision: the builder 16, appending 12, syncs 7 and snapshots 4.
+`BenchmarkDecision` now also looks up every seventh key and reads each shard. These are three alternating runs of 100,000 decisions on a loaded machine:
+
+| | User CPU per decision | Stored bytes |
+|---|---|---|
+| Before | 12.4, 13.7, 12.9 us | 2,487 |
+| Buffered keys enter a map only when their kind is looked up | 11.3, 12.9, 11.1 us | 2,487 |
+| Also a shard record without a second copy of its root; not kept, because it changes the format for 1% | 12.0, 12.1, 12.0 us | 2,459 |
+
+The gain in time is near the noise, but three map insertions per decision have left the loop. `BenchmarkOpenAfterCrash` opens a store with 20,000 decisions after its snapshot in 172 ms, so a restart waits for the replay, not for storage.

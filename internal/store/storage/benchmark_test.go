@@ -19,6 +19,7 @@ import (
 // The proportions are those of 2,000 decisions a second with a round of 20 ms.
 const (
 	decisionsPerRound  = 40
+	decisionsPerLookup = 7
 	roundsPerFlush     = 10
 	roundsPerSnapshot  = 512
 	benchmarkDecisions = 200_000
@@ -36,13 +37,19 @@ func getProcessTime(b *testing.B) (user, system time.Duration) {
 }
 
 // writeDecisions stores decisions of a 700-byte entry and a 1,000-byte shard, with 20 KB blocks.
+// It also makes the reads of a checker and of the archive.
 func writeDecisions(b *testing.B, store *Store, decisionCount int) (logSize uint64) {
 	content, entries := make([]byte, 20_000), make([]Entry, decisionsPerRound)
+	var roots []signing.Digest
 	for height := uint64(1); logSize < uint64(decisionCount); height++ {
 		for i := range entries {
 			digest := makeCounterDigest(logSize + uint64(i))
 			entries[i] = Entry{content[:700], digest[:], digest, digest}
 			store.AppendShard(&pb.Shard{ShardRoot: digest[:], Data: content[:1000]})
+			if roots = append(roots, digest); i%decisionsPerLookup == 0 {
+				_, err := store.FindKey(digest)
+				require.ErrorIs(b, err, ErrNotFound)
+			}
 		}
 		store.AppendBlock(makeCounterDigest(height), &pb.Block{Header: &pb.BlockHeader{Height: height}, Payload: content})
 		store.AppendSafety(makeSafety(height))
@@ -51,6 +58,8 @@ func writeDecisions(b *testing.B, store *Store, decisionCount int) (logSize uint
 		require.NoError(b, store.Sync())
 		if height%roundsPerFlush == 0 {
 			require.NoError(b, store.Flush())
+			store.GetShards(roots)
+			roots = roots[:0]
 		}
 		if height%roundsPerSnapshot == 0 {
 			require.NoError(b, store.SaveSnapshot(height, logSize, makeParts(height)))
@@ -181,4 +190,15 @@ func BenchmarkFullIndex(b *testing.B) {
 	require.NoError(b, index.close())
 	fmt.Printf("opening %v, loading the filters in the background %v\n", measureCPU(openIndex), measureCPU(func() { index.filterLoader.Wait() }))
 	require.NoError(b, index.close())
+}
+
+// BenchmarkOpenAfterCrash reopens a store whose log has almost a whole snapshot interval after its snapshot.
+func BenchmarkOpenAfterCrash(b *testing.B) {
+	options := Options{Directory: b.TempDir()}
+	store, _ := openStore(b, options)
+	writeDecisions(b, store, (2*roundsPerSnapshot-1)*decisionsPerRound)
+	for b.Loop() {
+		require.NoError(b, store.Close())
+		store, _ = openStore(b, options)
+	}
 }

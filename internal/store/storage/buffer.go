@@ -16,23 +16,42 @@ type indexPair struct {
 
 // keyBuffer queues updates of the index and serves them to readers until they are written. The zero value is empty.
 type keyBuffer struct {
-	// values has the smallest value of each key in queue.
-	values map[indexKey]indexValue
-	queue  []indexPair
+	queue []indexPair
+	// kinds is parallel to queue.
+	kinds []keyKind
+	// lookups is filled only by findValue, because every validator writes each key and few ever read one of its kind.
+	lookups [keyGeneration + 1]keyLookup
 	// Both counts are prefixes of all updates ever queued. An update is writable once its record is durable.
 	writtenCount, writableCount int
 }
 
-// putValue reports whether value is smaller than the buffered ones of key, and queues it only then.
-func (b *keyBuffer) putValue(key indexKey, value indexValue) bool {
-	if existing, isBuffered := b.values[key]; isBuffered && !isLess(value, existing) {
-		return false
+// keyLookup has the smallest value of each key of one kind among the first scannedCount updates of the queue.
+type keyLookup struct {
+	values       map[indexKey]indexValue
+	scannedCount int
+}
+
+func (b *keyBuffer) putValue(kind keyKind, key indexKey, value indexValue) {
+	b.queue, b.kinds = append(b.queue, indexPair{key, value}), append(b.kinds, kind)
+}
+
+// findValue returns the smallest queued value of key.
+func (b *keyBuffer) findValue(kind keyKind, key indexKey) (indexValue, bool) {
+	lookup := &b.lookups[kind]
+	if lookup.values == nil {
+		lookup.values = map[indexKey]indexValue{}
 	}
-	if b.values == nil {
-		b.values = map[indexKey]indexValue{}
+	for ; lookup.scannedCount < len(b.queue); lookup.scannedCount++ {
+		if b.kinds[lookup.scannedCount] != kind {
+			continue
+		}
+		pair := b.queue[lookup.scannedCount]
+		if existing, isFound := lookup.values[pair.key]; !isFound || isLess(pair.value, existing) {
+			lookup.values[pair.key] = pair.value
+		}
 	}
-	b.values[key], b.queue = value, append(b.queue, indexPair{key, value})
-	return true
+	value, isFound := lookup.values[key]
+	return value, isFound
 }
 
 func (b *keyBuffer) countQueued() int { return b.writtenCount + len(b.queue) }
@@ -40,12 +59,13 @@ func (b *keyBuffer) countQueued() int { return b.writtenCount + len(b.queue) }
 // listWritable returns the updates to write. They stay valid until the next markWritten.
 func (b *keyBuffer) listWritable() []indexPair { return b.queue[:b.writableCount-b.writtenCount] }
 
-// markWritten drops the first count updates. It rebuilds the map, because few updates remain.
+// markWritten drops the first count updates. It resets the lookups, because few updates remain.
 func (b *keyBuffer) markWritten(count int) {
 	b.queue, b.writtenCount = append(b.queue[:0], b.queue[count:]...), b.writtenCount+count
-	clear(b.values)
-	for _, pair := range b.queue {
-		b.values[pair.key] = pair.value
+	b.kinds = append(b.kinds[:0], b.kinds[count:]...)
+	for kind := range b.lookups {
+		clear(b.lookups[kind].values)
+		b.lookups[kind].scannedCount = 0
 	}
 }
 

@@ -64,9 +64,8 @@ func (s *Store) deriveKey(kind keyKind, digest signing.Digest) indexKey {
 // putKey queues an index update. The caller holds s.mutex.
 func (s *Store) putKey(kind keyKind, digest signing.Digest, value indexValue) {
 	key := makePartitionKey(s.window.Partitions[len(s.window.Partitions)-1].Number, s.deriveKey(kind, digest))
-	if s.keys.putValue(key, value) {
-		s.storedBytes += uint64(len(key) + len(value))
-	}
+	s.keys.putValue(kind, key, value)
+	s.storedBytes += uint64(len(key) + len(value))
 }
 
 // flushKeys writes the writable keys if there are at least minCount. The caller holds s.flushMutex.
@@ -105,7 +104,7 @@ func (s *Store) findKey(kind keyKind, digest signing.Digest) (indexValue, error)
 		searchOrder = slices.All(partitions)
 	}
 	for _, searched := range searchOrder {
-		value, isFound, err := s.findValue(makePartitionKey(searched.Number, key))
+		value, isFound, err := s.findValue(kind, makePartitionKey(searched.Number, key))
 		if err != nil {
 			return indexValue{}, fmt.Errorf("look up %s: %w", digest, err)
 		} else if isFound {
@@ -116,9 +115,9 @@ func (s *Store) findKey(kind keyKind, digest signing.Digest) (indexValue, error)
 }
 
 // findValue returns the smallest value in the buffer and the index.
-func (s *Store) findValue(key indexKey) (indexValue, bool, error) {
+func (s *Store) findValue(kind keyKind, key indexKey) (indexValue, bool, error) {
 	s.mutex.Lock()
-	buffered, isBuffered := s.keys.values[key]
+	buffered, isBuffered := s.keys.findValue(kind, key)
 	s.mutex.Unlock()
 	stored, isStored, err := s.index.findValue(key)
 	if isStored && (!isBuffered || isLess(stored, buffered)) {
