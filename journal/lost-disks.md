@@ -63,4 +63,7 @@ A partition was settled only when every attempt that might have a shard in it wa
 eviction by up to twice the decision deadline. Admission stopped for 40 s, and the p99 reached 81 s.
 
 Now each partition has its own timer, and the shards of attempts that are still pending then are copied to the open partition. With slow judges that copies about 1 KB per pending proposal and partition.
-A window that cannot hold the writes of the idempotency window still stops admission. Keeping only the keys would avoid that, but a validator with a lost index rebuilds it from its peers' hot entries.
+
+A window also had to hold all writes of the idempotency window, or admission stopped for the rest of that hour. By computation, the default of 64 GiB reached that at about 6,500 decisions/s.
+But a retry needs only two keys of its entry, and keys and slots are 200 of its 2,440 bytes. So a sealed partition now loses its log segments first, and a retry is told from a conflict by the keys alone.
+A validator that must rebuild those keys reads the entries from the archive.

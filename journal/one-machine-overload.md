@@ -19,8 +19,7 @@ The profile is flat: signatures 14%, unpacking 13%, the ledger 9% and the simula
 
 ## Two runs that measured the setup
 
-A soak of 4 validators at 200/s with a hot window of 512 MiB stalled from its fifth minute on, with a p99 of up to 203 s. The likely cause is that this window is below
-the manual's sizing rule. It gave no result on drift.
+A soak of 4 validators at 200/s with a hot window of 512 MiB stalled from its fifth minute on, with a p99 of up to 203 s. The cause was [one slow decision](lost-disks.md#one-slow-decision-filled-the-window).
 
 On 64 VMs, a script erased and restarted two halves of the cluster 5 s apart. Each half took its snapshot from the other, so no validator had the entries of the idempotency window,
 and nothing was decided again. That is the safe result, but `status` listed every domain as active. It now fails when too few validators hold part of the history.

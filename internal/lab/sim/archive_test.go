@@ -25,7 +25,17 @@ const (
 
 // runArchiveFaults is the script of the seeds with a tiny hot window. It lasts long enough to delete local data.
 func runArchiveFaults(s *simulation) {
-	s.createCluster(drawElement(s, []committee{{validatorCount: 4, retention: longRetention}, {validatorCount: 7, byzantineCount: 1, retention: longRetention}}))
+	runArchiveFaultsOn(s, drawElement(s, []committee{{validatorCount: 4, retention: longRetention}, {validatorCount: 7, byzantineCount: 1, retention: longRetention}}))
+}
+
+func TestLongIdempotencySeeds(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		runArchiveFaultsOn(s, committee{validatorCount: 4, retention: longRetention, hasLongIdempotency: true})
+	}, max(*seedCount/20, 1))
+}
+
+func runArchiveFaultsOn(s *simulation, members committee) {
+	s.createCluster(members)
 	faulty := drawSubset(s, s.nodes, s.log.Committee.GetFaultTolerance())
 	injector := faultInjector{simulation: s, byzantine: faulty[:s.log.ByzantineCount], expendable: faulty[s.log.ByzantineCount:]}
 	for _, n := range injector.byzantine {
@@ -82,13 +92,18 @@ func TestHotWindowBoundsTheDisk(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 4, retention: longRetention})
 		s.startSteadyLoad(archiveLoadInterval)
-		for n := s.nodes[0]; n.process.store.GetStoredBytes() < 3*tinyHotBytes; s.runFor(2 * time.Second) {
-			// The slot files are deleted in units that such a short log never fills.
-			if size := n.measureDisk(); size > tinyHotBytes*9/8 || n.process.replica.GetIngress().CheckCapacity() != nil {
-				s.failf("%v uses %d bytes of disk for a window of %d, and admission gives %v", n, size, tinyHotBytes, n.process.replica.GetIngress().CheckCapacity())
-			}
-		}
+		s.nodes[0].checkDiskIsBounded(3 * tinyHotBytes)
 	})
+}
+
+// checkDiskIsBounded runs until the node has written totalBytes, and requires that it admits proposals throughout.
+func (n *node) checkDiskIsBounded(totalBytes uint64) {
+	for ; n.process.store.GetStoredBytes() < totalBytes; n.runFor(2 * time.Second) {
+		// The slot files are deleted in units that such a short log never fills.
+		if size := n.measureDisk(); size > tinyHotBytes*9/8 || n.process.replica.GetIngress().CheckCapacity() != nil {
+			n.failf("%v uses %d bytes of disk for a window of %d, and admission gives %v", n, size, tinyHotBytes, n.process.replica.GetIngress().CheckCapacity())
+		}
+	}
 }
 
 func TestObjectStoreOutage(t *testing.T) {

@@ -146,7 +146,7 @@ func (s *simulation) checkSealedHistory() {
 		}
 		height = s.checker.entries[min(index, uint64(len(s.checker.entries)-1))].Entry.GetHeight() + 1
 	}
-	for ; index < min(lowWatermark.Index, uint64(len(s.checker.entries))); index++ {
+	for ; index < min(n.process.store.GetFirstRequiredIndex(), uint64(len(s.checker.entries))); index++ {
 		receipt, err := readHistory(n, func(r *archive.Reader) (*pb.Certificate, error) { return r.GetReceipt(index, checkpoint) })
 		if err == nil {
 			configuration := s.log

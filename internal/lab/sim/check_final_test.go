@@ -110,6 +110,13 @@ func (n *node) findMissingHistory(entryCount int, height uint64) error {
 		if uint64(index) < lowWatermark.Index {
 			continue
 		}
+		_, keyID := signing.IdentifyEntry(decision.Entry)
+		if _, err := p.store.FindKey(keyID); err != nil {
+			lastErr = fmt.Errorf("the key of entry %d: %w", index, err)
+		}
+		if uint64(index) < p.store.GetFirstRequiredIndex() {
+			continue
+		}
 		if encoded, err := p.store.GetEntries(uint64(index), 1, math.MaxInt32); err != nil {
 			lastErr = err
 		} else if !slices.Equal(encoded[0], signing.Marshal(decision.Entry)) {

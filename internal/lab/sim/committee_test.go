@@ -35,6 +35,8 @@ type committee struct {
 	retention time.Duration
 	// hasLongSegments keeps the default snapshot interval, and lets a quarter of the tiny hot window fit in a segment.
 	hasLongSegments bool
+	// hasLongIdempotency keeps the default idempotency window, whose writes exceed the tiny hot window.
+	hasLongIdempotency bool
 	// window, if not 0, replaces the cooldown, the maximum proposal lifetime and the execution window.
 	window time.Duration
 	// scenarioName is set by loadShippedCommittee.
@@ -70,6 +72,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 			}
 			if c.retention > 0 {
 				shrinkArchive(configuration.Parameters, c.retention)
+			}
+			if c.hasLongIdempotency {
+				configuration.Parameters.Archive.IdempotencyWindowMs = time.Hour.Milliseconds()
 			}
 			if c.hasLongSegments {
 				configuration.Parameters.SnapshotIntervalBlocks, configuration.Parameters.Archive.SegmentBytes = 512, tinyHotBytes/8

@@ -5,6 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 )
 
 func (n *node) runUntilWindowIsFull() {
@@ -69,6 +73,34 @@ func TestUndecidedProposalDoesNotFillTheWindow(t *testing.T) {
 		entry, store := slow.receipt.GetEntry(), s.nodes[0].process.store
 		if first := store.GetWindowUsage().FirstIndex; first == 0 || first > entry.GetIndex() || !s.nodes[0].process.hasShard(store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
 			s.failf("the window starts at index %d, expected an eviction that leaves entry %d and its shard", first, entry.GetIndex())
+		}
+	})
+}
+
+func TestHotWindowMayBeShorterThanTheIdempotencyWindow(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongIdempotency: true})
+		stopLoad := s.startSteadyLoad(archiveLoadInterval)
+		s.nodes[0].checkDiskIsBounded(2 * tinyHotBytes)
+		stopLoad()
+		s.nodes[0].cutPower()
+		s.nodes[0].start()
+		s.nodes[1].eraseDisk() // Only the archive has the entries from which it rebuilds the first keys.
+		s.nodes[1].start()
+		first := s.requestsByID[s.checker.entries[0].ProposalID]
+		for _, n := range s.nodes {
+			n.runUntilRepaired()
+			admitter, result := n.process.replica.GetIngress(), errors.New("the retry has no answer")
+			admitter.Submit(require.Value(admitter.Prepare(first.buildMessage())), ingress.Waiter{OnDone: func(index uint64, err error) {
+				if result = err; index != 0 {
+					s.failf("the retry at %v is decided at index %d, expected 0", n, index)
+				}
+			}})
+			s.runUntil(commitDeadline, pollInterval, func() error { return result })
+		}
+		conflicting := s.submitCase(s.generateCase(workload.Options{}), requestOptions{}, first.proposal.GetIdempotencyKey())
+		if s.runUntilAnswered(); !conflicting.hasKeyConflict || !errors.Is(conflicting.lastError, ingress.ErrKeyConflict) {
+			s.failf("another proposal with the first key has error %v, expected a conflict", conflicting.lastError)
 		}
 	})
 }

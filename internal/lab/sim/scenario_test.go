@@ -182,7 +182,7 @@ func TestRetriesOutliveTheDuplicateWindow(t *testing.T) {
 		target.blockDelay = 400 * time.Millisecond
 		withholdsEntries := true
 		target.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
-			if withholdsEntries && message.GetSyncResponse().GetEntries() != nil {
+			if withholdsEntries && (message.GetSyncResponse().GetEntries() != nil || message.GetArchive().GetReadResponse() != nil) {
 				return nil
 			}
 			return message

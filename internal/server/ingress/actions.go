@@ -48,12 +48,12 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	// The state is read before the lookup, so that the lookup finds any action that the state includes.
 	state := s.config.Finalized.GetGovernance()
 	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(governance.OmitEpochs(signed)), isChange: signed.GetAction().GetChange() != nil}
-	entry, lookupErr := s.config.Keys.findEntry(signing.HashActionKey(signed.GetAction()))
-	if entry != nil {
-		if signing.HashAction(entry.GetGovernance().GetAction()) != action.ID {
-			return nil, fmt.Errorf("%w by entry %d", ErrSuperseded, entry.GetIndex())
+	index, isSame, lookupErr := s.config.Keys.findEntry(signing.HashActionKey(signed.GetAction()), func() signing.Digest { return action.ID })
+	if index != nil {
+		if !isSame {
+			return nil, fmt.Errorf("%w by entry %d", ErrSuperseded, *index)
 		}
-		action.decidedIndex = &entry.Index
+		action.decidedIndex = index
 		return action, nil
 	}
 	_, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())

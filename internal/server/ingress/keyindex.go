@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -46,37 +44,37 @@ func (k *KeyIndex) checkIdempotencyKey(signed *pb.SignedProposal) (*uint64, erro
 
 // findDecision returns the index of the entry with the proposal's idempotency key, or nil if the log has none.
 func (k *KeyIndex) findDecision(proposal *pb.Proposal) (*uint64, error) {
-	entry, err := k.findEntry(signing.HashIdempotencyKey(proposal))
-	if entry == nil {
-		return nil, err
+	index, isSame, err := k.findEntry(signing.HashIdempotencyKey(proposal), func() signing.Digest { return signing.HashProposal(proposal) })
+	if index != nil && !isSame {
+		return nil, newKeyConflict(*index)
 	}
-	if !proto.Equal(entry.GetDecision().GetSignedProposal().GetProposal(), proposal) {
-		return nil, newKeyConflict(entry.GetIndex())
-	}
-	return &entry.Index, nil
+	return index, err
 }
 
-// findEntry returns the entry of a proposal or an action by its key, or nil if the idempotency window has none.
-func (k *KeyIndex) findEntry(keyID signing.Digest) (*pb.Entry, error) {
+// findEntry returns the index of the entry with keyID, or nil if the idempotency window has none.
+// isSame reports whether getID returns the ID of the entry's proposal or action.
+func (k *KeyIndex) findEntry(keyID signing.Digest, getID func() signing.Digest) (_ *uint64, isSame bool, _ error) {
 	if k.finalized.GetView() == nil {
-		return nil, ErrCatchingUp
+		return nil, false, ErrCatchingUp
 	}
 	store := k.environment.Store
 	_, hadGap := store.GetEntryGap()
 	index, err := store.FindKey(keyID)
-	var entries []*pb.Entry
-	isAbsent := errors.Is(err, storage.ErrNotFound)
 	if err == nil {
-		entries, err = execution.ReadEntries(store, index, 1)
-	}
-	if isAbsent || errors.Is(err, storage.ErrArchived) { // An archived entry is older than the idempotency window.
-		if _, hasGap := store.GetEntryGap(); hadGap || hasGap {
-			return nil, errRestoringEntries
+		// The entry itself may be only in the archive. Both of its keys are evicted together.
+		if index, err = store.FindProposal(getID()); err == nil {
+			return &index, true, nil
+		} else if errors.Is(err, storage.ErrNotFound) {
+			index, err = store.FindKey(keyID)
 		}
-		return nil, nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	switch _, hasGap := store.GetEntryGap(); {
+	case err == nil:
+		return &index, false, nil
+	case !errors.Is(err, storage.ErrNotFound):
+		return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case hadGap || hasGap:
+		return nil, false, errRestoringEntries
 	}
-	return entries[0], nil
+	return nil, false, nil
 }

@@ -39,12 +39,12 @@ type retrieval struct {
 }
 
 func (r *retriever) retrieveBundle(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	isSealed, isBelowLowWatermark := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetLowWatermark().Index
+	isSealed, mayBeEvicted := entry.GetIndex() < r.getSealedSize(), entry.GetIndex() < r.environment.Store.GetFirstRequiredIndex()
 	switch {
 	case isSealed:
 		started := &retrieval{retriever: r, entry: entry, done: done}
-		started.askTier(isBelowLowWatermark || r.prefersColdTier)
-	case isBelowLowWatermark || r.finalized.GetView() == nil:
+		started.askTier(mayBeEvicted || r.prefersColdTier)
+	case mayBeEvicted || r.finalized.GetView() == nil:
 		// A replica that lost its snapshots, with or without its low watermark, regains the catalog only as it catches up.
 		r.environment.Scheduler.RunAfter(environment.MaintenanceInterval, func() { r.retrieveBundle(entry, done) })
 	default:

@@ -30,7 +30,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 	syncConfig := statesync.Config{
 		Environment: r.environment, Finalized: r.finalized, Syncer: r.syncer, IsParticipating: r.IsParticipating,
 		RepairShard: r.repairShard, InstallLedger: r.installLedger,
-		GetArchiveProgress: func() *pb.ArchiveProgress { return r.archive.GetProgress() },
+		GetArchive: r.GetArchive,
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
 	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer)

@@ -6,6 +6,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -18,8 +19,8 @@ type Config struct {
 	IsParticipating func() bool
 	// RepairShard verifies or rebuilds this validator's shard of a decision.
 	RepairShard func(entry *pb.Entry, done func(error))
-	// GetArchiveProgress returns the progress that is saved with a snapshot.
-	GetArchiveProgress func() *pb.ArchiveProgress
+	// GetArchive may be called once the ledger is restored.
+	GetArchive func() *archive.Service
 	// InstallLedger receives the ledger of a downloaded snapshot, once that is durable.
 	InstallLedger func(*ledger.Ledger)
 }

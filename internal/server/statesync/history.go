@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -58,15 +59,29 @@ func (h *HistoryRepair) fetchEntries() {
 	first := end - min(end-gap.First, maxEntriesPerResponse)
 	request := &pb.EntryRangeRequest{FirstIndex: first, Count: end - first, LogSize: logSize}
 	var entries *pb.EntryRange
-	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Entries{Entries: request}}, func(response *pb.SyncResponse) bool {
-		entries = response.GetEntries()
+	acceptEntries := func(candidate *pb.EntryRange) bool {
+		entries = candidate
 		return entries.GetFirstIndex() == first && len(entries.GetEntries()) > 0 &&
 			verify.VerifyEntryRange(entries, logSize, checkpoint.GetLogRoot()) == nil
-	}, func(isAccepted bool) {
+	}
+	finishFetch := func(isAccepted bool) {
 		h.writeAccepted(isAccepted, "repair entries", func() error { return h.config.Store.RepairEntries(entries, logSize) }, func() {
 			h.isFetchingEntries = false
 			h.fetchEntries()
 		})
+	}
+	h.transfer.fetch(&pb.SyncRequest{Body: &pb.SyncRequest_Entries{Entries: request}}, func(response *pb.SyncResponse) bool {
+		return acceptEntries(response.GetEntries())
+	}, func(isAccepted bool) {
+		if isAccepted {
+			finishFetch(true)
+			return
+		}
+		// A peer with a small hot window keeps only the keys of sealed entries.
+		archive.Read(h.config.GetArchive(), func(r *archive.Reader) (bool, error) {
+			archived, err := r.GetEntryRange(first, end-first, maxResponseBytes, logSize)
+			return err == nil && acceptEntries(archived), err
+		}, func(isAccepted bool, _ error) { finishFetch(isAccepted) })
 	})
 }
 

@@ -95,7 +95,7 @@ func (s *ShardRepair) AddRange(first, end uint64) {
 }
 
 func (s *ShardRepair) encodeQueue() []byte {
-	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self), Archive: s.config.GetArchiveProgress()}
+	queue := &pb.ShardRepairQueue{Version: signing.FormatVersion, Validator: uint32(s.config.Self), Archive: s.config.GetArchive().GetProgress()}
 	for _, queued := range slices.Concat(s.active, s.queue) {
 		queue.Ranges = append(queue.Ranges, &pb.IndexRange{First: queued.first, End: queued.end})
 	}

@@ -244,7 +244,7 @@ func markCorrupt(err error) error {
 }
 
 func (s *Store) registerEntryLoss(index uint64, cause error) error {
-	return s.registerLoss(&s.entryGaps, s.GetLowWatermark().Index, "entry", index, cause)
+	return s.registerLoss(&s.entryGaps, s.GetFirstRequiredIndex(), "entry", index, cause)
 }
 
 func (s *Store) registerBlockLoss(height uint64, cause error) error {

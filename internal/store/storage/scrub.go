@@ -29,7 +29,7 @@ func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	next, lowWatermark := cursor, s.GetLowWatermark()
 	err := s.runWrite(func() error {
 		var entryErr, blockErr error
-		next.Index, entryErr = s.scrubEntries(max(cursor.Index, lowWatermark.Index), logSize)
+		next.Index, entryErr = s.scrubEntries(max(cursor.Index, s.GetFirstRequiredIndex()), logSize)
 		next.Height, blockErr = scrubRange(max(cursor.Height, lowWatermark.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
 		return errors.Join(entryErr, blockErr, s.reindexSegment())
 	})
@@ -116,7 +116,7 @@ func (s *Store) scrubBlock(height uint64) error {
 // reindexSegment indexes the newest log segment that the index does not cover, if there is one.
 func (s *Store) reindexSegment() error {
 	s.mutex.Lock()
-	count, firstSegment := s.unindexedSegments, s.window.Partitions[0].FirstSegment
+	count, firstSegment := s.unindexedSegments, s.window.getFirstSegment()
 	s.mutex.Unlock()
 	if count <= firstSegment {
 		return nil

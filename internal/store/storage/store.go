@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNotFound means that the store never had the data, or that the data lies in a known gap.
 	ErrNotFound = errors.New("not found in storage")
-	// ErrArchived is the ErrNotFound of data below the low watermark.
+	// ErrArchived is the ErrNotFound of data below the low watermark or GetFirstRequiredIndex.
 	ErrArchived = fmt.Errorf("%w: it is in the archive", ErrNotFound)
 	// ErrCorrupt means that stored data is damaged or lost. For entries, tree nodes and blocks the
 	// store has registered a gap; a shard or rationale is repaired by appending it again.
@@ -55,12 +55,12 @@ type Store struct {
 	// The mutexes are listed in locking order.
 	closeMutex    sync.RWMutex // read-locked by every blocking method
 	isClosed      bool
-	snapshotMutex sync.Mutex // guards snapshots and the next two fields
+	snapshotMutex sync.Mutex // guards snapshots and the next three fields
 	flushMutex    sync.Mutex // serializes writes of derived data
 	syncMutex     sync.Mutex // serializes writes of the log
 
-	indexIncarnation      uint64
-	removedPartitionCount uint32
+	indexIncarnation                           uint64
+	removedPartitionCount, removedSegmentCount uint32
 
 	mutex               sync.Mutex // guards the fields below; never held during I/O
 	failure             error

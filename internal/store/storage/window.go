@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,9 @@ const (
 	// admissionThreshold is the usage, without what the store may delete, above which the window is full.
 	admissionThreshold = 7
 )
+
+// derivedBytesPerEntry covers the slots of an entry and four index keys.
+const derivedBytesPerEntry = 200
 
 // minRemovedSegments log segments are deleted per snapshot, in addition to twice as many as were written.
 const minRemovedSegments = 4
@@ -53,6 +57,26 @@ type window struct {
 	LowWatermark Position `json:"floor"`
 	// Evicted is the last deleted partition. Proofs for later entries need its frontier.
 	Evicted partition `json:"evicted"`
+	// FirstUntrimmed is the number of the first partition with log segments. Any earlier one has only its keys and slots.
+	FirstUntrimmed uint32 `json:"first_untrimmed,omitempty"`
+}
+
+func (w *window) countTrimmed() int { return max(int(w.FirstUntrimmed)-int(w.Partitions[0].Number), 0) }
+
+func (w *window) getFirstSegment() uint32 {
+	if len(w.Partitions) == 0 {
+		return 0
+	}
+	return w.Partitions[w.countTrimmed()].FirstSegment
+}
+
+// getStartIndex returns the end of the entries that depend on the settled partitions before position.
+func (w *window) getStartIndex(position int) uint64 {
+	end := w.Evicted.End
+	if position > 0 {
+		end = w.Partitions[position-1].End
+	}
+	return cmp.Or(end, &Position{}).Index
 }
 
 // SetLowWatermark declares that the cluster has archived the history in low watermark, and that this validator's own part of it
@@ -76,6 +100,14 @@ func (s *Store) GetLowWatermark() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.window.LowWatermark
+}
+
+// GetFirstRequiredIndex returns the index below which an entry may be only in the archive. The index keys of the entries
+// from the low watermark on remain. It does not block.
+func (s *Store) GetFirstRequiredIndex() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.window.LowWatermark.Index, s.window.getStartIndex(s.window.countTrimmed()))
 }
 
 // GetUnsettledPartition returns the latest partition that takes no more appends, if it awaits SettlePartitions.
@@ -147,48 +179,56 @@ type WindowUsage struct {
 func (s *Store) GetWindowUsage() WindowUsage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	partitions := s.window.Partitions
-	pinned := slices.IndexFunc(partitions, func(p partition) bool { return !s.isArchived(p) })
+	partitions, trimmedCount := s.window.Partitions, s.window.countTrimmed()
+	pinned := trimmedCount + slices.IndexFunc(partitions[trimmedCount:], func(p partition) bool { return !s.isArchived(p) })
 	usage := WindowUsage{
-		UsedBytes: s.storedBytes - partitions[0].FirstByte, LimitBytes: s.hotBytes,
-		IsFull: s.exceedsWindow(partitions[pinned], admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(partitions[0], partitionsPerWindow),
+		UsedBytes: s.getUsedBytes(trimmedCount), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
+		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
 	}
 	end := partitions[pinned].End
 	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.LowWatermark.Height)
-	if end := s.window.Evicted.End; end != nil {
-		usage.FirstIndex = end.Index
-	}
 	return usage
 }
 
-// The caller of the next four methods holds s.mutex.
+// The caller of the next five methods holds s.mutex.
 
 func (s *Store) isArchived(p partition) bool {
-	return p.End != nil && s.window.LowWatermark.contains(*p.End) && s.archived.contains(*p.End)
+	return p.End != nil && p.End.Height <= s.window.LowWatermark.Height && s.archived.contains(*p.End)
 }
 
-// exceedsWindow reports whether the data from first on exceeds eighthCount eighths of the hot window.
-func (s *Store) exceedsWindow(first partition, eighthCount uint64) bool {
-	return s.storedBytes-first.FirstByte > s.hotBytes/partitionsPerWindow*eighthCount
+// getUsedBytes returns the size of the partitions from position on, and of the keys and slots that earlier ones must keep.
+func (s *Store) getUsedBytes(position int) uint64 {
+	startIndex := s.window.getStartIndex(position)
+	return s.storedBytes - s.window.Partitions[position].FirstByte + (startIndex-min(startIndex, s.window.LowWatermark.Index))*derivedBytesPerEntry
 }
 
-// advanceWindow starts a partition if the last one is large enough, and drops those that captured does not need.
-// Above the window's size it also drops history that only other validators have archived.
+// exceedsWindow reports whether the data from position on exceeds eighthCount eighths of the hot window.
+func (s *Store) exceedsWindow(position int, eighthCount uint64) bool {
+	return s.getUsedBytes(position) > s.hotBytes/partitionsPerWindow*eighthCount
+}
+
+// advanceWindow starts a partition if the last one is large enough, and trims those that captured does not need.
+// Above the window's size it also trims history that only other validators have archived.
+// It drops the trimmed partitions that are below the low watermark.
 func (s *Store) advanceWindow(captured *manifest) {
 	w := &s.window
-	if last := w.Partitions[len(w.Partitions)-1]; s.exceedsWindow(last, 1) {
+	if last := w.Partitions[len(w.Partitions)-1]; s.storedBytes-last.FirstByte > s.hotBytes/partitionsPerWindow {
 		next := partition{Number: last.Number + 1, FirstSegment: s.log.startSegment(), FirstByte: s.storedBytes}
 		w.Partitions = append(slices.Clip(w.Partitions), next)
 	}
 	snapshot := Position{captured.LogSize, captured.Height + 1}
-	for oldest := w.Partitions[0]; oldest.End != nil; oldest = w.Partitions[0] {
-		isSafe := w.LowWatermark.contains(*oldest.End) && snapshot.contains(*oldest.End) &&
-			w.Partitions[1].FirstSegment <= captured.ScanStart.getSegment()
-		isDue := s.exceedsWindow(oldest, partitionsPerWindow) || s.isArchived(oldest) && s.exceedsWindow(oldest, evictionThreshold)
+	for position := w.countTrimmed(); w.Partitions[position].End != nil; position++ {
+		oldest, next := w.Partitions[position], w.Partitions[position+1]
+		isSafe := snapshot.contains(*oldest.End) && next.FirstSegment <= captured.ScanStart.getSegment()
+		isDue := s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) ||
+			w.LowWatermark.contains(*oldest.End) && s.exceedsWindow(position, partitionsPerWindow)
 		if s.isEvictionSuspended || !isSafe || !isDue {
 			break
 		}
-		w.Evicted, w.Partitions = oldest, w.Partitions[1:]
+		w.FirstUntrimmed = next.Number
+	}
+	for w.countTrimmed() > 0 && w.LowWatermark.contains(*w.Partitions[0].End) {
+		w.Evicted, w.Partitions = w.Partitions[0], w.Partitions[1:]
 	}
 	captured.Window = *w
 }
@@ -208,18 +248,22 @@ func (s *Store) findEvictedNode(node compact.NodeID) []byte {
 // The caller holds s.snapshotMutex.
 func (s *Store) removeEvicted(previous *manifest) error {
 	w := previous.Window
+	if endSegment := w.getFirstSegment(); endSegment > s.removedSegmentCount {
+		defer s.files.close() // An open descriptor would keep the disk space.
+		numbers, err := s.log.directory.listFilesBelow(uint64(endSegment))
+		maxCount := minRemovedSegments + 2*int(s.snapshots.current.LogEnd.getSegment()-previous.LogEnd.getSegment())
+		if err == nil {
+			err = s.log.directory.removeFiles(numbers[:min(len(numbers), maxCount)])
+		}
+		if err != nil || len(numbers) > maxCount {
+			return err
+		}
+		s.removedSegmentCount = endSegment
+	}
 	if w.Evicted.End == nil || w.Partitions[0].Number <= s.removedPartitionCount {
 		return nil
 	}
-	defer s.files.close() // An open descriptor would keep the disk space.
-	numbers, err := s.log.directory.listFilesBelow(uint64(w.Partitions[0].FirstSegment))
-	maxCount := minRemovedSegments + 2*int(s.snapshots.current.LogEnd.getSegment()-previous.LogEnd.getSegment())
-	if err == nil {
-		err = s.log.directory.removeFiles(numbers[:min(len(numbers), maxCount)])
-	}
-	if err != nil || len(numbers) > maxCount {
-		return err
-	}
+	defer s.files.close()
 	s.removedPartitionCount = w.Partitions[0].Number
 	return s.removeDerived(*w.Evicted.End, w.Partitions[0].Number)
 }
