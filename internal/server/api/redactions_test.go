@@ -81,9 +81,9 @@ func TestRedactedItemAndRationalesAreWithheldInBothTiers(t *testing.T) {
 		}
 		require.NoError(t, getError(c.client.GetRationale(c.ctx, references[unrelated])))
 	}
+	checkReads(connect.CodeInvalidArgument) // It also waits until every validator has executed the redaction.
 	request.IdempotencyKey = "after the redaction"
 	require.ErrorIs(t, getError(c.client.Submit(c.ctx, request)), client.ErrInvalid)
-	checkReads(connect.CodeInvalidArgument)
 	c.submitUntilEvicted(t, redaction)
 	checkReads(connect.CodeNotFound)
 }
