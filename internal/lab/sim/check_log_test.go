@@ -30,7 +30,7 @@ func (c *checker) checkServedEntries(p *process) {
 	if checkpoint.GetLogSize() < o.logSize {
 		c.failf("%v serves %d entries after it served %d", p, checkpoint.GetLogSize(), o.logSize)
 	}
-	o.readCount = max(o.readCount, min(p.store.GetLowWatermark().Index, uint64(len(c.entries))))
+	o.readCount = max(o.readCount, min(p.store.GetFirstRequiredIndex(), uint64(len(c.entries))))
 	if o.logSize = checkpoint.GetLogSize(); o.readCount >= o.logSize {
 		return
 	}
