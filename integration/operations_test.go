@@ -173,12 +173,27 @@ func mapConcurrently[In, Out any](b *testing.B, inputs []In, call func(context.C
 	return outputs
 }
 
+func checkCommitted(certificate *pb.Certificate) error {
+	if outcome := certificate.GetEntry().GetDecision().GetOutcome(); outcome != pb.Outcome_OUTCOME_COMMITTED {
+		return fmt.Errorf("outcome is %v, expected a commit", outcome)
+	}
+	return nil
+}
+
+func (o *operations) submitByClient(ctx context.Context, request client.Request) (*verify.Decision, error) {
+	decision, err := o.client.Submit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return decision, checkCommitted(decision.Certificate)
+}
+
 // submitByHTTP obeys Retry-After.
 func (o *operations) submitByHTTP(ctx context.Context, request client.Request) (*pb.SubmitResponse, error) {
 	for {
 		response, err := o.http.Submit(ctx, require.Value(o.client.SignRequest(request, false)))
 		if connect.CodeOf(err) != connect.CodeResourceExhausted {
-			return response, err
+			return response, cmp.Or(err, checkCommitted(response.GetCertificate()))
 		}
 		time.Sleep(rpc.GetRetryDelay(err, time.Second))
 	}
@@ -201,13 +216,13 @@ func (o *operations) measureChanges(b *testing.B, inputName string, count, paddi
 		})
 	}
 	decideRequests := func(b *testing.B) []*verify.Decision {
-		return mapConcurrently(b, o.newRequests(count, paddingBytes), o.client.Submit)
+		return mapConcurrently(b, o.newRequests(count, paddingBytes), o.submitByClient)
 	}
 
 	measureCLI("submit", submitLine)
 	measureCall(b, "submit/"+inputName+"/go", func(b *testing.B) func() {
 		requests := o.newRequests(count, paddingBytes)
-		return func() { mapConcurrently(b, requests, o.client.Submit) }
+		return func() { mapConcurrently(b, requests, o.submitByClient) }
 	})
 	measureCall(b, "submit/"+inputName+"/http", func(b *testing.B) func() {
 		requests := o.newRequests(count, paddingBytes)
