@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -47,6 +48,8 @@ type Plan struct {
 	callerAccounts, stateAccounts []string
 	hasSensitiveProviderTags      bool
 	sensitiveTexts                map[string]bool
+	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
+	scanResults sync.Map
 }
 
 type planDocument struct {

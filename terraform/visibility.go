@@ -137,6 +137,15 @@ func maySelectVariable(expression any, name string) bool {
 
 // holdsSecret reports whether text contains a credential, or a value that is marked sensitive anywhere in the plan.
 func (p *Plan) holdsSecret(text string) bool {
+	result, isCached := p.scanResults.Load(text)
+	if !isCached {
+		result = p.scanText(text)
+		p.scanResults.Store(text, result)
+	}
+	return result.(bool)
+}
+
+func (p *Plan) scanText(text string) bool {
 	for sensitive := range p.sensitiveTexts {
 		if len(sensitive) >= minSecretLength && strings.Contains(text, sensitive) {
 			return true
