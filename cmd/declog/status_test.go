@@ -166,3 +166,18 @@ func TestStatusReportsALineageThatRejectsOrIsDown(t *testing.T) {
 	c.runCommand(0, "governance waive lineage-3"+operatorKeyFlags)
 	c.waitForStatus(0, "operators have waived lineage lineage-3")
 }
+
+func TestStatusReportsFailedSubmissionsUntilACommit(t *testing.T) {
+	c := startStatusCluster(t, 4, scenario.Archive{})
+	c.setFaults("", &pb.Faults{BlockedPeers: []uint32{0, 1, 2, 3}})
+	c.waitForStatus(console.ExitFailure, "no validator is ready")
+	for endpoint := range 4 {
+		for len(require.Value(c.Client.GetStatus(c.ctx, endpoint)).GetFailingDomains()) == 0 {
+			c.runCommand(0, "bench --rate 20 --duration 1s --timeout 1s --workload small")
+		}
+	}
+	c.setFaults("", &pb.Faults{})
+	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(failing\): \d+ submissions failed`)
+	c.runCommand(0, "submit examples/commit.json")
+	c.waitForStatus(0, "firewall +active")
+}
