@@ -111,9 +111,10 @@ func checkServerKey(log *genesis.Log, publicKey []byte) error {
 
 // followEpochs returns an interceptor that fetches the proofs of later epochs when an endpoint shows signs of one,
 // and that adds the known proofs to each certificate.
-func (p *pool) followEpochs(address string) connect.UnaryInterceptorFunc {
+func followEpochs(address string) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			p := getPool(ctx)
 			knownEpoch := p.current.Load().epoch
 			if knownEpoch > genesis.Epoch {
 				request.Header().Set(rpc.EpochHeader, strconv.FormatUint(knownEpoch, 10))

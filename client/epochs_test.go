@@ -25,7 +25,7 @@ func TestSearchResultOfALaterEpochVerifiesFromGenesis(t *testing.T) {
 	answerSearch := func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
 		return connect.NewResponse(&pb.SearchResponse{Certificates: []*pb.Certificate{receipt}}), nil
 	}
-	require.Value(c.pool.followEpochs("127.0.0.1:1")(answerSearch)(t.Context(), connect.NewRequest(&pb.SearchRequest{})))
+	require.Value(followEpochs("127.0.0.1:1")(answerSearch)(boundStub{pool: c.pool}.bindContext(t.Context()), connect.NewRequest(&pb.SearchRequest{})))
 	if _, err := verify.New(getFixture().Log).VerifyCertificate(receipt); err != nil {
 		t.Errorf("verify from genesis: %v", err)
 	}

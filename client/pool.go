@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -106,18 +104,9 @@ func newPool(verifier *verify.Verifier, key signing.PrivateKey, addresses []stri
 
 func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint {
 	newService := func() declogv1connect.DecisionServiceClient {
-		return declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(p), "https://"+address,
-			rpc.NewClientOptions(),
-			connect.WithReadMaxBytes(int(parameters.GetMaxBundleBytes())+rpc.MaxBallotProofBytes+4<<20),
-			connect.WithInterceptors(p.followEpochs(address)),
-		)
+		return boundStub{stubKey{address, int(parameters.GetMaxBundleBytes()) + rpc.MaxBallotProofBytes + 4<<20}.loadStub(), p}
 	}
 	return &endpoint{address: address, getService: sync.OnceValue(newService)}
-}
-
-// RoundTrip uses the connections of the latest epoch, which only its validators can have accepted.
-func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
-	return p.current.Load().transport.RoundTrip(request)
 }
 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
