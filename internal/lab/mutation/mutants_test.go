@@ -108,7 +108,7 @@ var mutants = []mutant{
 	},
 	{
 		"checkers verify the client's signature",
-		[]patch{{"internal/server/evidence/inspect.go", "if !results[inspected.firstClaim] {", "if false {"}},
+		[]patch{{"internal/server/evidence/inspect.go", "if !results[0] {", "if false {"}},
 		"./internal/server/evidence", "TestInvalidAttemptIsNeverCheckedNorRetried", "reports the forged attempt",
 	},
 	{
