@@ -57,6 +57,18 @@ func TestUpgrade(t *testing.T) {
 		if actual := len(c.readLog()); actual != logSize {
 			t.Errorf("log has %d entries after another start, expected %d", actual, logSize)
 		}
+
+		// Entry 0 is in a segment of version 1.
+		recoverArguments := "recover --genesis cluster/genesis.json --output recovered"
+		for _, path := range require.Value(filepath.Glob(filepath.Join(c.directory, "cluster/nodes/*/node.toml"))) {
+			recoverArguments += " " + require.Value(filepath.Rel(c.directory, path))
+		}
+		c.runCommand(recoverArguments)
+		c.runCommand("verify recovered/0/0.json --genesis cluster/genesis.json")
+		c.runCommand("redact 0 --all-items --to 0" + operatorFlags)
+		if output := c.runCommand("audit" + clientFlags); !strings.Contains(output, "entry 0 is redacted") {
+			t.Errorf("audit prints\n%s\nexpected that entry 0 is redacted", output)
+		}
 	})
 
 	t.Run("operators upgrade after SIGKILL", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -65,14 +66,19 @@ func TestUndecidedProposalDoesNotFillTheWindow(t *testing.T) {
 		s.runFor(time.Second)
 		restoreJudges()
 		s.startSteadyLoad(archiveLoadInterval / 2)
-		for range 30 {
-			if s.runFor(time.Second); s.nodes[0].getArchiveStatus().GetHotWindowFull() {
-				s.failf("the status is {%v}, expected room in the window", s.nodes[0].getArchiveStatus())
+		n, firstPartitionEnd := s.nodes[0], uint64(0)
+		for range 300 {
+			s.runFor(100 * time.Millisecond)
+			entry, status := slow.receipt.GetEntry(), n.getArchiveStatus()
+			if firstPartitionEnd = cmp.Or(firstPartitionEnd, status.GetFirstHotIndex()); status.GetHotWindowFull() {
+				s.failf("the status is {%v}, expected room in the window", status)
+			}
+			if entry != nil && entry.GetIndex() >= status.GetFirstHotIndex() && !n.process.hasShard(n.process.store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
+				s.failf("the window starts at index %d, but lacks the shard of entry %d", status.GetFirstHotIndex(), entry.GetIndex())
 			}
 		}
-		entry, store := slow.receipt.GetEntry(), s.nodes[0].process.store
-		if first := store.GetWindowUsage().FirstIndex; first == 0 || first > entry.GetIndex() || !s.nodes[0].process.hasShard(store, entry.GetEpoch(), entry.GetDecision().GetEncoding()) {
-			s.failf("the window starts at index %d, expected an eviction that leaves entry %d and its shard", first, entry.GetIndex())
+		if index := slow.receipt.GetEntry().GetIndex(); firstPartitionEnd == 0 || firstPartitionEnd > index {
+			s.failf("the first eviction ends at index %d, expected one that does not wait for entry %d", firstPartitionEnd, index)
 		}
 	})
 }
