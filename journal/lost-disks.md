@@ -67,3 +67,7 @@ Now each partition has its own timer, and the shards of attempts that are still 
 A window also had to hold all writes of the idempotency window, or admission stopped for the rest of that hour. By computation, the default of 64 GiB reached that at about 6,500 decisions/s.
 But a retry needs only two keys of its entry, and keys and slots are 200 of its 2,440 bytes. So a sealed partition now loses its log segments first, and a retry is told from a conflict by the keys alone.
 A validator that must rebuild those keys reads the entries from the archive.
+
+Afterwards, 4 validators ran 200/s for 15 minutes with gates, 10 readers and 2 followers, a window of 400 MB, an idempotency window of 180 s and a retention of 200 s. Nothing was refused for overload, and no read failed.
+An entry cost 7.3 and 7.4 CPU-ms in the two minutes before the first eviction, and 6.4 to 7.5 in the later ones. Other tests shared the machine, so the p99 varied from 225 to 1,782 ms by minute.
+Resident memory rose from 636 to about 800 MB after the third minute. The live heap was 81, 92 and 82 MB in three samples, of which the last followed the load; its growing parts were the item cache and the table of recent records, which are bounded.
