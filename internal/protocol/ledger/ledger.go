@@ -235,7 +235,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	l.checkpoint = &pb.Checkpoint{
 		Height: l.header.GetHeight(), LogSize: l.frontier.End(), LogRoot: previous.GetLogRoot(),
 		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(), EpochEnd: l.buildEpochEnd(),
-		EndsSegment: l.isSealDue(),
+		EndsSegment: snapshot == nil && l.isSealDue(), // A snapshot satisfies the requests, and does not contain them.
 	}
 	if l.frontier.End() != previous.GetLogSize() {
 		root, err := l.frontier.GetRootHash(nil)
