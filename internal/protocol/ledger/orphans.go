@@ -18,7 +18,8 @@ func (l *Ledger) CanChargeOrphan(attempt *pb.Attempt, draw Draw) bool {
 		return false
 	}
 	bypassReason := l.findBypassReason(l.current.findDomain(l.log.FindDomainByPolicy(attempt.GetPolicyDigest())))
-	return bypassReason == pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED && l.checkExpiry(attempt.GetSignedProposal()) == nil && l.checkAdmitting() == nil
+	return bypassReason == pb.EscalationReason_ESCALATION_REASON_UNSPECIFIED && l.checkExpiry(attempt.GetSignedProposal()) == nil &&
+		l.checkAdmitting() == nil && l.throttle.checkClient(attempt.GetSignedProposal().GetProposal().GetClient()) == nil
 }
 
 // IsOutOfDraws reports whether the change's undecided proposals and its cooldown add up to max_attempts_per_change.

@@ -39,3 +39,10 @@ func TestFalseOrphanReportUsesNoAttempt(t *testing.T) {
 	h.reportOrphans(&pb.Attempt{PolicyDigest: decided.GetPolicyDigest()})
 	requireEqual(t, "NeedsVotes of a new key", h.requirePending(h.admitProposal("new", "network")).NeedsVotes(), true)
 }
+
+func TestOrphanReportDoesNotAdmitAThrottledClient(t *testing.T) {
+	h := newHarness(t)
+	h.refuseBurst(3*refusalAllowance, 3*refusalAllowance)
+	h.reportOrphans(h.newAttempt(newProposal("next", "edge"), 60_000))
+	h.requireIgnored(3, h.newAttempt(newProposal("next", "edge"), 60_000), ErrThrottled)
+}
