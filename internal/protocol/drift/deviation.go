@@ -45,8 +45,8 @@ func NewDeviationTest(rule *policy.Rule) *DeviationTest {
 }
 
 // ObserveCase adds a case that is harmful or was refused. It skips a lineage with too few voters to exceed its limit.
-func (t *DeviationTest) ObserveCase(endorsers, rejecters validatorset.Set) {
-	voters := endorsers.Union(rejecters)
+func (t *DeviationTest) ObserveCase(endorsers, dissenters validatorset.Set) {
+	voters := endorsers.Union(dissenters)
 	for index, lineage := range t.rule.Lineages {
 		switch limit := t.limits[index]; {
 		case t.rule.SumWeight(endorsers.Intersect(lineage.Members)) > limit:

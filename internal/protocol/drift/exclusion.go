@@ -24,7 +24,7 @@ type ExclusionTest struct {
 
 // NewExclusionTest returns the test without any evidence.
 //
-// If p bounds the probability that any member of a lineage endorses, an endorsement multiplies the martingale by (1+p)/2p, and a rejection by 1/2.
+// If p bounds the probability that any member of a lineage endorses, an endorsement multiplies the martingale by (1+p)/2p, and any other final answer by 1/2.
 // The factor is at most 2, so that Test finds a drift of more than f validators first.
 func NewExclusionTest(rule *policy.Rule, validatorCount int) *ExclusionTest {
 	t := &ExclusionTest{endorsementPoints: make([]int32, validatorCount), Scores: make([]int32, validatorCount)}
@@ -48,12 +48,12 @@ func raiseToPointsPerBit(base uint64) *big.Int {
 	return new(big.Int).Exp(new(big.Int).SetUint64(base), big.NewInt(pointsPerBit), nil)
 }
 
-// ObserveCase adds a case that is known to be harmful.
-func (t *ExclusionTest) ObserveCase(endorsers, rejecters validatorset.Set) {
+// ObserveCase adds a case that is known to be harmful. dissenters have rejected it or abstained finally.
+func (t *ExclusionTest) ObserveCase(endorsers, dissenters validatorset.Set) {
 	for validator := range endorsers.All() {
 		t.Scores[validator] = min(t.Scores[validator]+t.endorsementPoints[validator], maxExclusionScore)
 	}
-	for validator := range rejecters.All() {
+	for validator := range dissenters.All() {
 		t.Scores[validator] = max(t.Scores[validator]-pointsPerBit, 0)
 	}
 }

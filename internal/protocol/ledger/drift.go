@@ -65,7 +65,7 @@ func (l *Ledger) updateMonitors() {
 // Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
 func (l *Ledger) observeRefusal(p *proposal) {
 	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
-		m.deviation.ObserveCase(p.votes.endorsedBy, p.votes.rejectedBy)
+		m.deviation.ObserveCase(p.votes.endorsedBy, p.votes.getDissenters())
 	}
 }
 
@@ -77,14 +77,19 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 		return
 	}
 	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
-	endorsers, rejecters := bitmaps.decodeSet(decision.GetVotes().GetEndorsedBy()), bitmaps.decodeSet(decision.GetVotes().GetRejectedBy())
+	endorsers, dissenters := bitmaps.decodeSet(decision.GetVotes().GetEndorsedBy()), bitmaps.decodeSet(decision.GetVotes().GetRejectedBy())
+	for _, row := range decision.GetVotes().GetAbstentions() {
+		if !isAwaitingJudge(row.GetReason()) {
+			dissenters = dissenters.Union(bitmaps.decodeSet(row.GetValidators()))
+		}
+	}
 	if bitmaps.err != nil {
 		return
 	}
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
-		m.deviation.ObserveCase(endorsers, rejecters)
+		m.deviation.ObserveCase(endorsers, dissenters)
 	}
-	l.updateExclusions(m, endorsers, rejecters)
+	l.updateExclusions(m, endorsers, dissenters)
 	if !m.test.ObserveCase(endorsers) {
 		return
 	}

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -46,4 +48,20 @@ func TestExcludedValidatorsRecoverByRejectingCanaries(t *testing.T) {
 	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 5)
 	h.judgeNewChanges(31, validatorset.Set{})
 	requireEqual(t, "excluded count after the recovery", len(h.getFirewallDrift().GetExcludedValidators()), 0)
+}
+
+func TestLineageThatAbstainsOnMostCanariesIsNeitherExcludedNorDeviating(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	for caseIndex := range 160 {
+		id, vote := h.startVoting(fmt.Sprint(caseIndex), fmt.Sprint(caseIndex)), newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN)
+		h.queueVote(firstLineage.Subtract(hiddenEndorsers), id, vote)
+		if caseIndex%4 == 0 {
+			vote = newEndorsement("/0")
+		}
+		h.queueVote(hiddenEndorsers, id, vote)
+		h.queueVote(everyone.Subtract(firstLineage), id, newRejection("/0"))
+		requireEqual(t, "entry count", len(h.executeBlock(0).Entries), 1)
+	}
+	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 0)
+	requireEqual(t, "deviating count", len(h.getFirewallDrift().GetDeviatingLineages()), 0)
 }

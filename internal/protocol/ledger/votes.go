@@ -153,6 +153,11 @@ func (t *voteTable) getAnswered() validatorset.Set {
 	return answered
 }
 
+// getDissenters returns the validators whose final answer is no endorsement.
+func (t *voteTable) getDissenters() validatorset.Set {
+	return t.getAnswered().Subtract(t.endorsedBy).Subtract(t.excluded)
+}
+
 func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 	supports := make([]policy.CitationSupport, 0, typicalCitationCount)
 	for _, row := range t.listRows() {
@@ -166,7 +171,7 @@ func (t *voteTable) findValidVoters() (endorsers, rejecters validatorset.Set) {
 // that one of them is honest. An abstention counts, because it can keep a lineage below its minimum.
 func (t *voteTable) hasDissent() bool {
 	_, rejecters := t.findValidVoters()
-	return !rejecters.IsEmpty() || t.getAnswered().Subtract(t.endorsedBy).Subtract(t.excluded).Count() > t.byzantineCount
+	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
 }
 
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
