@@ -59,8 +59,8 @@ func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 }
 
 // runPipeline offers a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
-// of 500 per second at one tick of delay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
-func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
+// of 500 per second at warmupDelay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
+func runPipeline(rate, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
 	window := NewStorageWindow(16)
 	var storedAt []time.Duration
@@ -69,7 +69,7 @@ func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedR
 	for index := range warmupTicks + 150 {
 		now, offeredCount, currentDelay := time.Duration(index)*tick, rate/ticksPerSecond, delay
 		if index < warmupTicks {
-			offeredCount, currentDelay = 500/ticksPerSecond, tick
+			offeredCount, currentDelay = 500/ticksPerSecond, warmupDelay
 		}
 		sample := Sample{Interval: tick, ActiveIngressCount: 5}
 		measureOldest := func() Wait {
@@ -92,17 +92,23 @@ func runPipeline(rate, capacity int, delay time.Duration) (refusedCount, storedR
 }
 
 func TestConstantDelayIsNotOverload(t *testing.T) {
-	if refusedCount, _, _ := runPipeline(500, 1000, 1600*time.Millisecond); refusedCount != 0 {
+	if refusedCount, _, _ := runPipeline(500, 1000, tick, 1600*time.Millisecond); refusedCount != 0 {
 		t.Errorf("%d submissions were refused, expected 0", refusedCount)
 	}
 }
 
 func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
-	if _, rate, maxQueued := runPipeline(5000, 1000, tick); rate < 950 || maxQueued > 500 {
+	if _, rate, maxQueued := runPipeline(5000, 1000, tick, tick); rate < 950 || maxQueued > 500 {
 		t.Errorf("%d per second were stored with up to %d waiting, expected at least 950 with at most 500", rate, maxQueued)
 	}
-	if _, rate, _ := runPipeline(5000, 1000, time.Second); rate < 400 {
+	if _, rate, _ := runPipeline(5000, 1000, tick, time.Second); rate < 400 {
 		t.Errorf("with a longer delay too, %d per second were stored, expected at least 400", rate)
+	}
+}
+
+func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
+	if _, rate, _ := runPipeline(10_000, 2000, 3*tick, 3*tick); rate < 1900 {
+		t.Errorf("%d per second were stored, expected at least 1900", rate)
 	}
 }
 

@@ -18,6 +18,10 @@ const (
 	// baseDelayFactor is the multiple of the base delay that the queue may last.
 	baseDelayFactor    = 1.5
 	shortQueueFraction = 0.75
+	// minDelayFactor is the multiple of minDelay that counts as pipeline delay.
+	minDelayFactor = 1.25
+	// maxDistanceDelay bounds minDelay, whose only samples may come from overloaded CPUs.
+	maxDistanceDelay = time.Second
 	// maxStorageDelay is the longest constant delay at which the rate is kept.
 	maxStorageDelay = 2500 * time.Millisecond
 	// During an overload, a base delay that is older than baseDelayLifetime is measured again, by shortening the queue.
@@ -45,7 +49,8 @@ type StorageWindow struct {
 	isProbing bool
 	// Rates are per second, and those of the cluster but for ownRate. Delays are in seconds.
 	rate, peakRate, ownRate float64
-	delay, baseDelay        float64
+	// minDelay is the shortest delay outside a long queue, or 0. It is the distance between the validators.
+	delay, baseDelay, minDelay float64
 	// These are the times since the last sample of the rate, of the delay and of the base delay or the start of a probe, and since the last submission.
 	rateAge, delayAge, baseDelayAge, idleTime time.Duration
 	// excessTime is the time for which the queue has exceeded its target, and fallbackTime that without a fallback budget.
@@ -102,7 +107,13 @@ func (w *StorageWindow) updateRate(sample Sample) {
 }
 
 func (w *StorageWindow) getPipelineDelay() float64 {
-	return max(time.Duration(w.validatorCount)*pipelineDelayPerValidator, minPipelineDelay).Seconds()
+	return max(max(time.Duration(w.validatorCount)*pipelineDelayPerValidator, minPipelineDelay).Seconds(), minDelayFactor*w.minDelay)
+}
+
+func (w *StorageWindow) lowerMinDelay(delay time.Duration) {
+	if seconds := min(delay, maxDistanceDelay).Seconds(); seconds > 0 && (w.minDelay == 0 || seconds < w.minDelay) {
+		w.minDelay = seconds
+	}
 }
 
 // getShortQueueLength returns the length whose delay, taken for the base delay, hardly raises the target.
@@ -120,6 +131,9 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 	for _, wait := range sample.Stored {
 		delay += wait.Delay.Seconds() / float64(len(sample.Stored))
 		queueLength += float64(wait.QueueLength) / float64(len(sample.Stored))
+		if w.minDelay > 0 || float64(wait.QueueLength) <= w.getShortQueueLength() {
+			w.lowerMinDelay(wait.Delay)
+		}
 	}
 	w.baseDelayAge += sample.Interval
 	if isShort := queueLength <= w.getShortQueueLength(); len(sample.Stored) > 0 {
@@ -137,6 +151,7 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 		}
 	} else if w.idleTime >= overloadTimeout && !sample.IsClusterOverloaded {
 		w.baseDelay = sample.MedianDelay.Seconds()
+		w.lowerMinDelay(sample.MedianDelay)
 	}
 	if !sample.IsClusterOverloaded && float64(sample.Oldest.QueueLength) <= w.getShortQueueLength() {
 		w.baseDelay = max(w.baseDelay, sample.Oldest.Delay.Seconds())
