@@ -140,7 +140,7 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 		if w.delay == 0 {
 			w.delay = delay
 		}
-		if sample.updateAverage(&w.delay, delay, 200*time.Millisecond); isShort || delay < w.baseDelay {
+		if sample.updateAverage(&w.delay, delay, 200*time.Millisecond); isShort && !sample.IsClusterOverloaded || delay < w.baseDelay {
 			sample.updateAverage(&w.baseDelay, delay, 200*time.Millisecond)
 		}
 		if isShort && w.isProbing && delay <= w.baseDelayAge.Seconds() {
