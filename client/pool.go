@@ -37,6 +37,9 @@ type endpoint struct {
 	// acknowledgedAt is the time of the endpoint's latest acknowledgement of an upload.
 	acknowledgedAt atomic.Pointer[time.Time]
 
+	// lookupSlots holds one element per lookup in flight.
+	lookupSlots chan struct{}
+
 	// pool.mutex guards the remaining fields. avoidUntil is zero unless the endpoint is suspect.
 	avoidUntil    time.Time
 	trialInterval time.Duration
@@ -106,7 +109,7 @@ func (p *pool) newEndpoint(address string, parameters *pb.Parameters) *endpoint 
 	newService := func() declogv1connect.DecisionServiceClient {
 		return boundStub{stubKey{address, int(parameters.GetMaxBundleBytes()) + rpc.MaxBallotProofBytes + 4<<20}.loadStub(), p}
 	}
-	return &endpoint{address: address, getService: sync.OnceValue(newService)}
+	return &endpoint{address: address, getService: sync.OnceValue(newService), lookupSlots: make(chan struct{}, maxConcurrentLookups)}
 }
 
 func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }

@@ -15,6 +15,8 @@ const (
 	// minPreferredCount keeps a hint from directing a client to one validator.
 	minPreferredCount = 3
 	standbyCount      = 6
+	// maxConcurrentLookups applies per endpoint, so a slow validator or client gets fewer lookups although more submissions are late.
+	maxConcurrentLookups = 8
 	// The reference hint is replaced after maxReferenceAge, or after minReferenceAge if a later hint or a hedge contradicts it.
 	minReferenceAge, maxReferenceAge = 2 * time.Second, time.Minute
 	referenceHedgeDelay              = 100 * time.Millisecond
@@ -167,6 +169,12 @@ func (p *pool) preferEndpoint(target *endpoint) {
 
 // lookUpProposal also asks whether the domain of deferred, unless that is nil, still waits.
 func lookUpProposal(ctx context.Context, target *endpoint, proposalID signing.Digest, deferred *pb.Proposal) (*pb.GetDecisionResponse, error) {
+	select {
+	case target.lookupSlots <- struct{}{}:
+		defer func() { <-target.lookupSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	return target.getService().GetDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(proposalID), BeforeSubmit: true, Proposal: deferred})
 }
 

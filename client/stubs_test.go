@@ -1,9 +1,15 @@
 package client
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 func TestClientsShareStubsButNotConnections(t *testing.T) {
@@ -15,4 +21,29 @@ func TestClientsShareStubsButNotConnections(t *testing.T) {
 	if firstStub.shared != secondStub.shared || firstStub.pool.current.Load().transport == secondStub.pool.current.Load().transport {
 		t.Error("expected two clients of one endpoint to have the same stub and different transports")
 	}
+}
+
+// silentService counts the lookups that it receives, and answers none.
+type silentService struct {
+	declogv1connect.DecisionServiceClient
+	lookupCount atomic.Int64
+}
+
+func (s *silentService) GetDecision(ctx context.Context, _ *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	s.lookupCount.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestLookupsOfABacklogWaitForEarlierAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, service := new(pool).newEndpoint("127.0.0.1:1", nil), &silentService{}
+		target.getService = func() declogv1connect.DecisionServiceClient { return service }
+		for range 1000 {
+			go func() { _, _ = lookUpProposal(t.Context(), target, signing.Digest{}, nil) }()
+		}
+		if synctest.Wait(); service.lookupCount.Load() != maxConcurrentLookups {
+			t.Errorf("%d lookups are in flight, expected %d", service.lookupCount.Load(), maxConcurrentLookups)
+		}
+	})
 }

@@ -232,11 +232,13 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 	if !s.isRetry.Swap(true) {
 		return s.sendBundle(ctx, target)
 	}
-	pool, waitingTime := s.client.pool, time.Since(*s.sentAt.Load())
+	pool, startedAt, waitingTime := s.client.pool, time.Now(), time.Since(*s.sentAt.Load())
 	stopWatching := pool.watchEndpoint(target, 0, s.earlyHedges)
 	response, err := lookUpProposal(ctx, target, s.proposalID, s.deferred.Load())
 	stopWatching()
 	waitingTime = min(waitingTime, time.Since(*s.sentAt.Load())) // A concurrent request may have uploaded meanwhile.
+	// Whatever has delayed the lookup, such as the client's own backlog, has probably delayed the upload too.
+	waitingTime -= 2 * max(time.Since(startedAt)-max(getStorageDelay(response.GetIngressHint())/4, minHedgeDelay), 0)
 	pool.recordHint(response.GetIngressHint(), false)
 	switch {
 	case err != nil && findClaim(err) == nil:
