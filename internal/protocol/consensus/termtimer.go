@@ -118,7 +118,7 @@ func (c *Core) shouldComplain() bool {
 	// The wait for the replica's own disk is not the leader's fault.
 	isWaiting := (c.demand.ExpectsBlock || latest.round <= firstCheckpointRound) && c.voter.token == 0 && !c.executor.isBusy()
 	return c.now < t.suspectedUntil ||
-		leader.isDisconnected && c.checkDeadline(max(leader.disconnectedAt, t.progressAt)+c.timers.grace) ||
+		leader.isDisconnected && c.checkDeadline(max(leader.disconnectedAt, t.progressAt)+c.timers.grace/4) ||
 		isWaiting && c.checkDeadline(t.waitingSince+c.timers.getRoundTimeout(t.slowestRecentRound)+c.getBackoff())
 }
 

@@ -21,7 +21,7 @@ type timers struct {
 	stable time.Duration
 	// retransmit is the time between repetitions of an unanswered message.
 	retransmit time.Duration
-	// grace is the time after which a disconnected leader, a late Tick or an unanswered request for recent blocks counts.
+	// grace is the time after which a late Tick or an unanswered request for recent blocks counts. A disconnected leader has a quarter of it.
 	grace time.Duration
 	// gossip is the time between progress reports, and idleGossip the same while there is no work.
 	gossip, idleGossip time.Duration
