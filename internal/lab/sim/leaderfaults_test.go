@@ -61,7 +61,7 @@ func TestFaultyLeadersDelayDecisionsBriefly(t *testing.T) {
 		applyFault func(s *simulation, leaders []*node)
 		maxLatency time.Duration
 	}{
-		"killed": {func(_ *simulation, leaders []*node) { leaders[0].kill() }, 350 * time.Millisecond},
+		"killed": {func(_ *simulation, leaders []*node) { leaders[0].kill() }, 225 * time.Millisecond},
 		"paused": {func(_ *simulation, leaders []*node) { leaders[0].setPaused(true) }, 600 * time.Millisecond},
 		"three without power": {func(_ *simulation, leaders []*node) {
 			applyFault(leaders[:3], (*node).cutPower, nil)

@@ -26,7 +26,9 @@ type network struct {
 
 type link struct {
 	// blockCount is the number of partitions that cut the link.
-	blockCount    int
+	blockCount int
+	// latency is added to the base latency.
+	latency       time.Duration
 	lastArrivalAt [runloop.LaneBulk + 1]time.Duration
 }
 
@@ -86,7 +88,7 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message, onWire *p
 			target.handler.HandleMessage(p.self, decoded)
 		}
 	}
-	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
+	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+route.latency+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
 	delay := route.lastArrivalAt[lane] - p.now
 	switch {
 	case message.GetEvidence() != nil:

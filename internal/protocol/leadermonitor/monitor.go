@@ -95,9 +95,12 @@ func (m *Monitor) RecordRoundTrip(peer int, duration time.Duration) {
 	m.roundTrips.addSample(peer, duration)
 }
 
+// GetLocalCost returns the replica's own time for the sync and the execution of a block.
+func (m *Monitor) GetLocalCost() time.Duration { return m.syncTime + m.executionTime }
+
 // getRoundCost returns what the network and the replica itself add to a round at present.
 func (m *Monitor) getRoundCost() time.Duration {
-	return m.roundTrips.median + m.syncTime + m.executionTime
+	return m.roundTrips.median + m.GetLocalCost()
 }
 
 // RecordBlock takes the duration of a block's execution. isFull means that an honest leader may have deferred ballots.

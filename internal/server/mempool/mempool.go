@@ -63,14 +63,15 @@ func (c *Config) hasLeader() bool {
 
 // Mempool holds the ballots that are not yet finalized. Its methods must be called on the loop.
 type Mempool struct {
-	config  Config
-	pool    *ballotPool
-	quotas  *quotas
-	payload *payloadBuilder
-	outbox  *Outbox
-	overdue *overdueBallots
-	monitor *leadermonitor.Monitor
-	pacer   *roundPacer
+	config       Config
+	pool         *ballotPool
+	quotas       *quotas
+	payload      *payloadBuilder
+	secondBallot secondBallotTimer
+	outbox       *Outbox
+	overdue      *overdueBallots
+	monitor      *leadermonitor.Monitor
+	pacer        *roundPacer
 	// executionStartedAt is the time of the last PrepareBlock, and tickAt the earliest time for the monitor's next tick.
 	executionStartedAt, tickAt time.Duration
 	pingCount                  int
@@ -122,13 +123,15 @@ func (m *Mempool) HandleBallotRequest(peer int, reference *pb.BallotReference) {
 
 // HandlePingAnswer records the round trip to peer.
 func (m *Mempool) HandlePingAnswer(peer int, ping *pb.Ping) {
-	m.monitor.RecordRoundTrip(peer, m.config.GetElapsed()-time.Duration(ping.GetSentAtNs()))
+	roundTrip := m.config.GetElapsed() - min(time.Duration(max(ping.GetSentAtNs(), 0)), m.config.GetElapsed())
+	if m.monitor.RecordRoundTrip(peer, roundTrip); peer == m.config.Consensus.GetLeader() {
+		m.secondBallot.leaderRoundTrip = roundTrip
+	}
 }
 
-func (m *Mempool) pingNextPeer(now time.Duration) {
-	m.pingCount++
-	if peer := (m.config.Self + m.pingCount) % m.config.Log.Committee.GetSize(); peer != m.config.Self {
-		m.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ping{Ping: &pb.Ping{SentAtNs: int64(now)}}})
+func (m *Mempool) sendPing(peer int) {
+	if peer != m.config.Self {
+		m.config.Network.Send(peer, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ping{Ping: &pb.Ping{SentAtNs: int64(m.config.GetElapsed())}}})
 	}
 }
 
@@ -173,6 +176,7 @@ func (m *Mempool) HandleFinalized(block *pb.Block, executed *execution.ExecutedB
 func (m *Mempool) EnterTerm(term uint64) {
 	m.pool.resetOverdue()
 	m.payload.enterTerm()
+	m.secondBallot = secondBallotTimer{}
 	m.quotas.enterTerm(term)
 	m.monitor.EnterTerm(m.config.GetElapsed())
 	m.pacer.enterTerm()
@@ -209,7 +213,8 @@ func (m *Mempool) Tick(now time.Duration) {
 		m.overdue.handleBallot(m.config.Self, m.outbox.publishOverdue())
 	}
 	if actions.ShouldPing {
-		m.pingNextPeer(now)
+		m.pingCount++
+		m.sendPing((m.config.Self + m.pingCount) % m.config.Log.Committee.GetSize())
 	}
 	if actions.ShouldComplain {
 		m.config.Consensus.SuspectLeader()

@@ -90,13 +90,18 @@ func (o *Outbox) RequestBallot() {
 		o.isTimerSet = false
 		switch isDue := o.sequence == sequence && !o.expectsBlock(); {
 		case isDue && o.canSend():
-			o.config.Syncer.RunAfterSync(func() {
-				o.SendBallot(func(signing.Digest) *pb.BlockVote { return nil })
-				o.config.Consensus.Tick()
-			})
+			o.sendAfterSync()
 		case !isDue && o.hasQueuedContent():
 			o.RequestBallot()
 		}
+	})
+}
+
+// sendAfterSync sends a ballot without a block vote.
+func (o *Outbox) sendAfterSync() {
+	o.config.Syncer.RunAfterSync(func() {
+		o.SendBallot(func(signing.Digest) *pb.BlockVote { return nil })
+		o.config.Consensus.Tick()
 	})
 }
 

@@ -101,6 +101,7 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 
 func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
 	r.config.Store.AppendSafety(state)
+	r.mempool.RecordProposal()
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {
 		r.prober.recordSync()
@@ -115,6 +116,7 @@ func (r *Replica) sendVote(token uint64) {
 	r.outbox.SendBallot(func(ballotDigest signing.Digest) *pb.BlockVote {
 		return r.core.HandlePersisted(r.environment.GetElapsed(), token, ballotDigest)
 	})
+	r.mempool.RecordVote()
 	r.Tick()
 	r.executor.PrepareProposed()
 }

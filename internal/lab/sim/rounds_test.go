@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// TestDecisionsInThreeRegionsTakeFewRoundTrips expects three rounds and the wait for the first, and from another region
+// than the leader's one more round trip.
+func TestDecisionsInThreeRegionsTakeFewRoundTrips(t *testing.T) {
+	const regionCount, roundTrip = 3, 80 * time.Millisecond
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 10, byzantineCount: 1})
+		term, leader := s.getTerm(), s.getLeader(s.getTerm())
+		var regions [regionCount][]*node
+		for _, sender := range s.nodes {
+			regions[sender.index%regionCount] = append(regions[sender.index%regionCount], sender)
+			for _, receiver := range s.nodes {
+				if sender.index%regionCount != receiver.index%regionCount {
+					s.network.links[sender.index][receiver.index].latency = roundTrip / 2
+				}
+			}
+		}
+		s.measureLatencies(s.nodes, 100*time.Millisecond, time.Second)
+		for _, ingresses := range regions {
+			maxMedian := roundTrip * 5
+			if slices.Contains(ingresses, leader) {
+				maxMedian -= roundTrip * 3 / 4
+			}
+			latencies := s.measureLatencies(ingresses, 37*time.Millisecond, 2*time.Second)
+			median := latencies[len(latencies)/2]
+			if t.Logf("median %v, maximum %v", median, slices.Max(latencies)); median > maxMedian || s.getTerm() != term {
+				s.failf("the median decision took %v in term %d, expected at most %v in term %d", median, s.getTerm(), maxMedian, term)
+			}
+		}
+	})
+}
+
+func TestLossOfPayloadPartsCostsNoDecision(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1})
+		term, partCount := s.getTerm(), 0
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			if message.GetPayloadPart() == nil {
+				return false
+			}
+			partCount++
+			return partCount%8 == 0
+		}
+		s.measureLatencies(s.nodes, 100*time.Microsecond, 45*time.Millisecond)
+		if t.Logf("%d parts", partCount); partCount < 8 || s.getTerm() != term {
+			s.failf("%d parts were sent up to term %d, expected at least 8 in term %d", partCount, s.getTerm(), term)
+		}
+	})
+}
