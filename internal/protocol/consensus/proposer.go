@@ -13,7 +13,8 @@ const (
 	// minEarlyCertificatePayloadBytes is the payload size from which executing a block takes longer than a broadcast.
 	minEarlyCertificatePayloadBytes = 8 << 10
 	// ignoredStragglerDivisor gives the fraction of the awaited validators for whose votes the leader does not wait.
-	ignoredStragglerDivisor = 10
+	// It covers the default f, so that liars cannot lengthen the wait.
+	ignoredStragglerDivisor = 12
 )
 
 // proposer holds the leader's latest proposal of the current term.

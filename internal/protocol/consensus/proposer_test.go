@@ -45,13 +45,13 @@ func TestLeaderWaitsForStragglersForALimitedTime(t *testing.T) {
 		extraDelay     time.Duration
 		expectedRound  time.Duration
 	}{
-		"a tenth is ignored":                              {2, quorumDelay / 2, quorumDelay},
-		"a fifth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2},
+		"a twelfth is ignored":                            {2, quorumDelay / 2, quorumDelay},
+		"a sixth is awaited":                              {4, quorumDelay / 2, quorumDelay * 3 / 2},
 		"the wait doubles a round":                        {4, quorumDelay, quorumDelay * 2},
 		"votes that always miss the deadline are ignored": {4, quorumDelay * 3 / 2, quorumDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startStableCluster(t, 20)
+			c := startStableCluster(t, 24)
 			c.maxNetworkDelay, c.maxSyncDelay, c.minSyncDelay = 0, 0, quorumDelay
 			c.isBlocked = func(from, to *simulatedNode, message *pb.ConsensusMessage) bool {
 				isDelayed := message.GetVote() != nil && from.validator >= len(c.nodes)-test.stragglerCount
