@@ -84,7 +84,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
 		WatermarkBucket: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory()), IsReadOnly: n.config.IsReadOnly,
-		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport, n.self, n.log.Committee.GetSize()), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
+		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()
 			endSession(err)
@@ -103,7 +103,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		return err
 	}
 	onStart()
-	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, peerTransport, len(n.peers)))
+	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
 }
 

@@ -167,12 +167,9 @@ func (x *Ping) GetSentAtNs() int64 {
 
 // PayloadPart is a part of the payload of the leader's next proposal, which it broadcasts while it waits for votes.
 type PayloadPart struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Offset uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// The leader, and the number of the part among all that it has sent.
-	Origin        uint32 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
-	Number        uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,20 +218,6 @@ func (x *PayloadPart) GetData() []byte {
 	return nil
 }
 
-func (x *PayloadPart) GetOrigin() uint32 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
-func (x *PayloadPart) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 // AbbreviatedProposal is a proposal without what its sender has already broadcast.
 type AbbreviatedProposal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -242,9 +225,7 @@ type AbbreviatedProposal struct {
 	// The payload follows the PayloadPart messages since the last with offset 0.
 	OmitsPayloadParts bool `protobuf:"varint,2,opt,name=omits_payload_parts,json=omitsPayloadParts,proto3" json:"omits_payload_parts,omitempty"`
 	// The parent's certificate is that of the last CertificateUpdate.
-	OmitsCertificate bool   `protobuf:"varint,3,opt,name=omits_certificate,json=omitsCertificate,proto3" json:"omits_certificate,omitempty"`
-	FirstPart        uint64 `protobuf:"varint,4,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"`
-	EndPart          uint64 `protobuf:"varint,5,opt,name=end_part,json=endPart,proto3" json:"end_part,omitempty"`
+	OmitsCertificate bool `protobuf:"varint,3,opt,name=omits_certificate,json=omitsCertificate,proto3" json:"omits_certificate,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -300,20 +281,6 @@ func (x *AbbreviatedProposal) GetOmitsCertificate() bool {
 	return false
 }
 
-func (x *AbbreviatedProposal) GetFirstPart() uint64 {
-	if x != nil {
-		return x.FirstPart
-	}
-	return 0
-}
-
-func (x *AbbreviatedProposal) GetEndPart() uint64 {
-	if x != nil {
-		return x.EndPart
-	}
-	return 0
-}
-
 var File_declog_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_declog_v1_mempool_proto_rawDesc = "" +
@@ -326,19 +293,14 @@ const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"$\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
-	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\"i\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\"9\n" +
 	"\vPayloadPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\rR\x06origin\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"\xe2\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa8\x01\n" +
 	"\x13AbbreviatedProposal\x124\n" +
 	"\bproposal\x18\x01 \x01(\v2\x18.declog.v1.BlockProposalR\bproposal\x12.\n" +
 	"\x13omits_payload_parts\x18\x02 \x01(\bR\x11omitsPayloadParts\x12+\n" +
-	"\x11omits_certificate\x18\x03 \x01(\bR\x10omitsCertificate\x12\x1d\n" +
-	"\n" +
-	"first_part\x18\x04 \x01(\x04R\tfirstPart\x12\x19\n" +
-	"\bend_part\x18\x05 \x01(\x04R\aendPartB\x9c\x01\n" +
+	"\x11omits_certificate\x18\x03 \x01(\bR\x10omitsCertificateB\x9c\x01\n" +
 	"\rcom.declog.v1B\fMempoolProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
