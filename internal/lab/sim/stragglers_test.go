@@ -38,13 +38,7 @@ type stragglerResult struct {
 	judgeCallCount, pullCount float64
 }
 
-const (
-	settlingDuration = 3 * time.Second
-	// A proposal on which more than panelSlack honest judges err needs a second stage without any fault. That is about one in 200,
-	// so it is no part of a true p99, but would set that of a short run. It gets twice the time, and secondStagePullCount pulls.
-	panelSlack           = 4
-	secondStagePullCount = 128
-)
+const settlingDuration = 3 * time.Second
 
 func delayNode(n *node) { n.diskLatency, n.evidenceDelay = 50*time.Millisecond, 50*time.Millisecond }
 
@@ -67,7 +61,7 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		judges.MinMedianLatencyMs, judges.MaxMedianLatencyMs, judges.LatencySigma = 600, 5000, 0.5
 	}
 	s.createCluster(members)
-	judgeTimes, errorCounts := map[*request]time.Duration{}, map[*request]int{}
+	judgeTimes, answerCounts := map[*request]time.Duration{}, map[*request]int{}
 	for _, n := range s.nodes {
 		n.editConfig = func(p *process, config *replica.Config) {
 			model := simulated.New(judges, p.epoch.Validators, p.self)
@@ -75,12 +69,10 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 				judgment, latency := model.Decide(judged)
 				r := p.requestsByID[judged.ProposalID]
 				r.recordVerdict(p.validator, judgment.Vote.GetVerdict())
-				if judgment.Vote.GetVerdict() != pb.Verdict_VERDICT_ENDORSE || justification.CheckVote(judged, judgment.Vote) != nil {
-					errorCounts[r]++
-				}
 				p.RunAfter(latency, func() {
 					if r.receipt == nil {
 						judgeTimes[r] = max(judgeTimes[r], latency)
+						answerCounts[r]++
 					}
 					done(judgment, nil)
 				})
@@ -118,19 +110,14 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 	latencies = append(latencies, runLoad(duration)...)
 	s.runUntilAnswered()
 	result := stragglerResult{judgeCallCount: float64(countJudgeCalls(s.nodes)-earlierCallCount) / float64(len(latencies))}
-	downCount := len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.process != nil }))
 	var settled []time.Duration
 	for index, r := range s.requests[firstIndex:] {
 		if latencies[index] = r.decidedAt - latencies[index] - judgeTimes[r]; latencies[index] > 250*time.Millisecond {
 			result.slowTraffic += interval
 		}
-		if index >= settlingCount {
-			if errorCounts[r] > panelSlack {
-				latencies[index], pullCount = latencies[index]/2, max(pullCount-secondStagePullCount, 0)
-			}
-			if len(s.nodes)-c.liarCount-downCount-errorCounts[r] < int(s.log.ListDomains()[0].Rule.Threshold) {
-				continue // No stage can commit it.
-			}
+		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
+		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && r.receipt.GetEntry().GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_DEADLINE
+		if index >= settlingCount && !isUndecidable {
 			settled = append(settled, latencies[index])
 		}
 	}
