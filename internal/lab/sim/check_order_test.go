@@ -127,6 +127,9 @@ func (c *checker) observeMessage(p *process, message *pb.PeerMessage) {
 	}
 	if signed := message.GetBallot(); signed != nil && !p.isByzantine {
 		p.observation.hasVoted = true
+		if id, err := signing.DecodeDigest(signed.GetVotedBlockId()); err == nil {
+			c.observeVote(p, c.blocks[id])
+		}
 		c.checkShardsAreDurable(p, signed)
 	}
 }

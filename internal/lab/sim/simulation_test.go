@@ -99,6 +99,7 @@ func (s *simulation) run(script func(*simulation)) (err error) {
 	}
 	s.checkHistoryIsComplete()
 	s.checkSealedHistory()
+	s.checker.checkSnapshotsRestore()
 	return nil
 }
 
