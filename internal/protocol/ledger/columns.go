@@ -38,7 +38,7 @@ type statementColumn struct {
 	stagedNumber uint32
 	isWidened    bool
 
-	affectsVotes        bool
+	voteCount           uint32
 	storedBy, checkedBy validatorset.Set
 }
 
@@ -46,9 +46,7 @@ type statementColumn struct {
 type columnVote struct {
 	ballot.IndexedVote
 	columnIndex uint32
-	// nextNumber is one more than the index of the next vote on the same proposal, or 0.
-	nextNumber uint32
-	validator  uint32
+	validator   uint32
 }
 
 // addBallot takes each group whose positions name the attempts that the validator signed over.
@@ -76,7 +74,7 @@ func (c *statementColumns) addBallot(source *pb.Ballot, positions *positionTable
 				column.checkedBy.Add(int(validator))
 			}
 			if !statement.Vote.IsEmpty() && column.attempt != nil {
-				column.affectsVotes, c.votes = true, append(c.votes, columnVote{})
+				column.voteCount, c.votes = column.voteCount+1, append(c.votes, columnVote{})
 				vote := &c.votes[len(c.votes)-1]
 				vote.IndexedVote, vote.columnIndex, vote.validator = statement.Vote, index, validator
 			}

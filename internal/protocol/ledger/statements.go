@@ -19,6 +19,7 @@ type stagedStatements struct {
 
 	// The remaining fields are buffers of stageStatements.
 	columns      statementColumns
+	voteIndexes  []uint32
 	workingRows  []byte
 	rowCache     rowCache
 	preloadedSum uint64
@@ -31,8 +32,8 @@ type stagedAttempt struct {
 
 type stagedVotes struct {
 	proposal *proposal
-	// firstVoteNumber starts the proposal's linked list in statementColumns.votes.
-	firstVoteNumber uint32
+	// The proposal's votes are voteCount elements of stagedStatements.voteIndexes that end at voteEnd.
+	voteCount, voteEnd uint32
 	// isChanged is set if the statements can affect the proposal's evaluation.
 	isChanged bool
 	table     voteTable
@@ -55,15 +56,13 @@ func (l *Ledger) stageStatements(batch *Batch) {
 			s.stageColumn(column)
 		}
 	}
-	s.linkVotes()
+	s.sortVotes()
 	for index := range s.votes {
 		s.tallyVotes(&s.votes[index])
 	}
 	for index := range s.attempts {
 		s.attempts[index].attempt.stagedNumber = 0
 	}
-	// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
-	slices.SortFunc(s.attempts, func(a, b stagedAttempt) int { return compareAttempts(a.attempt, b.attempt) })
 	s.columns.removeBallots()
 }
 
@@ -79,10 +78,21 @@ func (s *stagedStatements) preloadState() {
 		}
 	}
 	for index := range s.columns.columns {
-		if column := &s.columns.columns[index]; column.affectsVotes {
+		if column := &s.columns.columns[index]; column.voteCount > 0 {
 			for rows, start := column.attempt.proposal.votes.rows, 0; start < len(rows); start += cacheLineBytes {
 				sum += uint64(rows[start])
 			}
+		}
+	}
+	s.preloadedSum = sum
+}
+
+// preloadVotes is preloadState for one proposal's votes, which are spread over the block.
+func (s *stagedStatements) preloadVotes(indexes []uint32) {
+	var sum uint64
+	for _, index := range indexes {
+		if citations := s.columns.index.GetCitations(&s.columns.votes[index].IndexedVote); len(citations) > 0 {
+			sum += uint64(citations[len(citations)-1])
 		}
 	}
 	s.preloadedSum = sum
@@ -100,44 +110,52 @@ func (s *stagedStatements) stageColumn(column *statementColumn) {
 		staged.storedBy.AddAll(&column.storedBy)
 		staged.checkedBy.AddAll(&column.checkedBy)
 	}
-	if column.affectsVotes && p.needsVotes() {
+	if column.voteCount > 0 && p.needsVotes() {
 		if p.stagedNumber == 0 {
 			s.votes = append(s.votes, stagedVotes{proposal: p})
 			p.stagedNumber = uint32(len(s.votes))
 		}
+		s.votes[p.stagedNumber-1].voteCount += column.voteCount
 		column.stagedNumber, column.admittedAtMs, column.isWidened = p.stagedNumber, attempt.admittedAtMs, p.widenedAtMs != 0
 	}
 }
 
-// linkVotes builds the list of each proposal's votes, in the order of the block.
-func (s *stagedStatements) linkVotes() {
-	for index := len(s.columns.votes) - 1; index >= 0; index-- {
+// sortVotes is a counting sort of the votes by proposal, which keeps the order of the block.
+func (s *stagedStatements) sortVotes() {
+	var voteCount uint32
+	for index := range s.votes {
+		s.votes[index].voteEnd = voteCount
+		voteCount += s.votes[index].voteCount
+	}
+	s.voteIndexes = slices.Grow(s.voteIndexes[:0], int(voteCount))[:voteCount]
+	for index := range s.columns.votes {
 		vote := &s.columns.votes[index]
 		column := &s.columns.columns[vote.columnIndex]
 		if column.stagedNumber == 0 {
 			continue
 		}
 		staged := &s.votes[column.stagedNumber-1]
-		vote.nextNumber, staged.firstVoteNumber = staged.firstVoteNumber, uint32(index+1)
+		s.voteIndexes[staged.voteEnd] = uint32(index)
+		staged.voteEnd++
 		if vote.GetVerdict() != pb.Verdict_VERDICT_UNSPECIFIED && (!column.isWidened || staged.proposal.measuresLatencyOf(int(vote.validator))) {
 			s.timedVotes = append(s.timedVotes, timedVote{validator: int(vote.validator), admittedAtMs: column.admittedAtMs})
 		}
 	}
-	slices.Reverse(s.timedVotes)
 }
 
-// tallyVotes applies a proposal's list of votes to a copy of its table.
+// tallyVotes applies a proposal's votes to a copy of its table.
 func (s *stagedStatements) tallyVotes(staged *stagedVotes) {
 	table := &staged.table
 	*table, staged.proposal.stagedNumber = staged.proposal.votes, 0
 	table.rows, table.abstentions = append(s.workingRows[:0], table.rows...), slices.Clone(table.abstentions)
 	clear(s.rowCache.citations[:])
-	for number := staged.firstVoteNumber; number != 0; {
-		vote := &s.columns.votes[number-1]
+	indexes := s.voteIndexes[staged.voteEnd-staged.voteCount : staged.voteEnd]
+	s.preloadVotes(indexes)
+	for _, index := range indexes {
+		vote := &s.columns.votes[index]
 		if table.applyVote(int(vote.validator), &vote.IndexedVote, &s.columns.index, &s.rowCache) {
 			staged.isChanged = true
 		}
-		number = vote.nextNumber
 	}
 	if s.workingRows = table.rows; staged.fitsProposal() {
 		s.rows = append(s.rows, table.rows...)
@@ -159,8 +177,13 @@ func (l *Ledger) applyStatements() {
 	for index := range l.staged.attempts {
 		staged := &l.staged.attempts[index]
 		staged.attempt.StoredBy, staged.attempt.CheckedBy = staged.storedBy, staged.checkedBy
-		if !staged.attempt.isAvailable && l.hasDurableEvidence(&staged.storedBy, &staged.checkedBy) {
-			l.markAvailable(staged.attempt)
+	}
+	for index := range l.staged.attempts {
+		// Of the attempts that become available together, the oldest counts as the first, because it is the one being judged.
+		for _, attempt := range l.staged.attempts[index].attempt.proposal.attempts {
+			if !attempt.isAvailable && l.hasDurableEvidence(&attempt.StoredBy, &attempt.CheckedBy) {
+				l.markAvailable(attempt)
+			}
 		}
 	}
 	for index := range l.staged.votes {

@@ -1,13 +1,17 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 func TestBallotWithInvalidSignatureOnlyOccupiesOffsets(t *testing.T) {
@@ -90,4 +94,37 @@ func TestFloodOfAttemptsIsBoundedAndKeepsPendingPositions(t *testing.T) {
 	requireEqual(t, "first block's table", h.ledger.positions.blocks[h.positions[id].Height], nil)
 	h.queueVote(h.online, id, newEndorsement(""))
 	h.requireDecision(h.executeBlock(20), committed, 0)
+}
+
+func TestVerifiedDigestDoesNotCoverOtherPositions(t *testing.T) {
+	h := newHarness(t)
+	var signed, substituted []signing.Digest
+	for index := range minCachedGroupStatements {
+		signed = append(signed, h.admitProposal(fmt.Sprint("signed-", index), fmt.Sprint("a/", index)))
+		substituted = append(substituted, h.admitProposal(fmt.Sprint("substituted-", index), fmt.Sprint("b/", index)))
+	}
+	for index, id := range signed {
+		h.queueStatement(validatorset.New(0, 2), id, ballot.Statement{Stored: true})
+		h.queueStatement(validatorset.New(1), id, ballot.Statement{Position: h.positions[substituted[index]], Stored: true})
+	}
+	h.executeBlock(20)
+	requireEqual(t, "stored_by of a signed attempt", h.requirePending(signed[0]).StoredBy, validatorset.New(0, 2))
+	requireEqual(t, "stored_by of a substituted attempt", h.requirePending(substituted[0]).StoredBy, validatorset.Set{})
+}
+
+func TestOldestAttemptIsTheFirstAvailableOneOfABlock(t *testing.T) {
+	h, source := newHarness(t), newProposal("key", "network")
+	oldest, retry := h.admitAttempt(0, h.newAttempt(source, 60_000)), h.admitAttempt(1, h.newAttempt(source, 61_000))
+	h.queueStatement(everyone, retry, ballot.Statement{Stored: true, Checked: true})
+	h.queueStatement(newSpan(1, validatorCount), oldest, ballot.Statement{Stored: true, Checked: true})
+	requireIDs(t, "available attempts", h.executeBlock(20).Available, oldest, retry)
+	requireEqual(t, "need to judge the retry", h.requirePending(retry).NeedsJudgmentOf(0), false)
+}
+
+func TestVotesOfTheLargestCommitteeReachTheEntry(t *testing.T) {
+	h := startHarness(t, newFixture(validatorset.MaxValidators))
+	h.queueVote(h.online, h.startVoting("key", "network"), newEndorsement(strings.Repeat("x", justification.MaxLocationLength)))
+	for _, row := range h.requireDecision(h.executeBlock(20), committed, 0).GetVotes().GetCitations() {
+		requireEqual(t, "cited_by", string(row.GetCitedBy()), string(h.online.Encode()))
+	}
 }
