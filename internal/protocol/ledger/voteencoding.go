@@ -1,11 +1,12 @@
 package ledger
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
-	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -30,10 +31,8 @@ func (t *voteTable) writeMessage(w *wire.Writer, field protowire.Number) {
 		w.WriteUint64(2, uint64(key.getItem()))
 		w.WriteBytes(3, row.getLocation())
 		w.EndMessage(citationStart)
-		var support policy.CitationSupport
-		row.decodeSupport(&support)
-		w.WriteSet(3, &support.CitedBy)
-		w.WriteSet(4, &support.ConfirmedBy)
+		w.WriteBytes(3, bytes.TrimRight(row.getCitedBy(), "\x00"))
+		w.WriteBytes(4, bytes.TrimRight(row.getConfirmedBy(), "\x00"))
 		w.EndMessage(rowStart)
 	}
 	w.EndMessage(tableStart)
