@@ -15,3 +15,11 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		return false
 	}
 }
+
+var startTime = time.Now()
+
+// GetDelayToTick returns the time until the age of the process is a multiple of interval. Periodic tasks that sleep
+// for it wake an idle process together, and a wake-up costs more than most of them.
+func GetDelayToTick(interval time.Duration) time.Duration {
+	return interval - time.Since(startTime)%interval
+}

@@ -150,7 +150,7 @@ func (t *Transport) checkFrameSize(lane runloop.Lane, f frame) bool {
 }
 
 func (t *Transport) checkConnections(ctx context.Context) {
-	for clock.Sleep(ctx, tickInterval) {
+	for clock.Sleep(ctx, clock.GetDelayToTick(tickInterval)) {
 		now := t.config.Loop.GetElapsed()
 		for peer := range t.connections {
 			for lane := range laneCount {

@@ -51,7 +51,7 @@ func (x *Index) Run(ctx context.Context, log Log) {
 		select {
 		case <-ctx.Done():
 		case <-x.scanRequests:
-		case <-time.After(scanRetryDelay):
+		case <-time.After(clock.GetDelayToTick(scanRetryDelay)):
 		}
 	}
 }

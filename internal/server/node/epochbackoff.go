@@ -9,7 +9,7 @@ import (
 
 const (
 	// minEpochPollInterval is the tick at which a node whose replica makes no progress may ask another node for later epochs.
-	minEpochPollInterval = 200 * time.Millisecond
+	minEpochPollInterval = 250 * time.Millisecond
 	maxEpochPollTicks    = 25
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -108,8 +109,6 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 	defer polls.Wait()
 	defer cancel()
 	addresses := n.listEpochSources()
-	ticker := time.NewTicker(minEpochPollInterval)
-	defer ticker.Stop()
 	var backoff epochPollBackoff
 	for pollCount := 0; ; {
 		select {
@@ -122,7 +121,7 @@ func (n *node) waitForNextEpoch(ctx context.Context) *genesis.Log {
 			}
 			n.logger.Error("cannot enter the next epoch", "error", err, "retry_in", reopenInterval)
 			time.AfterFunc(reopenInterval, func() { n.offerEpoch(next) })
-		case <-ticker.C:
+		case <-time.After(clock.GetDelayToTick(minEpochPollInterval)):
 			if backend := n.backend.Load(); len(addresses) == 0 || backend != nil && !errors.Is(backend.Replica.GetIngress().CheckCapacity(), ingress.ErrUnavailable) {
 				backoff.resetInterval()
 				continue

@@ -11,6 +11,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 )
 
@@ -76,15 +77,10 @@ func tuneGarbageCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	for ticks, limit := time.Tick(memoryLimitInterval), int64(0); ; {
+	for limit := int64(0); ctx.Err() == nil; clock.Sleep(ctx, clock.GetDelayToTick(memoryLimitInterval)) {
 		if next := computeMemoryLimit(budgetBytes, readLiveHeapBytes()); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
-		}
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
 		}
 	}
 }
