@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 		s.config.Logger.Debug("dropped an oversized batch of pushes", "peer", peer, "push_count", len(pushes))
 		return
 	}
-	verifications, cost := make([]*verification, 0, len(pushes)), uint64(0)
+	verifications, hasBundles := make([]*verification, 0, len(pushes)), false
 	for _, push := range pushes {
 		v, err := s.admitPush(peer, push)
 		if err != nil {
@@ -27,19 +28,25 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 		if v == nil {
 			continue
 		}
-		if v.input.packed == nil && len(push.GetShardData()) <= maxLoopShardBytes {
-			v.verifyOnLoop()
-			continue
+		if len(verifications) > 0 && len(push.GetShardData()) == 0 && isSameBatch(v.encoding, verifications[0].encoding) {
+			v.first, v.input.shard = verifications[0], nil
 		}
-		verifications = append(verifications, v)
-		if cost += v.reserved.size; cost >= maxJobCost {
-			s.submitVerifications(verifications...)
-			verifications, cost = verifications[len(verifications):], 0
-		}
+		verifications, hasBundles = append(verifications, v), hasBundles || v.input.packed != nil
 	}
-	if len(verifications) > 0 {
+	if len(verifications) == 0 {
+		return
+	}
+	if hasBundles || len(pushes[0].GetShardData()) > len(pushes)*maxLoopShardBytes {
 		s.submitVerifications(verifications...)
+		return
 	}
+	for _, v := range verifications {
+		v.verifyOnLoop()
+	}
+}
+
+func isSameBatch(a, b *pb.Encoding) bool {
+	return a.GetRowSize() > 0 && a.GetRowSize() == b.GetRowSize() && bytes.Equal(a.GetShardRoot(), b.GetShardRoot())
 }
 
 // admitPush returns the verification of a push, or nil if it is of no use. A second push for the same attempt
@@ -120,7 +127,7 @@ func decodeEncoding(attempt []byte) (encoding *pb.Encoding, manifestPrefix uint6
 	reader := wire.NewReader(attempt)
 	manifestDigest := wire.View(reader.ReadMessage(1)).GetBytes(proposalField).GetBytes(manifestDigestField)
 	fields := wire.NewReader(reader.ReadMessage(2))
-	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}, storage.GetManifestPrefix(manifestDigest)
+	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2), RowSize: fields.ReadUint64(3), ColumnOffset: fields.ReadUint64(4)}, storage.GetManifestPrefix(manifestDigest)
 }
 
 // GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.
