@@ -96,7 +96,6 @@ func DecodeAttempt(encoded []byte) (*pb.Attempt, AttemptBytes, error) {
 
 	encodingReader := wire.NewReader(encodingBytes)
 	encoding.ShardRoot, encoding.PackedSize = encodingReader.ReadBytes(1), encodingReader.ReadUint64(2)
-	encoding.RowSize, encoding.ColumnOffset = encodingReader.ReadUint64(3), encodingReader.ReadUint64(4)
 
 	signedReader := wire.NewReader(parts.SignedProposal)
 	parts.Proposal = signedReader.ReadMessage(1)

@@ -146,7 +146,5 @@ func writeEncoding(w *wire.Writer, field protowire.Number, encoding *pb.Encoding
 	start := w.BeginMessage(field)
 	w.WriteBytes(1, encoding.GetShardRoot())
 	w.WriteUint64(2, encoding.GetPackedSize())
-	w.WriteUint64(3, encoding.GetRowSize())
-	w.WriteUint64(4, encoding.GetColumnOffset())
 	w.EndMessage(start)
 }

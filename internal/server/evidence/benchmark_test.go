@@ -142,7 +142,7 @@ func (c *benchmarkCluster) runBlock(submissions []submission, batchSize int, ran
 		}
 		ingress := c.services[self]
 		for _, s := range batch {
-			encoded := mustCreate(ingress.Pack(ingress.config.Log, s.bundle))
+			encoded := mustCreate(ingress.Encode(ingress.config.Log, s.bundle))
 			s.attempt.Encoding = encoded.Encoding
 			ingress.Push(s.attempt, encoded, recipients)
 		}

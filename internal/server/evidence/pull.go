@@ -98,7 +98,7 @@ func (s *Service) pullShards(encoding codedBundle, ownShard *pb.Shard, sources [
 
 // startShardPull starts p, passes each valid shard to accept, and returns the request ID.
 func (s *Service) startShardPull(p *pull, encoding codedBundle, accept func(*pb.Shard) bool) uint64 {
-	shardSize := encoding.GetShardSize(encoding.GetCodedSize(encoding.Encoding))
+	shardSize := encoding.GetShardSize(encoding.GetPackedSize())
 	p.Verify = func(peer int, response *pb.PullResponse, report func(bool)) {
 		shard := response.GetShard()
 		size := s.estimateMemory(input{shard: shard})

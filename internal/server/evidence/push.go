@@ -21,15 +21,6 @@ type Encoded struct {
 // Encode inspects a bundle under log, and compresses and erasure-codes it. Every error is a defect of the bundle.
 // It is safe for concurrent use.
 func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
-	encoded, err := s.Pack(log, b)
-	if err == nil {
-		encoded.Encoding, encoded.shards = s.coder.Encode(encoded.verified.complete)
-	}
-	return encoded, err
-}
-
-// Pack is Encode for a bundle that is coded with its batch. The Encoding, and so the attempt's ID, is final after HandleBallot.
-func (s *Service) Pack(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	if err := bundle.ValidateManifest(b.Manifest, s.codec.maxBundleBytes); err != nil {
 		return nil, err
 	}
@@ -37,8 +28,8 @@ func (s *Service) Pack(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 		return nil, err
 	}
 	verified, pushed := s.codec.packBundle(b)
-	encoding := &pb.Encoding{PackedSize: uint64(len(verified.complete))}
-	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed}, nil
+	encoding, shards := s.coder.Encode(verified.getPackedBytes())
+	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }
 
 // Recipients names the validators that get more than their shard.
@@ -49,7 +40,6 @@ type Recipients struct {
 
 // outgoingPush is an attempt that waits for others to share its messages.
 type outgoingPush struct {
-	header  *pb.Attempt
 	attempt []byte
 	encoded *Encoded
 	Recipients
@@ -68,54 +58,17 @@ type outgoingBatch struct {
 // It delivers both to the local Handler in a later turn of the loop.
 // The attempt must name the manifest digest and the Encoding of encoded. The caller bounds its own pushes.
 func (s *Service) Push(attempt *pb.Attempt, encoded *Encoded, recipients Recipients) {
-	push := outgoingPush{header: attempt, encoded: encoded, Recipients: recipients}
-	if encoded.shards != nil {
-		push.attempt = s.pushLocally(attempt, encoded)
-	}
-	s.queuePush(push)
-}
-
-// codeBatch codes the waiting bundles that have no shards yet. All get the readers and the checkers of the first.
-func (s *Service) codeBatch() {
-	var pushes []*outgoingPush
-	var parts [][]byte
-	for index := range s.outgoing.pushes {
-		if push := &s.outgoing.pushes[index]; push.attempt == nil {
-			pushes, parts = append(pushes, push), append(parts, push.encoded.verified.complete)
-		}
-	}
-	if len(parts) == 0 {
-		return
-	}
-	data, offsets, rowSize := parts[0], []uint64{0}, 0
-	if len(parts) > 1 {
-		buffer := acquireBuffer(2 * s.outgoing.packedBytes)
-		defer recycleBuffer(buffer)
-		data, offsets = s.coder.JoinColumns(parts, *buffer)
-		rowSize = len(data) / s.coder.GetDataShardCount()
-	}
-	batch, shards := s.coder.Encode(data)
-	for index, push := range pushes {
-		encoding := push.encoded.Encoding
-		encoding.ShardRoot, encoding.RowSize, encoding.ColumnOffset, push.encoded.shards = batch.GetShardRoot(), uint64(rowSize), offsets[index], shards
-		push.Readers, push.Checkers = push.Readers.Union(pushes[0].Checkers), pushes[0].Checkers
-		push.attempt = s.pushLocally(push.header, push.encoded)
-	}
-}
-
-// pushLocally returns the encoded attempt.
-func (s *Service) pushLocally(attempt *pb.Attempt, encoded *Encoded) []byte {
 	self, encodedAttempt := s.config.Self, signing.Marshal(attempt)
+	s.queuePush(outgoingPush{attempt: encodedAttempt, encoded: encoded, Recipients: recipients})
 	r := s.ensureRecord(signing.HashEncodedAttempt(encodedAttempt), self)
 	s.setAttempt(r, attempt, signing.HashProposal(attempt.GetSignedProposal().GetProposal()))
 	r.pendingPushCount++
 	s.config.Scheduler.RunAfter(0, func() {
 		r.pendingPushCount--
 		s.applyResult(r, self, result{
-			verified: encoded.verified, contents: encoded.contents, shard: encoded.shards[self], isRootConfirmed: true, isChecked: true, isShardShared: encoded.Encoding.GetColumnOffset() > 0,
+			verified: encoded.verified, contents: encoded.contents, shard: encoded.shards[self], isRootConfirmed: true, isChecked: true,
 		})
 	})
-	return encodedAttempt
 }
 
 // HasOpenBatch reports whether the next push would share its messages with earlier ones.
@@ -139,7 +92,6 @@ func (s *Service) HandleBallot() {
 	// The limit keeps one burst from counting as a sustained load.
 	batch.meanBallotPushCount += (min(float64(batch.ballotPushCount), 2*minBallotPushCount) - batch.meanBallotPushCount) / 8
 	if batch.ballotPushCount = 0; s.HasOpenBatch() {
-		s.codeBatch()
 		s.config.Scheduler.RunAfter(0, s.FlushPushes)
 	}
 }
@@ -150,7 +102,6 @@ func (s *Service) FlushPushes() {
 	if len(batch.pushes) == 0 {
 		return
 	}
-	s.codeBatch()
 	// Starting after self spreads the first and the last position in the send order over all validators.
 	for offset := 1; offset < len(s.peers); offset++ {
 		s.sendPushes((s.config.Self+offset)%len(s.peers), batch.pushes)
@@ -169,15 +120,12 @@ func (s *Service) sendPushes(peer int, outgoing []outgoingPush) {
 	for index, source := range outgoing {
 		push := &values[index]
 		shard := source.encoded.shards[peer]
-		isFirst := source.encoded.Encoding.GetColumnOffset() == 0
-		if push.Attempt = source.attempt; isFirst {
-			push.ShardData, push.ShardProof = shard.GetData(), shard.GetProof()
-		}
+		push.Attempt, push.ShardData, push.ShardProof = source.attempt, shard.GetData(), shard.GetProof()
 		if source.Readers.Contains(peer) {
 			push.Packed, push.Checker = source.encoded.pushed, source.Checkers.Contains(peer)
 		}
 		pushBytes := len(push.Attempt) + len(push.ShardData) + len(push.ShardProof) + len(push.Packed)
-		if messageBytes += pushBytes; isFirst && (messageBytes > maxMessageDataBytes || source.encoded.Encoding.GetRowSize() > 0) && len(pushes) > 0 {
+		if messageBytes += pushBytes; messageBytes > maxMessageDataBytes && len(pushes) > 0 {
 			sendBatch()
 			pushes, messageBytes = pushes[len(pushes):], pushBytes
 		}

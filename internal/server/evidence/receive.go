@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -19,7 +18,7 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 		s.config.Logger.Debug("dropped an oversized batch of pushes", "peer", peer, "push_count", len(pushes))
 		return
 	}
-	verifications, hasBundles := make([]*verification, 0, len(pushes)), false
+	verifications, cost := make([]*verification, 0, len(pushes)), uint64(0)
 	for _, push := range pushes {
 		v, err := s.admitPush(peer, push)
 		if err != nil {
@@ -28,25 +27,19 @@ func (s *Service) handlePushes(peer int, pushes []*pb.Push) {
 		if v == nil {
 			continue
 		}
-		if len(verifications) > 0 && len(push.GetShardData()) == 0 && isSameBatch(v.encoding, verifications[0].encoding) {
-			v.first, v.input.shard = verifications[0], nil
+		if v.input.packed == nil && len(push.GetShardData()) <= maxLoopShardBytes {
+			v.verifyOnLoop()
+			continue
 		}
-		verifications, hasBundles = append(verifications, v), hasBundles || v.input.packed != nil
+		verifications = append(verifications, v)
+		if cost += v.reserved.size; cost >= maxJobCost {
+			s.submitVerifications(verifications...)
+			verifications, cost = verifications[len(verifications):], 0
+		}
 	}
-	if len(verifications) == 0 {
-		return
-	}
-	if hasBundles || len(pushes[0].GetShardData()) > len(pushes)*maxLoopShardBytes {
+	if len(verifications) > 0 {
 		s.submitVerifications(verifications...)
-		return
 	}
-	for _, v := range verifications {
-		v.verifyOnLoop()
-	}
-}
-
-func isSameBatch(a, b *pb.Encoding) bool {
-	return a.GetRowSize() > 0 && a.GetRowSize() == b.GetRowSize() && bytes.Equal(a.GetShardRoot(), b.GetShardRoot())
 }
 
 // admitPush returns the verification of a push, or nil if it is of no use. A second push for the same attempt
@@ -127,7 +120,7 @@ func decodeEncoding(attempt []byte) (encoding *pb.Encoding, manifestPrefix uint6
 	reader := wire.NewReader(attempt)
 	manifestDigest := wire.View(reader.ReadMessage(1)).GetBytes(proposalField).GetBytes(manifestDigestField)
 	fields := wire.NewReader(reader.ReadMessage(2))
-	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2), RowSize: fields.ReadUint64(3), ColumnOffset: fields.ReadUint64(4)}, storage.GetManifestPrefix(manifestDigest)
+	return &pb.Encoding{ShardRoot: fields.ReadBytes(1), PackedSize: fields.ReadUint64(2)}, storage.GetManifestPrefix(manifestDigest)
 }
 
 // GetPushLateness returns the time by which the peer's latest push followed the admission of its attempt, or 0.

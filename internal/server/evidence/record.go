@@ -145,7 +145,7 @@ func (s *Service) storeShard(r *record, sender int, shard *pb.Shard) bool {
 		}
 	}
 	s.config.Store.AppendShard(shard)
-	r.hasShard, s.lastStoredShard = true, shard
+	r.hasShard = true
 	return true
 }
 

@@ -85,9 +85,8 @@ type Service struct {
 	codec    codec
 	verifier *cachingVerifier
 
-	outgoing        outgoingBatch
-	signatures      signatureBatch
-	lastStoredShard *pb.Shard
+	outgoing   outgoingBatch
+	signatures signatureBatch
 	// activeVerificationCounts holds, by account, the number of verifications that have left the queue and are not finished.
 	activeVerificationCounts []int
 
@@ -200,10 +199,6 @@ func (s *Service) sendMessage(peer int, message *pb.EvidenceMessage) {
 func (s *Service) validateEncoding(encoding *pb.Encoding) error {
 	if len(encoding.GetShardRoot()) != sha256.Size {
 		return fmt.Errorf("shard root has %d bytes, expected %d", len(encoding.GetShardRoot()), sha256.Size)
-	}
-	if rowSize, offset := encoding.GetRowSize(), encoding.GetColumnOffset(); rowSize > 2*s.codec.maxBundleBytes || offset > rowSize ||
-		rowSize > 0 && rowSize-offset < s.coder.GetShardSize(encoding.GetPackedSize()) {
-		return fmt.Errorf("row size %d is too large, or has no room for the bundle at column %d", rowSize, offset)
 	}
 	if limit := s.codec.maxBundleBytes + maxPackedOverhead; encoding.GetPackedSize() > limit {
 		return fmt.Errorf("%w: packed size is %d bytes, the limit is %d", bundle.ErrTooLarge, encoding.GetPackedSize(), limit)

@@ -13,7 +13,7 @@ type signatureBatch struct {
 func (s *Service) deferSignatures(verifications []*verification) {
 	batch, isAwaited := &s.signatures, false
 	for _, v := range verifications {
-		s.applyResult(v.record, v.reserved.account, result{shard: v.result.shard, isShardShared: v.result.isShardShared})
+		s.applyResult(v.record, v.reserved.account, result{shard: v.result.shard})
 		v.result.shard = nil
 		isAwaited = isAwaited || v.record.isRetained() || s.config.Handler.IsProposed(v.record.id)
 	}

@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
@@ -33,8 +32,6 @@ type result struct {
 	authenticChange *justification.Change
 	// isShardStored means that shard was read from this validator's store.
 	isShardStored bool
-	// isShardShared means that an earlier attempt of the batch stores shard.
-	isShardShared bool
 	// hasWrongPacking means that verified.packed does not encode to the shard root.
 	hasWrongPacking bool
 	// needsAllItems means that the sender's omitted items are not cached, or are cached in another compression.
@@ -56,8 +53,6 @@ type verification struct {
 	proposalID signing.Digest
 	encoding   *pb.Encoding
 	input      input
-	// first is the verification that has the shard of the same batch, or nil.
-	first *verification
 	// The needs are read from the record when the job leaves the queue.
 	needsShard, needsBundle, needsCheck bool
 	// log is the attempt's configuration. While it is nil, the check is left to a later Require.
@@ -101,7 +96,6 @@ func (s *Service) submitVerifications(verifications ...*verification) {
 			for _, v := range verifications {
 				v.computeResult()
 			}
-			s.confirmBatch(verifications)
 			for _, v := range verifications {
 				v.inspectAttempt()
 			}
@@ -164,43 +158,17 @@ func (v *verification) computeResult() {
 			outcome.shard = v.input.shard
 		}
 	}
-	if v.first != nil {
-		outcome.shard, outcome.isShardShared = v.first.result.shard, true
-	}
 	needsRoot := v.needsCheck || v.needsShard && outcome.shard == nil
 	if !v.needsBundle && !needsRoot || !v.unpackInput() {
 		return
 	}
-	if needsRoot && !outcome.isRootConfirmed && encoding.GetRowSize() == 0 {
+	if needsRoot && !outcome.isRootConfirmed {
 		shard, err := s.deriveShard(encoding, outcome.verified)
 		if err != nil {
 			outcome.err, outcome.hasWrongPacking, outcome.needsAllItems = err, true, outcome.verified.complete == nil
 			return
 		}
 		outcome.shard, outcome.isRootConfirmed = shard, true
-	}
-}
-
-// confirmBatch codes the bundles of a whole batch once. After a failure, each check needs the shards of the batch.
-func (s *Service) confirmBatch(verifications []*verification) {
-	encoding := verifications[0].encoding
-	if !slices.ContainsFunc(verifications, func(v *verification) bool { return v.needsCheck && !v.result.isRootConfirmed }) ||
-		slices.ContainsFunc(verifications, func(v *verification) bool { return v.result.verified == nil || !isSameBatch(v.encoding, encoding) }) {
-		return
-	}
-	size := int(s.coder.GetCodedSize(encoding))
-	partBuffer, dataBuffer := acquireBuffer(size), acquireBuffer(size)
-	defer recycleBuffer(partBuffer)
-	defer recycleBuffer(dataBuffer)
-	parts, part := make([][]byte, len(verifications)), (*partBuffer)[:0]
-	for index, v := range verifications {
-		part = v.result.verified.packed.appendEncoding(part[len(part):])
-		parts[index] = part
-	}
-	data, offsets := s.coder.JoinColumns(parts, *dataBuffer)
-	_, err := s.coder.DeriveShard(encoding, data, s.config.Self)
-	for index, v := range verifications {
-		v.result.isRootConfirmed = err == nil && v.encoding.GetColumnOffset() == offsets[index] && v.encoding.GetPackedSize() == uint64(len(parts[index]))
 	}
 }
 
@@ -267,9 +235,7 @@ func (s *Service) applyResult(r *record, sender int, outcome result) {
 	isNewCheck := outcome.isChecked && !r.isChecked
 	r.isChecked = r.isChecked || isNewCheck
 	isNewShard := outcome.shard != nil && r.needsShard()
-	if isNewShard && outcome.isShardShared && s.lastStoredShard == outcome.shard {
-		r.hasShard = true
-	} else if isNewShard { // A stored shard is appended again, because the store may be about to evict the old copy.
+	if isNewShard { // A stored shard is appended again, because the store may be about to evict the old copy.
 		isNewShard = s.storeShard(r, sender, outcome.shard)
 	}
 

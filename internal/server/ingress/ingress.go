@@ -118,6 +118,7 @@ func (in *Ingress) admit(entered *admission) {
 // pushEvidence completes the attempt with its panel, and sends the bundle to the validators that will probably judge it.
 func (in *Ingress) pushEvidence(entered *admission) {
 	recipients := in.config.Panels.AssignPanel(entered.attempt, entered.keyID)
+	entered.attemptID = signing.HashAttempt(entered.attempt)
 	in.config.Evidence.Push(entered.attempt, entered.encoded, recipients)
 }
 
@@ -155,19 +156,18 @@ func (in *Ingress) HasUnsent() bool { return len(in.unsent) > 0 }
 // TakeUnsent returns queued attempts within maxBytes, and their size, for the ballot with this sequence.
 func (in *Ingress) TakeUnsent(sequence uint64, maxBytes int) (attempts []*pb.Attempt, size int) {
 	const framingBytes = 4
-	in.config.Evidence.HandleBallot()
 	for ; len(in.unsent) > 0; in.unsent = in.unsent[1:] {
 		entered := in.unsent[0]
 		if entered.isClosed || entered.isOrdered || entered.isStored {
 			continue
 		}
-		entered.attemptID = signing.HashAttempt(entered.attempt)
 		attemptBytes := proto.Size(entered.attempt) + framingBytes
 		if size+attemptBytes > maxBytes {
 			break
 		}
 		attempts, size, entered.sentSequence = append(attempts, entered.attempt), size+attemptBytes, sequence
 	}
+	in.config.Evidence.HandleBallot()
 	return attempts, size
 }
 

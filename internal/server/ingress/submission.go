@@ -68,7 +68,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	}
 	if err == nil {
 		errorKind = ErrInvalidAttestation
-		submission.encoded, err = in.config.Evidence.Pack(log, opened)
+		submission.encoded, err = in.config.Evidence.Encode(log, opened)
 	}
 	if errors.Is(err, ErrTooLarge) {
 		return nil, err

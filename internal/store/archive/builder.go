@@ -199,9 +199,6 @@ func (b *builder) addEntry() error {
 		}
 	}
 	shard := entry.shard.GetData()
-	if len(shard) > 0 {
-		shard = shard[entry.encoding.GetColumnOffset():][:b.layout.GetShardSize(entry.encoding.GetPackedSize())]
-	}
 	if b.env.isRedacted(entry.encoded) {
 		shard = make([]byte, b.layout.GetShardSize(entry.encoding.GetPackedSize()))
 	}

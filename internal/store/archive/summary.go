@@ -58,7 +58,7 @@ func findEncoding(entry wire.View) *pb.Encoding {
 	if encoding == nil {
 		return nil
 	}
-	return &pb.Encoding{ShardRoot: encoding.GetBytes(encodingRootField), PackedSize: encoding.GetVarint(encodingSizeField), RowSize: encoding.GetVarint(3), ColumnOffset: encoding.GetVarint(4)}
+	return &pb.Encoding{ShardRoot: encoding.GetBytes(encodingRootField), PackedSize: encoding.GetVarint(encodingSizeField)}
 }
 
 func findManifestDigest(entry wire.View) []byte {

@@ -92,8 +92,8 @@ func (c *Coder) EncodeShard(data []byte, index int) (*pb.Encoding, *pb.Shard) {
 
 // DeriveShard re-encodes data and returns the shard at index, or ErrRootMismatch.
 func (c *Coder) DeriveShard(encoding *pb.Encoding, data []byte, index int) (*pb.Shard, error) {
-	if uint64(len(data)) != c.GetCodedSize(encoding) {
-		return nil, fmt.Errorf("%w: data has %d bytes, expected %d", ErrRootMismatch, len(data), c.GetCodedSize(encoding))
+	if uint64(len(data)) != encoding.GetPackedSize() {
+		return nil, fmt.Errorf("%w: data has %d bytes, expected %d", ErrRootMismatch, len(data), encoding.GetPackedSize())
 	}
 	_, shard := c.EncodeShard(data, index)
 	if !bytes.Equal(shard.GetShardRoot(), encoding.GetShardRoot()) {
@@ -107,10 +107,10 @@ func (c *Coder) VerifyShard(encoding *pb.Encoding, shard *pb.Shard, index int) e
 	if index < 0 || index >= c.shardCount || shard.GetIndex() != uint32(index) {
 		return fmt.Errorf("shard has index %d, expected %d of %d", shard.GetIndex(), index, c.shardCount)
 	}
-	if size := c.GetShardSize(c.GetCodedSize(encoding)); uint64(len(shard.GetData())) != size {
+	if size := c.GetShardSize(encoding.GetPackedSize()); uint64(len(shard.GetData())) != size {
 		return fmt.Errorf("shard %d has %d bytes, expected %d", index, len(shard.GetData()), size)
 	}
-	leaf := hashLeaf(c.GetCodedSize(encoding), index, shard.GetData())
+	leaf := hashLeaf(encoding.GetPackedSize(), index, shard.GetData())
 	root, isComplete := computeRoot(leaf, index, c.shardCount, shard.GetProof())
 	if !isComplete || !bytes.Equal(root[:], encoding.GetShardRoot()) || !bytes.Equal(root[:], shard.GetShardRoot()) {
 		return fmt.Errorf("shard %d has no valid proof for root %x", index, encoding.GetShardRoot())
@@ -128,12 +128,12 @@ func (c *Coder) Decode(encoding *pb.Encoding, shards []*pb.Shard, index int) ([]
 	if err := c.encoder.ReconstructData(rows); err != nil {
 		return nil, nil, fmt.Errorf("reconstruct from %d shards: %w", len(shards), err)
 	}
-	data := slices.Concat(rows[:c.dataShardCount]...)[:c.GetCodedSize(encoding)]
+	data := slices.Concat(rows[:c.dataShardCount]...)[:encoding.GetPackedSize()]
 	shard, err := c.DeriveShard(encoding, data, index)
 	if err != nil {
 		return nil, nil, err
 	}
-	return c.extractColumns(encoding, data), shard, nil
+	return data, shard, nil
 }
 
 // fillCodeword encodes data into word and reuses its memory.

@@ -595,10 +595,7 @@ type Encoding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ShardRoot []byte                 `protobuf:"bytes,1,opt,name=shard_root,json=shardRoot,proto3" json:"shard_root,omitempty"`
 	// Length of the compressed bundle that the shards encode.
-	PackedSize uint64 `protobuf:"varint,2,opt,name=packed_size,json=packedSize,proto3" json:"packed_size,omitempty"`
-	// If not 0, shard_root commits to a batch of bundles with shards of this size, and this bundle's columns start at column_offset.
-	RowSize       uint64 `protobuf:"varint,3,opt,name=row_size,json=rowSize,proto3" json:"row_size,omitempty"`
-	ColumnOffset  uint64 `protobuf:"varint,4,opt,name=column_offset,json=columnOffset,proto3" json:"column_offset,omitempty"`
+	PackedSize    uint64 `protobuf:"varint,2,opt,name=packed_size,json=packedSize,proto3" json:"packed_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,20 +640,6 @@ func (x *Encoding) GetShardRoot() []byte {
 func (x *Encoding) GetPackedSize() uint64 {
 	if x != nil {
 		return x.PackedSize
-	}
-	return 0
-}
-
-func (x *Encoding) GetRowSize() uint64 {
-	if x != nil {
-		return x.RowSize
-	}
-	return 0
-}
-
-func (x *Encoding) GetColumnOffset() uint64 {
-	if x != nil {
-		return x.ColumnOffset
 	}
 	return 0
 }
@@ -945,14 +928,12 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"W\n" +
 	"\bEvidence\x12/\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x13.declog.v1.ManifestR\bmanifest\x12\x1a\n" +
-	"\bcontents\x18\x02 \x03(\fR\bcontents\"\x8a\x01\n" +
+	"\bcontents\x18\x02 \x03(\fR\bcontents\"J\n" +
 	"\bEncoding\x12\x1d\n" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\x12\x19\n" +
-	"\brow_size\x18\x03 \x01(\x04R\arowSize\x12#\n" +
-	"\rcolumn_offset\x18\x04 \x01(\x04R\fcolumnOffset\"\xea\x02\n" +
+	"packedSize\"\xea\x02\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
