@@ -143,7 +143,7 @@ func (c *benchmarkCluster) runBlock(submissions []submission, batchSize int, ran
 		ingress := c.services[self]
 		for _, s := range batch {
 			encoded := mustCreate(ingress.Encode(ingress.config.Log, s.bundle))
-			s.attempt.Encoding, s.attempt.JoinedDigest = encoded.Encoding, encoded.JoinedDigest[:]
+			s.attempt.Encoding = encoded.Encoding
 			ingress.Push(s.attempt, encoded, recipients)
 		}
 		ingress.FlushPushes()

@@ -2,10 +2,8 @@ package evidence
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -79,18 +77,7 @@ func (c *codec) packBundle(b *bundle.Bundle) (verified *verifiedBundle, pushed [
 // unpackBundle verifies untrusted packed bytes against manifestDigest. It takes omitted items from the cache,
 // or returns errItemOmitted. Uncompressed items share the memory of data.
 func (c *codec) unpackBundle(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
-	return c.unpackJoined(data, manifestDigest, nil, true)
-}
-
-// unpackJoined is unpackBundle that also verifies joinedDigest, if there is one. Unless isCheck is set, that replaces
-// the digests of the joined items that have no attestation and do not enter the cache.
-func (c *codec) unpackJoined(data, manifestDigest, joinedDigest []byte, isCheck bool) (*verifiedBundle, contents, error) {
 	packed, err := parsePacked(data)
-	if err == nil && joinedDigest != nil {
-		if digest := sha256.Sum256(packed.joined); !bytes.Equal(digest[:], joinedDigest) {
-			err = fmt.Errorf("%w: joined section has digest %x, expected %x", bundle.ErrWrongDigest, digest, joinedDigest)
-		}
-	}
 	if err != nil {
 		return nil, contents{}, err
 	}
@@ -104,11 +91,6 @@ func (c *codec) unpackJoined(data, manifestDigest, joinedDigest []byte, isCheck 
 		return nil, contents{}, err
 	}
 	err = verified.decodeRemainingItems(&unpacked, func(item *pb.Item, content []byte) error {
-		isJoined := bytes.IndexByte(packed.separateIndexes, byte(slices.Index(manifest.GetItems(), item))) < 0
-		if !isCheck && joinedDigest != nil && isJoined && item.GetAttestation() == nil &&
-			(!c.cache.isCacheable(item.GetSize()) || !c.cache.swapFingerprint(signing.Digest(item.GetDigest()))) {
-			return nil
-		}
 		err := bundle.VerifyContent(item, content)
 		if err == nil {
 			c.cache.observeItem(signing.Digest(item.GetDigest()), content)

@@ -1,8 +1,6 @@
 package evidence
 
 import (
-	"crypto/sha256"
-
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -12,8 +10,7 @@ import (
 
 // Encoded is a bundle that passed Inspect and is ready to push. It is immutable.
 type Encoded struct {
-	Encoding     *pb.Encoding
-	JoinedDigest signing.Digest
+	Encoding *pb.Encoding
 
 	verified *verifiedBundle
 	contents contents
@@ -32,7 +29,7 @@ func (s *Service) Encode(log *genesis.Log, b *bundle.Bundle) (*Encoded, error) {
 	}
 	verified, pushed := s.codec.packBundle(b)
 	encoding, shards := s.coder.Encode(verified.getPackedBytes())
-	return &Encoded{Encoding: encoding, JoinedDigest: sha256.Sum256(verified.packed.joined), verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
+	return &Encoded{Encoding: encoding, verified: verified, contents: contents{bundle: b, heldBytes: b.GetSize()}, pushed: pushed, shards: shards}, nil
 }
 
 // Recipients names the validators that get more than their shard.

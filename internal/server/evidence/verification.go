@@ -186,16 +186,11 @@ func (s *Service) deriveShard(encoding *pb.Encoding, verified *verifiedBundle) (
 // unpackInput sets result.verified and reports whether the input has a valid bundle.
 func (v *verification) unpackInput() bool {
 	outcome := &v.result
-	if v.input.held != nil && v.needsCheck {
-		v.input.packed, v.input.held = v.input.held.getPackedBytes(), nil
-	}
 	if v.input.held != nil || len(v.input.packed) == 0 {
 		outcome.verified = v.input.held
 		return outcome.verified != nil
 	}
-	unpack := func(data, manifestDigest []byte) (*verifiedBundle, contents, error) {
-		return v.service.codec.unpackJoined(data, manifestDigest, v.attempt.GetJoinedDigest(), v.needsCheck)
-	}
+	unpack := v.service.codec.unpackBundle
 	if v.input.isRootConfirmed {
 		unpack = v.service.codec.unpackStoredBundle
 	}

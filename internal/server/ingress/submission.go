@@ -75,7 +75,7 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errorKind, err)
 	}
-	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, JoinedDigest: submission.encoded.JoinedDigest[:], ConfigurationSequence: log.Sequence}
+	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
 	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
 	submission.attempt.UndecidedAtMs, submission.attempt.UndecidedSignature = request.GetUndecidedAtMs(), request.GetUndecidedSignature()
 	attestedAtMs := search.FindAttestedTimeMs(log, request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs())

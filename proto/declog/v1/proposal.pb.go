@@ -660,10 +660,8 @@ type Attempt struct {
 	// Copied from the SubmitRequest. With a valid signature, checkers search the log for an earlier decision only from this time on.
 	UndecidedAtMs      int64  `protobuf:"varint,7,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	UndecidedSignature []byte `protobuf:"bytes,8,opt,name=undecided_signature,json=undecidedSignature,proto3" json:"undecided_signature,omitempty"`
-	// SHA-256 of the packed bundle's joined section. Only checkers compare the unattested items in it with the manifest.
-	JoinedDigest  []byte `protobuf:"bytes,9,opt,name=joined_digest,json=joinedDigest,proto3" json:"joined_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -748,13 +746,6 @@ func (x *Attempt) GetUndecidedAtMs() int64 {
 func (x *Attempt) GetUndecidedSignature() []byte {
 	if x != nil {
 		return x.UndecidedSignature
-	}
-	return nil
-}
-
-func (x *Attempt) GetJoinedDigest() []byte {
-	if x != nil {
-		return x.JoinedDigest
 	}
 	return nil
 }
@@ -942,7 +933,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\n" +
 	"shard_root\x18\x01 \x01(\fR\tshardRoot\x12\x1f\n" +
 	"\vpacked_size\x18\x02 \x01(\x04R\n" +
-	"packedSize\"\x8f\x03\n" +
+	"packedSize\"\xea\x02\n" +
 	"\aAttempt\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12/\n" +
 	"\bencoding\x18\x02 \x01(\v2\x13.declog.v1.EncodingR\bencoding\x12#\n" +
@@ -952,8 +943,7 @@ const file_declog_v1_proposal_proto_rawDesc = "" +
 	"\vstage_index\x18\x06 \x01(\rR\n" +
 	"stageIndex\x12&\n" +
 	"\x0fundecided_at_ms\x18\a \x01(\x03R\rundecidedAtMs\x12/\n" +
-	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\x12#\n" +
-	"\rjoined_digest\x18\t \x01(\fR\fjoinedDigest\"Z\n" +
+	"\x13undecided_signature\x18\b \x01(\fR\x12undecidedSignature\"Z\n" +
 	"\bCitation\x12\x1e\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\rR\n" +
