@@ -20,17 +20,21 @@ const (
 type VoteWindow struct {
 	// These are decisions per second.
 	rate, lateRate float64
-	// idleTime is the time since the last decision.
-	idleTime  time.Duration
-	isLimited bool
+	// timelyTime is the time since the last decision that had waited in a queue. The pending count alone does not show one,
+	// because proposals also wait for a lineage in an outage, or for their deadline.
+	timelyTime time.Duration
+	isLimited  bool
 }
 
 // Update returns the size of the window, which is what the cluster decides before a decision is late.
 func (w *VoteWindow) Update(sample Sample) int {
 	maxDelay, lateCount := judgeTimeFactor*sample.JudgeTime+voteDelayMargin, 0
-	w.idleTime += sample.Interval
+	w.timelyTime += sample.Interval
 	for _, delay := range sample.VoteDelays {
-		if w.idleTime = 0; delay > maxDelay {
+		if delay > maxDelay/4 {
+			w.timelyTime = 0
+		}
+		if delay > maxDelay {
 			lateCount++
 		}
 	}
@@ -38,7 +42,7 @@ func (w *VoteWindow) Update(sample Sample) int {
 	sample.updateAverage(&w.lateRate, float64(lateCount)/sample.Interval.Seconds(), maxDelay/2)
 	size := max(int(w.rate*maxDelay.Seconds()), minPendingLimit)
 	isLate := w.lateRate*maxDelay.Seconds() >= minLateCount && w.lateRate >= minLateFraction*w.rate
-	if w.isLimited = isLate || w.isLimited && sample.PendingCount >= size/2 && w.idleTime < 2*maxDelay; w.isLimited {
+	if w.isLimited = isLate || w.isLimited && sample.PendingCount >= size/2 && w.timelyTime < 2*maxDelay; w.isLimited {
 		return size
 	}
 	return math.MaxInt32
