@@ -59,9 +59,13 @@ func (t *Table[Response]) StartRequest(id uint64, request *Request[Response]) {
 	extension := max(t.responses.getEstimate(now)*5/4-request.HedgeDelay/2, 0)
 	// Timers refer to the request by ID, so that they do not keep its responses alive.
 	t.timers.RunAfter(request.Timeout+extension, func() { t.EndRequest(id) })
+	// A measured request is hedged without extension. Otherwise a source that answers just before the hedge would raise each next estimate.
+	isMeasured := len(request.Sources) > 1 && t.responses.isIdle(now)
+	if isMeasured {
+		extension = 0
+	}
 	t.scheduleHedge(id, request.HedgeDelay+extension)
-	hasAlternatives := len(request.Sources) > 1
-	if t.advanceRequest(id); hasAlternatives {
+	if t.advanceRequest(id); isMeasured {
 		t.responses.startRequest(id, request.awaited, now)
 	}
 }
@@ -101,9 +105,9 @@ func (t *Table[Response]) advanceRequest(id uint64) {
 
 // HandleResponse ignores a response that the request with id does not await.
 func (t *Table[Response]) HandleResponse(id uint64, source int, response Response) {
-	t.responses.recordResponse(id, source, t.timers.GetElapsed())
 	r := t.active[id]
-	if r == nil || !r.awaited.Contains(source) {
+	isAwaited := r != nil && r.awaited.Contains(source)
+	if t.responses.recordResponse(id, source, isAwaited, t.timers.GetElapsed()); !isAwaited {
 		return
 	}
 	r.awaited.Remove(source)

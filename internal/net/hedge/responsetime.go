@@ -25,19 +25,22 @@ type responseTimer struct {
 	estimate, estimatedAt time.Duration
 }
 
+func (t *responseTimer) isIdle(now time.Duration) bool {
+	return t.measured.sources.IsEmpty() || now-t.measured.startedAt > maxResponseTime
+}
+
 // startRequest takes the sources that are asked first.
 func (t *responseTimer) startRequest(id uint64, sources validatorset.Set, now time.Duration) {
-	if t.measured.sources.IsEmpty() || now-t.measured.startedAt > maxResponseTime {
-		t.measured.id, t.measured.sources, t.measured.startedAt = id, sources, now
-	}
+	t.measured.id, t.measured.sources, t.measured.startedAt = id, sources, now
 }
 
 // recordResponse discards the measurement if a later source or request is answered first, so a slow source cannot raise the estimate.
-func (t *responseTimer) recordResponse(id uint64, source int, now time.Duration) {
-	if id == t.measured.id && t.measured.sources.Contains(source) {
+func (t *responseTimer) recordResponse(id uint64, source int, isAwaited bool, now time.Duration) {
+	isMeasured := id == t.measured.id && t.measured.sources.Contains(source)
+	if isMeasured {
 		t.estimate, t.estimatedAt = min(now-t.measured.startedAt, maxResponseTime), now
 	}
-	if id >= t.measured.id {
+	if isMeasured || isAwaited && id >= t.measured.id {
 		t.measured.sources = validatorset.Set{}
 	}
 }
