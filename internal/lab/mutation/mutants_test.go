@@ -118,7 +118,7 @@ var mutants = []mutant{
 	},
 	{
 		"a forged attempt reserves no key",
-		[]patch{{"internal/protocol/ledger/authentication.go", "CheckedBy.Count() > l.log.ByzantineCount", "CheckedBy.Count() >= 0"}},
+		[]patch{{"internal/protocol/ledger/authentication.go", "len(p.attempts) == 0 || p.attempts[0].isVerified", "len(p.attempts) >= 0"}},
 		"./internal/protocol/ledger", "TestForgedAttemptReservesNoKey", "undecided proposal with other content",
 	},
 	{
