@@ -125,6 +125,7 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	sample.Interval = max(now-m.sampledAt, time.Millisecond)
 	sample.HasRefused, sample.ActiveIngressCount = m.gate.TakeRefusal(), len(m.reports.ListStorageDelays())
 	sample.IsClusterOverloaded, sample.MedianDelay = m.reports.CountOverloaded() > log.ByzantineCount, m.reports.GetMedianStorageDelay(log.ByzantineCount)
+	sample.IsMedianHonest = sample.ActiveIngressCount > 2*log.ByzantineCount
 	sample.LacksFallbackBudget = m.config.Panels.IsFallbackBudgetExhausted()
 	sample.UnstoredCount, sample.PendingCount, sample.JudgeTime = len(unstored), len(m.pending), m.reports.GetJudgeTime(log.ByzantineCount)
 	sample.IsUnavailable = m.config.CheckReadiness() != nil && m.config.Finalized.GetCheckpoint().GetLogSize() > 0

@@ -61,8 +61,11 @@ func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 // runPipeline offers a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
 // of 500 per second at warmupDelay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
 func runPipeline(rate, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
+	return runPipelineWithWindow(NewStorageWindow(16), rate, capacity, warmupDelay, delay)
+}
+
+func runPipelineWithWindow(window *StorageWindow, rate, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
-	window := NewStorageWindow(16)
 	var storedAt []time.Duration
 	var admittedAt []time.Duration
 	size := maxBurstSize
@@ -108,6 +111,14 @@ func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
 
 func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
 	if _, rate, _ := runPipeline(10_000, 2000, 3*tick, 3*tick); rate < 1900 {
+		t.Errorf("%d per second were stored, expected at least 1900", rate)
+	}
+}
+
+func TestFalseDelayOfAnIdleClusterDoesNotThrottleDistantValidators(t *testing.T) {
+	window := NewStorageWindow(16)
+	window.Update(Sample{Interval: tick, ActiveIngressCount: 1, MedianDelay: time.Millisecond})
+	if _, rate, _ := runPipelineWithWindow(window, 10_000, 2000, 3*tick, 3*tick); rate < 1900 {
 		t.Errorf("%d per second were stored, expected at least 1900", rate)
 	}
 }

@@ -28,6 +28,8 @@ type Sample struct {
 	IsClusterOverloaded bool
 	// MedianDelay is the storage delay of the active ingresses.
 	MedianDelay time.Duration
+	// IsMedianHonest means that liars are a minority of the active ingresses.
+	IsMedianHonest bool
 	// JudgeTime is the duration of a call of the slowest judges.
 	JudgeTime time.Duration
 }

@@ -150,8 +150,9 @@ func (w *StorageWindow) updateDelays(sample Sample) (queueLength float64) {
 			w.baseDelayAge = 0
 		}
 	} else if w.idleTime >= overloadTimeout && !sample.IsClusterOverloaded {
-		w.baseDelay = sample.MedianDelay.Seconds()
-		w.lowerMinDelay(sample.MedianDelay)
+		if w.baseDelay = sample.MedianDelay.Seconds(); sample.IsMedianHonest {
+			w.lowerMinDelay(sample.MedianDelay)
+		}
 	}
 	if !sample.IsClusterOverloaded && float64(sample.Oldest.QueueLength) <= w.getShortQueueLength() {
 		w.baseDelay = max(w.baseDelay, sample.Oldest.Delay.Seconds())
