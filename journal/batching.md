@@ -60,3 +60,33 @@ still left in bursts. Letting all clients choose the ingress by time slot would 
 bundles already occupy a 400 MB/s link for 66 ms. It was not built.
 
 Keepalives went from every 0.5 s to every second. Idle ordering connections had sent 8,000 a second in the cluster, more than all consensus messages. The gain was not measured separately.
+
+## Pushes that wait for their ballot
+
+With separate clients, a batch that left 4 ms after its last push rarely had a second one. No peer needs a push before the block with its attempt, so commit 5f4d0f9 sent all pushes with the ingress's ballot.
+A temporary trace on 64 VMs of 4 cores at 2,000/s, one run of 10 s each:
+
+| Pushes leave | Shards that miss the fsync of their block | Blocks until available | CPU-ms | p50 of single proposals, ms |
+|---|---|---|---|---|
+| At once | 1.4% | 1.02 | 38.6 | 105 |
+| With the ballot; the first run on these VMs | 7.6% | 1.09 | 39.9 | 108 |
+| As now; other VMs and later commits | 1.7 to 2.5% | 1.02 to 1.03 | 35 | 88 to 96 |
+
+The guess that waiting is free was wrong for rounds of 18 ms, and at that rate it saves few messages. A batch now waits for its ballot only while ballots average three attempts, and otherwise for 2 ms.
+It leaves early at 80 KiB, which occupy a link of 400 MB/s for 7 ms. In `BenchmarkDissemination`, full batches take 10 messages per bundle instead of 63.
+
+## Bursts
+
+The same trace, with the last row's code, split the latency of bursts of 100 or more. Their median was 172 and 192 ms in two runs, against 88 and 96 ms for single proposals.
+About 32 ms of the difference was outside the ingress's handler, 40 to 45 ms inside the cluster, and the rest in the generator and the ingress's queue.
+The rounds that carry a burst take about twice as long, and a burst needs 1.8 blocks to its decision instead of 1.3. A burst of 300 is 28 ms of work for all 256 cores (computed), so p99 cannot reach 100 ms at this cost.
+
+A validator now judges a block's attempts round-robin by client, so that the verdicts that miss the block vote are the burst's own. That gain was not measured by itself. Others still share the longer rounds.
+
+| Tried, with one seed, alternately | p50 / p99, ms | Decided/s of 6,000 offered |
+|---|---|---|
+| 2 evidence workers (kept) | 95 / 213, 103 / 250 | 4,167 |
+| 4 workers | 98 / 231, 102 / 219 | 3,927 |
+| 4 workers, and a block vote that waits up to 12 ms instead of 5 for verdicts | 96 / 224 | |
+
+An earlier single run with 4 workers had looked like a gain of 100 ms at p99. It was compared with the first run on fresh VMs, which is always slower.

@@ -39,7 +39,7 @@ A batch of pushes now has one panel and one set of checkers, so that its signatu
 
 That is about 1 CPU-ms of 25, and an upper bound for these steps, because the first row has one message and job per bundle, which batches of pushes already share.
 It leaves out storage and the ledger. We kept the proposal as the unit: otherwise reading, repairing or pulling one bundle moves its whole batch, one invalid bundle voids the checks of the others,
-and entries, archives and certificates need a second kind of encoding for good.
+and entries, archives and certificates need a second kind of encoding for good. [coding-unit.md](coding-unit.md) later built and measured this variant and the packed digest.
 
 ## Not kept
 

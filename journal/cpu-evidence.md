@@ -137,3 +137,32 @@ biases this method: a validator that lags skips work. Neither was kept.
 The recognizer of plain canonical content was a second JSON parser whose result decides admission, so it was removed. With the library alone, `BenchmarkParseChange`
 took 6.9 us and 20 allocations on a loaded machine. Skipping the pass over numbers unless the text has 16 consecutive digits or an exponent brought that to 3.7 us and 3.
 The recognizer had saved 2.4 us per call, or about 0.25 CPU-ms per decision (computed).
+
+## Third pass
+
+The goal was to halve the path. **It was missed: the changes save 3 to 11% of it, apart from the kernel's work on fewer messages.**
+
+A push held one to four signatures. Readers now gather those of all ingresses until there are 24 or their block arrives, and verify a small shard without a job. The proposal is hashed once,
+and a direct-mapped table has replaced the LRU cache of signatures. `BenchmarkDissemination`, with the method of [coding-unit.md](coding-unit.md), in CPU-ms per bundle:
+
+| Bundles per batch | e7b79b9 | 6a99b7e | Gain |
+|---|---|---|---|
+| 1 | 12.1, 12.4, 13.0 | 10.6, 11.2, 11.5 | 11% |
+| 2 | 11.1, 11.9, 12.1 | 9.9, 10.7, 11.0 | 10% |
+| 8 | 10.8, 11.3, 11.7 | 10.4, 11.0, 11.4 | 3% |
+
+These changes were not separated. In profiles of 64 VMs at about 4,000 decisions/s, signatures fell from 0.72 to 0.44 times the unchanged unpacking of bundles, and the transport from 0.89 to 0.75 times.
+Those were different VMs. Two alternating pairs on one overloaded 32-core machine showed nothing beyond its noise: 53 and 46 CPU-ms per decision before, 43 and 45 after.
+
+| What remains on the VMs | Share of all CPU time | Why it stays |
+|---|---|---|
+| Decompressing, hashing and the manifest | 14.7% | Each of 32 readers must read and verify the bundle |
+| Transport, both lanes | 11.1% | 470 KB per decision |
+| Signatures of clients and attestors | 6.5% | A reader must not call its judge on a forged attempt |
+| Parsing the change and matching its domain | 4.3% | The same |
+| Coding, at the ingress and the checkers | 4.3% | Mostly SHA-256 |
+
+Reed-Solomon with two goroutines, which lets the library use GFNI, took 107 to 117 us for 14 KB instead of 89 to 113, in three alternating runs. Not kept.
+Merging the terms of equal keys in a batch of signatures would save an estimated 1% of all CPU time, for our own copy of the batch equation. Not built.
+
+The earlier `BenchmarkReceive` generated its evidence at time 0, so its deletions matched no domain, and a third of its attempts skipped their signatures. The new benchmark counts its checks.

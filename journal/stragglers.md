@@ -78,3 +78,21 @@ Each of those costs a second judge latency, and the real runs also have rate lim
 - A budget alone would tame late evidence. It bounded the pulls, but each hedges to up to 67 peers when answers are slow too, which left 358 requests per proposal.
 - The ingress should take only the healthiest panels. They overlap, so a few validators would then judge every proposal. It now also takes those that need one more step.
 - A restarted validator's probe answer shows that it is usable. Its lineage's waiver then ended while it was still fetching blocks, and commits waited. The answer now says whether it is catching up.
+
+## Pulls after a widening, and stopped validators
+
+The late-evidence test failed with 24 to 41 pull requests per proposal whenever one of its last 40 proposals was widened. There were three causes:
+
+| Cause | Change |
+|---|---|
+| Sources rotated over all indexes, but a panel is a range. Every added validator therefore asked the same first member, and then the same three | The rotation is within the holders |
+| If those four were slow, each asked all 63 peers for shards | Eight holders are asked first |
+| A validator whose own link was slow hedged every 100 ms | The hedge and the timeout grow by the lateness that all recent pushes share |
+
+The third was our first guess, and changed nothing by itself: 40.9 requests instead of 41.5. The new order also exposed that a rebuild waited 100 ms for each silent holder of its last shard, so it now asks up to four spare ones.
+
+A trace of the scenario `power-loss` on 64 VMs at 2,000/s showed about 260 widened proposals at the onset, or 130 ms of traffic, because lag is derived from finalized blocks.
+An ingress now also avoids a validator that has no ballot in two proposed blocks. That is about three rounds sooner by construction; it was not measured by itself on machines.
+
+With uneven judges on 64 VMs for 16 s, as the first run on fresh VMs, the overhead had a median of 160 ms and a p99 of 413 ms. The earlier guess about its cause was wrong: only 0.36% of the proposals were widened,
+and they were a tenth of the slowest 2%. Bursts of 100 or more had a median of 236 ms and a p99 of 511 ms, and single proposals 150 and 359 ms. Rounds took 26 ms, against 17 ms with instant judges on the same VMs later. The target of 300 ms is still missed.
