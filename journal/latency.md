@@ -96,3 +96,37 @@ The first guess was half right. One lagging validator implicates every ingress, 
 - Executing a block when it is certified would let the next header carry its checkpoint, and save one of five rounds. The ledger would need a rollback.
   [rounds.md](rounds.md) later tried this and the next item.
 - A separate ballot for each new attempt would save about 5 ms, for up to 64 more signatures in each block. The shards need that time to arrive.
+
+## The steps under the reference load
+
+Timestamps again, on 64 VMs of 4 cores at 2,000/s, with [shared signatures](shared-signatures.md). Medians in ms, after the leader queued a proposal:
+
+| First vote | 42nd | Certificate sent | Block executed | 57th vote | Next proposal |
+|---|---|---|---|---|---|
+| 5.5 | 9.8 | 10.9 | 12.2 | 14.6 | 15.3 |
+
+A follower needs 3.6 ms from the proposal to its vote, with the fsync (3.1 ms) beside the checks and the judge. An attempt waits 8 ms for its ballot, and has its receipt after 76 ms, which is five rounds.
+Execution is hidden in the wait for the last ballots, so a round is as long as the path through the slowest awaited validator. Single proposals have a p99 of 150 ms. Bursts make it 215 to 255 ms.
+
+The first run on fresh VMs was 60% slower at the median, and the next few 15%, so only nearby runs compare. One run of 9 s each, unless a cell has two:
+
+| Variant | Round, ms | Blocks to a decision | p50, ms | Kept |
+|---|---|---|---|---|
+| First set of VMs: wait for 58 of 64 ballots, early and late in the series | 19.4; 16.7 | 1.39; 1.42 | 113; 100 | |
+| For 48 | 18.1 | 1.93 | 122, and 37 judge calls | No |
+| For 61 | 19.7 | 1.21 | 103 | No |
+| A log file filled with zeros beforehand: the fsync takes 2.0 ms instead of 3.5 | 15.9 | 1.44 | 99 | No: the verdicts then take as long, and it doubles the bytes written |
+| The ballot leaves without the vote if the fsync takes over 6 ms | 19.0 | 1.36 | 105 | No |
+| A second ballot for new attempts, 6 ms after the vote | 17.9 | 1.41 | 103 | No |
+| Second set: wait for 58 | 15.9; 15.2 | 1.39; 1.41 | 96; 96 | |
+| For 60 | 16.3; 14.1 | 1.20; 1.31 | 91; 84 | As 59, because five liars could otherwise double each round |
+
+Executing a block before its certificate was rejected on paper: every failed term would then cost all validators a rollback. Several blocks in flight would save at most the waits between rounds, for twice the rounds.
+
+## Three regions
+
+With 80 ms between regions, a round takes 98 ms. An ingress in the leader's region votes after 7 ms, so its attempts lay in the leader's pool for the rest of the round.
+It now sends a second ballot near the end of such a round. In the simulator (`go test -v ./internal/lab/sim -run ThreeRegions`), its median fell from 383 to 314 ms; other regions have 392 ms.
+
+On 64 VMs, admission to receipt took about 360 ms in the leader's region and 500 ms elsewhere. Admission control then wrongly limited that run to 1,200/s, so it gives no figure for clients.
+A decision needs three rounds, the wait for the first, and from another region one more round trip: 350 to 440 ms before any tail. A p99 of 500 ms thus needs an ingress in the region of both the client and the leader.

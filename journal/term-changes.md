@@ -49,3 +49,18 @@ of 46.5 ms before and 44.5 ms, as when healthy, once the leader stopped waiting 
 
 Not built: skipping a leader that failed one rotation ago, which matters only for tiny committees; and broadcasting every ballot of a recent victim, which should halve the last row
 but would make every lossy link broadcast.
+
+## Tighter limits
+
+The aim is that no leader keeps a vote from counting for more than about a second. Three cases exceeded it, and a killed leader cost more than it needed to.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| A leader delays `t` validators up to each limit | Content waited behind one overdue ballot, and then got the whole age limit and the wait before the offer again | The first wait counts, and a repeated victim's ballot is offered at once | Slowest commit 1.9 s | 1.3 s |
+| It censors while it fills its blocks | Full blocks quadrupled both limits | An overdue ballot of up to 64 KiB takes no turns, so full blocks are no excuse | Complaint after 2.55 s | 1.05 s |
+| It keeps the delay of a slow period | The reference lasted 10 minutes | The reference shrinks with the measured round trip | It stayed | Replaced within 2 s |
+| It is killed | 100 ms of grace after the reset, although a term ends only with `t+1` complaints | 25 ms | Slowest commit 246 ms | 171 ms |
+
+The second row is from the monitor's unit tests, and the others from the simulator, one seed each.
+
+A limit from round trips alone was rejected by argument: under overload they stay short, and only the reference ends a series of changes. So the reference stays, and the replica's own sync and execution time count as part of the round trip.
