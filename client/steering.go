@@ -145,7 +145,7 @@ func (p *pool) fetchReference(ctx context.Context, proposalID signing.Digest, ea
 	ctx, cancel := context.WithTimeout(ctx, baseHedgeDelay)
 	defer cancel()
 	answer, _ := execute(ctx, p, operation[sourcedAnswer[*pb.GetDecisionResponse]]{
-		hedgeDelay: referenceHedgeDelay, earlyHedges: earlyHedges,
+		hedgeDelay: referenceHedgeDelay, earlyHedges: earlyHedges, rankEndpoint: p.rankReference,
 		send: attachSource(func(ctx context.Context, target *endpoint) (*pb.GetDecisionResponse, error) {
 			return lookUpProposal(ctx, target, proposalID, nil)
 		}),
@@ -165,6 +165,15 @@ func (p *pool) preferEndpoint(target *endpoint) {
 	if slices.Contains(hint.preferred, target) || slices.Contains(hint.spare, target) {
 		hint.preferred, hint.spare = slices.Insert(listOthers(hint.preferred), 0, target), listOthers(hint.spare)
 	}
+}
+
+// rankReference prefers the standbys, which are random and outnumber the liars. Under overload, references are replaced
+// most often, and each further endpoint would cost a TLS handshake.
+func (p *pool) rankReference(target *endpoint, _ bool) int {
+	if slices.Contains(p.current.Load().listStandbys(), target) {
+		return 0
+	}
+	return 2
 }
 
 // lookUpProposal also asks whether the domain of deferred, unless that is nil, still waits.
