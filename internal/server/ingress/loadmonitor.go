@@ -70,6 +70,7 @@ func (m *loadMonitor) recordStorage(delay time.Duration) {
 
 func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 	now := m.config.GetElapsed()
+	m.sample.ClusterOrderedCount += len(result.Admitted)
 	m.sample.ClusterStoredCount += len(result.Available)
 	m.history.recordStorage(len(result.Available), now)
 	voteDelays := map[signing.Digest]time.Duration{}

@@ -12,7 +12,7 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
-	// quietWindowFactor enlarges MaxUnstored for a quiet client.
+	// quietWindowFactor enlarges MaxUnstored for a quiet client, by at most minBurstSize.
 	quietWindowFactor = 4
 	pendingRetryDelay = 250 * time.Millisecond
 )
@@ -135,7 +135,7 @@ func (g *Gate) hasStorageCapacity(client string) bool {
 	}
 	isStartingFlood := g.hasRefused && g.unstored.byClient[client] >= minBurstSize/2
 	if 4*g.recent.sumCapped(client) < 3*g.recent.total && !isStartingFlood {
-		limit *= quietWindowFactor
+		limit = min(quietWindowFactor*limit, limit+minBurstSize)
 	}
 	return g.unstored.sumCapped(client) < limit
 }

@@ -58,13 +58,13 @@ func TestGateCountsAClientsProposalsAtAllIngresses(t *testing.T) {
 	}
 }
 
-// runPipeline offers a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
+// runPipeline offers one burst and a rate to a cluster that stores up to capacity per second after a constant delay, following 20 s
 // of 500 per second at warmupDelay. It returns the refused count, and the mean rate and longest queue of the last 20 of 30 s.
-func runPipeline(rate, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
-	return runPipelineWithWindow(NewStorageWindow(16), rate, capacity, warmupDelay, delay)
+func runPipeline(rate, burstSize, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
+	return runPipelineWithWindow(NewStorageWindow(16), rate, burstSize, capacity, warmupDelay, delay)
 }
 
-func runPipelineWithWindow(window *StorageWindow, rate, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
+func runPipelineWithWindow(window *StorageWindow, rate, burstSize, capacity int, warmupDelay, delay time.Duration) (refusedCount, storedRate, maxQueued int) {
 	const warmupTicks, ticksPerSecond = 100, int(time.Second / tick)
 	var storedAt []time.Duration
 	var admittedAt []time.Duration
@@ -73,6 +73,8 @@ func runPipelineWithWindow(window *StorageWindow, rate, capacity int, warmupDela
 		now, offeredCount, currentDelay := time.Duration(index)*tick, rate/ticksPerSecond, delay
 		if index < warmupTicks {
 			offeredCount, currentDelay = 500/ticksPerSecond, warmupDelay
+		} else if index == warmupTicks+1 {
+			offeredCount += burstSize
 		}
 		sample := Sample{Interval: tick, ActiveIngressCount: 5}
 		measureOldest := func() Wait {
@@ -84,6 +86,7 @@ func runPipelineWithWindow(window *StorageWindow, rate, capacity int, warmupDela
 		}
 		admittedCount := min(max(size-len(admittedAt), 0), offeredCount)
 		admittedAt = append(admittedAt, slices.Repeat([]time.Duration{now}, admittedCount)...)
+		sample.ClusterOrderedCount = admittedCount
 		sample.UnstoredCount, sample.IsClusterOverloaded = len(admittedAt), window.HasRefusedRecently()
 		refusedCount += offeredCount - admittedCount
 		sample.ClusterStoredCount, sample.HasRefused, sample.Oldest = len(sample.Stored), admittedCount < offeredCount, measureOldest()
@@ -95,22 +98,28 @@ func runPipelineWithWindow(window *StorageWindow, rate, capacity int, warmupDela
 }
 
 func TestConstantDelayIsNotOverload(t *testing.T) {
-	if refusedCount, _, _ := runPipeline(500, 1000, tick, 1600*time.Millisecond); refusedCount != 0 {
+	if refusedCount, _, _ := runPipeline(500, 0, 1000, tick, 1600*time.Millisecond); refusedCount != 0 {
 		t.Errorf("%d submissions were refused, expected 0", refusedCount)
 	}
 }
 
+func TestRefusedBurstDoesNotTurnAConstantDelayIntoAnOverload(t *testing.T) {
+	if refusedCount, _, _ := runPipeline(500, 1000, 1000, tick, 1600*time.Millisecond); refusedCount == 0 || refusedCount > 1000 {
+		t.Errorf("%d submissions were refused, expected only a part of the burst", refusedCount)
+	}
+}
+
 func TestOverloadKeepsTheThroughputWithAShortQueue(t *testing.T) {
-	if _, rate, maxQueued := runPipeline(5000, 1000, tick, tick); rate < 950 || maxQueued > 500 {
+	if _, rate, maxQueued := runPipeline(5000, 0, 1000, tick, tick); rate < 950 || maxQueued > 500 {
 		t.Errorf("%d per second were stored with up to %d waiting, expected at least 950 with at most 500", rate, maxQueued)
 	}
-	if _, rate, _ := runPipeline(5000, 1000, tick, time.Second); rate < 400 {
+	if _, rate, _ := runPipeline(5000, 0, 1000, tick, time.Second); rate < 400 {
 		t.Errorf("with a longer delay too, %d per second were stored, expected at least 400", rate)
 	}
 }
 
 func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
-	if _, rate, _ := runPipeline(10_000, 2000, 3*tick, 3*tick); rate < 1900 {
+	if _, rate, _ := runPipeline(10_000, 0, 2000, 3*tick, 3*tick); rate < 1900 {
 		t.Errorf("%d per second were stored, expected at least 1900", rate)
 	}
 }
@@ -118,7 +127,7 @@ func TestOverloadOfDistantValidatorsKeepsTheThroughput(t *testing.T) {
 func TestFalseDelayOfAnIdleClusterDoesNotThrottleDistantValidators(t *testing.T) {
 	window := NewStorageWindow(16)
 	window.Update(Sample{Interval: tick, ActiveIngressCount: 1, MedianDelay: time.Millisecond})
-	if _, rate, _ := runPipelineWithWindow(window, 10_000, 2000, 3*tick, 3*tick); rate < 1900 {
+	if _, rate, _ := runPipelineWithWindow(window, 10_000, 0, 2000, 3*tick, 3*tick); rate < 1900 {
 		t.Errorf("%d per second were stored, expected at least 1900", rate)
 	}
 }

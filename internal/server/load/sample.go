@@ -10,8 +10,8 @@ type Sample struct {
 	// UnstoredCount of them still wait. Oldest is the longest wait of those that no later one has overtaken.
 	UnstoredCount int
 	Oldest        Wait
-	// ClusterStoredCount counts the submissions of all ingresses that reached storage.
-	ClusterStoredCount int
+	// These count the submissions of all ingresses.
+	ClusterOrderedCount, ClusterStoredCount int
 	// ClusterPackedBytes is the size of the bundles that were decided.
 	ClusterPackedBytes uint64
 	// VoteDelays holds, for each proposal that was committed or refused, the time since its storage.

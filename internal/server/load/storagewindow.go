@@ -8,7 +8,7 @@ const (
 	minBurstSize, maxBurstSize = 64, 384
 	minWindowSize              = 4
 	// rateHeadroom lets clients shift load between ingresses.
-	rateHeadroom = 2
+	rateHeadroom = 3.5
 
 	// The queue may hold minBurstSize and queueLengthPerValidator submissions per validator, so that blocks are large enough
 	// to amortize their fixed cost, whatever the speed of the CPUs. It also holds what the cluster stores in its pipeline delay,
@@ -45,10 +45,12 @@ type StorageWindow struct {
 	// size is what a burst needs, unless isLimited is set.
 	size      float64
 	isLimited bool
+	// isDelayed means that storage became slow while the load was normal. Refusals then start no overload.
+	isDelayed bool
 	// isProbing shortens the queue until a submission has passed through a short one.
 	isProbing bool
 	// Rates are per second, and those of the cluster but for ownRate. Delays are in seconds.
-	rate, peakRate, ownRate float64
+	rate, peakRate, orderedRate, ownRate float64
 	// minDelay is the shortest delay outside a long queue, or 0. It is the distance between the validators.
 	delay, baseDelay, minDelay float64
 	// These are the times since the last sample of the rate, of the delay and of the base delay or the start of a probe, and since the last submission.
@@ -64,7 +66,7 @@ type StorageWindow struct {
 
 // NewStorageWindow returns the window of an idle cluster.
 func NewStorageWindow(validatorCount int) *StorageWindow {
-	return &StorageWindow{validatorCount: validatorCount, size: maxBurstSize, idleTime: overloadTimeout}
+	return &StorageWindow{validatorCount: validatorCount, size: maxBurstSize, idleTime: overloadTimeout, limitAge: baseDelayLifetime}
 }
 
 // HasRefusedRecently reports whether this ingress is overloaded.
@@ -78,6 +80,8 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 	if w.fallbackTime += sample.Interval; !sample.LacksFallbackBudget {
 		w.fallbackTime = 0
 	}
+	w.detectDelay(sample)
+	sample.IsClusterOverloaded = sample.IsClusterOverloaded && !w.isDelayed
 	w.updateRate(sample)
 	w.delayAge, w.limitAge = w.delayAge+sample.Interval, w.limitAge+sample.Interval
 	w.resizeWindow(sample, w.updateDelays(sample))
@@ -91,6 +95,20 @@ func (w *StorageWindow) Update(sample Sample) (size int, delay time.Duration) {
 		delay = max(convertToDuration(w.delay), sample.Oldest.Delay)
 	}
 	return int(w.size), delay
+}
+
+// detectDelay tells a sudden delay from the onset of a flood, which also stalls storage, by the rate of ordered attempts.
+func (w *StorageWindow) detectDelay(sample Sample) {
+	sample.updateAverage(&w.orderedRate, float64(sample.ClusterOrderedCount)/sample.Interval.Seconds(), 400*time.Millisecond)
+	switch oldest := sample.Oldest; {
+	case w.wasClusterOverloaded || w.orderedRate > 2*(w.peakRate+maxBurstSize) || w.excessTime >= maxBurstTime || sample.IsUnavailable || oldest.Delay > maxStorageDelay:
+		w.isDelayed = false
+	case oldest.Delay > minPipelineDelay && float64(oldest.QueueLength) < w.peakRate*oldest.Delay.Seconds()/2:
+		w.isDelayed = w.isDelayed || w.limitAge > baseDelayLifetime
+	case oldest.Delay.Seconds() < 2*w.getPipelineDelay():
+		w.isDelayed = false
+	}
+	w.isLimited = w.isLimited && !w.isDelayed
 }
 
 // updateRate keeps the rates through a stall, which says nothing about the capacity.
