@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -42,7 +43,11 @@ func (s *simulation) getSettlingTimeout() time.Duration {
 }
 
 func (s *simulation) runUntilAnswered() {
-	s.runUntil(s.getSettlingTimeout(), pollInterval, s.findUnansweredRequest)
+	timeout := s.getSettlingTimeout()
+	if s.exceedsByzantineCount { // An available attempt may have no bundle, which looks like a backlog.
+		timeout += ledger.MaxDeadlineFactor * time.Duration(s.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond
+	}
+	s.runUntil(timeout, pollInterval, s.findUnansweredRequest)
 }
 
 // findUnansweredRequest returns an error while a client waits, or the log lacks a decision that a client was promised.
