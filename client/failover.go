@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -23,6 +24,11 @@ const (
 	abandonFactor       = 4
 	// The hedge delay doubles with each report that the call makes progress, up to maxProgressDelay.
 	maxProgressDelay = 3 * time.Second
+
+	// A request over a new connection waits for the Go scheduler about goroutineSwitchesPerRequest times.
+	goroutineSwitchesPerRequest = 30
+	maxNormalSchedulingDelay    = 10 * time.Millisecond
+	maxLocalBacklogDelay        = 10 * time.Second
 
 	minBackoff         = 10 * time.Millisecond
 	minOverloadBackoff = 100 * time.Millisecond
@@ -131,6 +137,10 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
+			if delay := e.getLocalBacklogDelay(); delay > 0 {
+				timer.Reset(delay)
+				continue
+			}
 			e.startRequest(ctx)
 			timer.Reset(e.hedgeDelay)
 		case <-e.earlyHedges:
@@ -169,6 +179,18 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 		}
 	}
 	return zero, e.failures.wrapError(ctx.Err())
+}
+
+// getLocalBacklogDelay returns the time by which to postpone a hedge because this process is short of CPU time.
+// The answer is then probably waiting here, and a further request would delay it more.
+func (e *execution[T]) getLocalBacklogDelay() time.Duration {
+	if len(e.inFlight) == 0 {
+		return 0
+	}
+	yieldedAt := time.Now()
+	runtime.Gosched()
+	schedulingDelay := time.Since(yieldedAt) - maxNormalSchedulingDelay
+	return min(goroutineSwitchesPerRequest*schedulingDelay, maxLocalBacklogDelay) - time.Since(e.inFlight[len(e.inFlight)-1].startedAt)
 }
 
 // recordProgress returns the delay before the next request, after one has ended with errKeepWaiting.

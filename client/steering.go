@@ -196,7 +196,7 @@ func (p *pool) rankIngress(target *endpoint, isInProgress bool) int {
 	}
 	// A client that tried every preferred endpoint would pay a TLS handshake for each, exactly when the cluster is overloaded.
 	now, usableCount := time.Now(), 0
-	for _, candidate := range preferred {
+	for _, candidate := range preferred[:min(standbyCount, len(preferred))] {
 		if candidate.isSuspect(now) {
 			continue
 		}

@@ -67,22 +67,22 @@ func scheduleGroups(random *rand.Rand, load Load, clientCount int) iter.Seq[arri
 }
 
 // assignGenerators returns the generator of each client, such that all generators have about the same rate.
-// If the first floodingCount clients flood, the others get the last generator to themselves, so that its lag is not in their latency.
+// If the first floodingCount clients flood, the others get a third of the generators to themselves, so that the lag of the flood is not in their latency.
 func assignGenerators(clientCount, floodingCount, generatorCount int, hasController bool) []int {
 	generators, rates := make([]int, clientCount), make([]float64, generatorCount)
 	if hasController {
 		rates[0] = math.Inf(1)
 	}
-	lastGenerator := generatorCount - 1
-	if floodingCount > 0 && lastGenerator > 1 {
-		rates = rates[:lastGenerator]
+	quietCount := 0
+	if floodingCount > 0 {
+		quietCount = generatorCount / 3
 	}
 	for rank := range generators {
-		if len(rates) == lastGenerator && rank >= floodingCount {
-			generators[rank] = lastGenerator
-			continue
+		first, end := 0, generatorCount-quietCount
+		if quietCount > 0 && rank >= floodingCount {
+			first, end = end, generatorCount
 		}
-		generators[rank] = slices.Index(rates, slices.Min(rates))
+		generators[rank] = first + slices.Index(rates[first:end], slices.Min(rates[first:end]))
 		rates[generators[rank]] += math.Pow(float64(rank+1), -clientSkew)
 	}
 	return generators
