@@ -247,6 +247,31 @@ func TestEvaluateTallyMatchesReference(t *testing.T) {
 	}
 }
 
+func TestProposalThatCanStillCommitDoesNotEscalateBeforeItsDeadline(t *testing.T) {
+	random, escalationCount := rand.New(rand.NewPCG(10, 10)), 0
+	for range 300 {
+		rule, pinned := drawStagedRule(t, random)
+		for range 100 {
+			tally, unresponsive := pinned, validatorset.Set{}
+			for validator := range rule.effective {
+				[]*validatorset.Set{&tally.Endorsers, &tally.Rejecters, &tally.Abstainers, &tally.Outstanding, &unresponsive}[max(random.IntN(12)-7, 0)].Add(validator)
+			}
+			if rule.EvaluateTally(tally).Outcome != pb.Outcome_OUTCOME_ESCALATED {
+				continue
+			}
+			escalationCount++
+			completed := tally
+			completed.Endorsers = tally.Endorsers.Union(tally.Outstanding).Union(unresponsive)
+			if outcome, _, _ := evaluateFinalReference(rule, completed); outcome == pb.Outcome_OUTCOME_COMMITTED {
+				t.Fatalf("%v: %+v escalates, but commits once the other validators endorse", rule.Profile, tally)
+			}
+		}
+	}
+	if escalationCount < 1000 {
+		t.Errorf("%d tallies escalated, expected at least 1000", escalationCount)
+	}
+}
+
 func TestCommitWaitsForTheResponsiveMembersOfALineageWithoutMinimum(t *testing.T) {
 	validators, profile := buildStagedProfile()
 	profile.Lineages[7].Minimum, profile.Lineages[7].UnusableRemainder = 0, &pb.Histogram{Weights: []uint64{3}, Counts: []uint64{50_000}}
