@@ -48,3 +48,24 @@ func TestLiarsCannotIncriminateAnHonestLeader(t *testing.T) {
 		})
 	}
 }
+
+// The followers hold small overdue ballots, which no full block excuses. The leader gets large ones with the same sequences, which take turns.
+func TestOverdueBallotsOfTwoSizesDoNotIncriminateAnHonestLeader(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 16, byzantineCount: 2})
+		term, leaders := s.getTerm(), []*node{s.getLeader(s.getTerm())}
+		followers, liarCount := s.listOthers(leaders), s.log.Committee.GetFaultTolerance()
+		s.network.baseLatency = 70 * time.Millisecond
+		s.startSteadyLoad(100 * time.Millisecond)
+		for step := range uint64(10) {
+			for _, liar := range followers[:liarCount] {
+				liar.sendOverdueBallot(leaders, (step+1)<<20, 200<<10)
+				liar.sendOverdueBallot(followers[liarCount:], (step+1)<<20, 100)
+			}
+			s.runFor(600 * time.Millisecond)
+		}
+		if s.getTerm() != term {
+			s.failf("the term is %d, expected %d", s.getTerm(), term)
+		}
+	})
+}

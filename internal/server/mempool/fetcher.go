@@ -20,8 +20,8 @@ type ballotFetcher struct {
 }
 
 type ballotFetch struct {
-	// sequences holds the latest offer of each peer in offered or requested.
-	sequences          map[int]uint64
+	// offers holds the latest offer of each peer in offered or requested.
+	offers             map[int]*pb.BallotReference
 	offered, requested validatorset.Set
 	requestAt          time.Duration
 	requestCount       int
@@ -31,12 +31,13 @@ func newBallotFetcher(timeout time.Duration) *ballotFetcher {
 	return &ballotFetcher{timeout: timeout, fetches: map[int]*ballotFetch{}}
 }
 
-func (f *ballotFetcher) addOffer(peer, author int, sequence uint64) {
+func (f *ballotFetcher) addOffer(peer int, offer *pb.BallotReference) {
+	author := int(offer.GetAuthor())
 	if f.fetches[author] == nil {
 		f.active.Add(author)
-		f.fetches[author] = &ballotFetch{sequences: map[int]uint64{}, requestCount: 1}
+		f.fetches[author] = &ballotFetch{offers: map[int]*pb.BallotReference{}, requestCount: 1}
 	}
-	f.fetches[author].sequences[peer] = sequence
+	f.fetches[author].offers[peer] = offer
 	f.fetches[author].offered.Add(peer)
 }
 
@@ -50,23 +51,23 @@ func (f *ballotFetcher) hasOffers() bool {
 	return false
 }
 
-// takeRequest ends the request to peer for a ballot of author, and returns the sequence that peer has offered.
-func (f *ballotFetcher) takeRequest(peer, author int) (sequence uint64, isRequested bool) {
+// takeRequest ends the request to peer for a ballot of author, and returns what peer has offered.
+func (f *ballotFetcher) takeRequest(peer, author int) (offer *pb.BallotReference, isRequested bool) {
 	fetch := f.fetches[author]
 	if fetch == nil || !fetch.requested.Contains(peer) {
-		return 0, false
+		return nil, false
 	}
 	fetch.requested.Remove(peer)
-	return fetch.sequences[peer], true
+	return fetch.offers[peer], true
 }
 
 // takeDueRequests forgets the offers that are no longer needed, and yields each peer to ask with its request.
-func (f *ballotFetcher) takeDueRequests(now time.Duration, isNeeded func(author int, sequence uint64) bool) iter.Seq2[int, *pb.BallotReference] {
+func (f *ballotFetcher) takeDueRequests(now time.Duration, isNeeded func(*pb.BallotReference) bool) iter.Seq2[int, *pb.BallotReference] {
 	return func(yield func(int, *pb.BallotReference) bool) {
 		for author := range f.active.All() {
 			fetch := f.fetches[author]
-			for peer := range fetch.selectPeers(now, f.timeout, func(sequence uint64) bool { return isNeeded(author, sequence) }).All() {
-				if !yield(peer, &pb.BallotReference{Author: uint32(author), Sequence: fetch.sequences[peer]}) {
+			for peer := range fetch.selectPeers(now, f.timeout, isNeeded).All() {
+				if !yield(peer, fetch.offers[peer]) {
 					return
 				}
 			}
@@ -78,9 +79,9 @@ func (f *ballotFetcher) takeDueRequests(now time.Duration, isNeeded func(author 
 	}
 }
 
-func (f *ballotFetch) selectPeers(now, timeout time.Duration, isNeeded func(sequence uint64) bool) (selected validatorset.Set) {
+func (f *ballotFetch) selectPeers(now, timeout time.Duration, isNeeded func(*pb.BallotReference) bool) (selected validatorset.Set) {
 	for peer := range f.offered.Union(f.requested).All() {
-		if !isNeeded(f.sequences[peer]) {
+		if !isNeeded(f.offers[peer]) {
 			f.offered.Remove(peer)
 			f.requested.Remove(peer)
 		} else if now >= f.requestAt && f.offered.Contains(peer) && selected.Count() < f.requestCount {

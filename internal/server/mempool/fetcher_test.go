@@ -4,16 +4,18 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestOfferedBallotIsRequestedFromOnePeerAndThenFromMore(t *testing.T) {
 	const author, timeout = 3, 50 * time.Millisecond
 	fetcher, isNeeded := newBallotFetcher(timeout), true
 	countRequests := func(now time.Duration) int {
-		return len(maps.Collect(fetcher.takeDueRequests(now, func(int, uint64) bool { return isNeeded })))
+		return len(maps.Collect(fetcher.takeDueRequests(now, func(*pb.BallotReference) bool { return isNeeded })))
 	}
 	for peer := range 63 {
-		fetcher.addOffer(peer, author, 9)
+		fetcher.addOffer(peer, &pb.BallotReference{Author: author, Sequence: 9})
 	}
 	for step, expectedCount := range []int{1, 0, 5, 0, 25} {
 		if count := countRequests(time.Duration(step) * timeout / 2); count != expectedCount {

@@ -46,8 +46,8 @@ func (o *overdueBallots) handleBallot(peer int, signed *pb.SignedBallot) {
 	if author >= len(o.held) || o.config.GetElapsed() < o.ignoredUntil[peer] {
 		return
 	}
-	if sequence, isRequested := o.fetcher.takeRequest(peer, author); isRequested {
-		if o.isNeeded(author, sequence) {
+	if offered, isRequested := o.fetcher.takeRequest(peer, author); isRequested {
+		if o.isNeeded(offered) {
 			o.poolBallot(peer, signed)
 		}
 		return
@@ -67,9 +67,13 @@ func (o *overdueBallots) handleBallot(peer int, signed *pb.SignedBallot) {
 	}
 }
 
-// isNeeded reports whether the leader has neither executed nor pooled a ballot of author that reaches sequence.
-func (o *overdueBallots) isNeeded(author int, sequence uint64) bool {
-	return sequence > o.config.Speculative.GetSequence(author) && o.pool.acceptsOverdue(author, sequence)
+// isNeeded reports whether the leader has neither executed nor pooled a ballot that satisfies the holders of reference in time.
+func (o *overdueBallots) isNeeded(reference *pb.BallotReference) bool {
+	return reference.GetSequence() > o.config.Speculative.GetSequence(int(reference.GetAuthor())) && o.pool.acceptsOverdue(reference)
+}
+
+func buildReference(author int, sequence uint64, signed *pb.SignedBallot) *pb.BallotReference {
+	return &pb.BallotReference{Author: uint32(author), Sequence: sequence, HasPriority: hasPriority(signed)}
 }
 
 // verifyBallot returns nil, and penalizes peer, unless the ballot is valid.
@@ -82,7 +86,7 @@ func (o *overdueBallots) verifyBallot(peer int, signed *pb.SignedBallot) *pb.Bal
 }
 
 func (o *overdueBallots) poolBallot(peer int, signed *pb.SignedBallot) {
-	if body := o.verifyBallot(peer, signed); body != nil && o.isNeeded(int(body.GetValidator()), body.GetSequence()) {
+	if body := o.verifyBallot(peer, signed); body != nil && o.isNeeded(buildReference(int(body.GetValidator()), body.GetSequence(), signed)) {
 		o.pool.addOverdue(int(body.GetValidator()), body.GetSequence(), signed)
 	}
 }
@@ -93,13 +97,13 @@ func (o *overdueBallots) offerBallots(authors validatorset.Set) {
 	for author := range authors.All() {
 		held := &o.held[author]
 		held.isVerified = held.isVerified || o.verifyBallot(author, held.signed) != nil
-		switch {
+		switch reference := buildReference(author, held.sequence, held.signed); {
 		case !held.isVerified:
 			o.dropBallot(author)
 		case !o.config.isLeader():
 			held.isOffered = true
-			offers = append(offers, &pb.BallotReference{Author: uint32(author), Sequence: held.sequence})
-		case o.isNeeded(author, held.sequence):
+			offers = append(offers, reference)
+		case o.isNeeded(reference):
 			o.pool.addOverdue(author, held.sequence, held.signed)
 		}
 	}
@@ -113,8 +117,8 @@ func (o *overdueBallots) handleOffer(peer int, offer *pb.BallotOffer) {
 		return
 	}
 	for _, offered := range offer.GetBallots() {
-		if author := int(offered.GetAuthor()); author < len(o.held) && o.isNeeded(author, offered.GetSequence()) {
-			o.fetcher.addOffer(peer, author, offered.GetSequence())
+		if int(offered.GetAuthor()) < len(o.held) && o.isNeeded(offered) {
+			o.fetcher.addOffer(peer, offered)
 		}
 	}
 	o.requestBallots()

@@ -51,10 +51,11 @@ func isBlockFull(round uint64, batch *ledger.Batch) bool {
 // leader can arrive before that leader enters its term. Signatures are checked when a block is executed.
 type ballotPool struct {
 	queues [][]pooledBallot
-	// overdueSequences holds, per author, the highest overdue ballot accepted in this term.
+	// overdueSequences holds, per author, the highest overdue ballot of this term that a block has taken or that has priority.
 	overdueSequences []uint64
-	// overdueBallots has one slot per author, which ordinary ballots cannot displace.
-	overdueBallots []overdueBallot
+	// Each author has a slot for an overdue ballot with priority, and one for a later ballot that takes turns.
+	// With one slot, a faulty author could make the leader defer a large ballot while the followers time a small one.
+	priorityBallots, deferrableBallots []overdueBallot
 	// contentCount counts the pooled ballots that are not mere heartbeats.
 	contentCount int
 	nextAuthor   int
@@ -89,9 +90,10 @@ type overdueBallot struct {
 
 func newBallotPool(validatorCount int) *ballotPool {
 	return &ballotPool{
-		queues:           make([][]pooledBallot, validatorCount),
-		overdueSequences: make([]uint64, validatorCount),
-		overdueBallots:   make([]overdueBallot, validatorCount),
+		queues:            make([][]pooledBallot, validatorCount),
+		overdueSequences:  make([]uint64, validatorCount),
+		priorityBallots:   make([]overdueBallot, validatorCount),
+		deferrableBallots: make([]overdueBallot, validatorCount),
 	}
 }
 
@@ -110,16 +112,21 @@ func (p *ballotPool) add(author int, signed *pb.SignedBallot, now time.Duration)
 	}
 }
 
-func (p *ballotPool) acceptsOverdue(author int, sequence uint64) bool {
-	return sequence > p.overdueSequences[author]
+func (p *ballotPool) acceptsOverdue(reference *pb.BallotReference) bool {
+	author, sequence := reference.GetAuthor(), reference.GetSequence()
+	return sequence > p.overdueSequences[author] && (reference.GetHasPriority() || sequence > p.deferrableBallots[author].sequence)
 }
 
 // addOverdue stores a verified ballot that acceptsOverdue allowed.
 func (p *ballotPool) addOverdue(author int, sequence uint64, signed *pb.SignedBallot) {
-	if p.overdueBallots[author].signed == nil {
+	slot := &p.deferrableBallots[author]
+	if hasPriority(signed) {
+		slot, p.overdueSequences[author] = &p.priorityBallots[author], sequence
+	}
+	if slot.signed == nil {
 		p.contentCount++
 	}
-	p.overdueSequences[author], p.overdueBallots[author] = sequence, overdueBallot{signed: signed, sequence: sequence}
+	*slot = overdueBallot{signed: signed, sequence: sequence}
 }
 
 // resetOverdue accepts each overdue ballot again, because its block may have been orphaned.
@@ -142,9 +149,7 @@ func (p *ballotPool) dropIneligibleBallots(allowed *quotas, state *execution.Spe
 		for !allowed.allowsUnverified(author) && len(p.queues[author]) > 0 {
 			p.removeQueued(author)
 		}
-		if p.overdueBallots[author].signed != nil && p.overdueBallots[author].sequence <= state.GetSequence(author) {
-			p.removeOverdue(author)
-		}
+		p.removeOverdueUpTo(author, state.GetSequence(author))
 	}
 }
 
@@ -181,14 +186,16 @@ func (p *ballotPool) takeBallots(allowed *quotas, targetBytes int) []*pb.SignedB
 	for emptyCount := 0; emptyCount < len(p.queues) && p.taken.count < ballot.MaxPayloadBallots && p.taken.totalBytes < targetBytes; {
 		author := p.nextAuthor
 		p.nextAuthor = (author + 1) % len(p.queues)
-		signed, remove := p.findNext(author, allowed)
+		isFull := excessBytes >= maxExcessBytes
+		signed, remove := p.findNext(author, allowed, isFull)
 		size := getBallotBytes(signed)
 		isExcess := p.taken.authorBytes[author]+size > p.shareBytes
-		isDeferrable := isExcess && (signed != p.overdueBallots[author].signed || !hasPriority(signed))
-		if signed == nil || isDeferrable && excessBytes >= maxExcessBytes {
-			if emptyCount++; signed != nil && firstDeferred < 0 {
-				firstDeferred = author
-			}
+		isDeferred := isFull && isExcess && signed != p.priorityBallots[author].signed
+		if signed != nil && firstDeferred < 0 && (isDeferred || isFull && p.deferrableBallots[author].signed != nil) {
+			firstDeferred = author
+		}
+		if signed == nil || isDeferred {
+			emptyCount++
 			continue
 		}
 		if isExcess {
@@ -217,10 +224,18 @@ func (p *ballotPool) getShareBytes() int {
 	return max(2*queuedBytes[len(queuedBytes)/2], minShareBytes)
 }
 
-// findNext returns the author's next ballot, or nil, and the method that removes it.
-func (p *ballotPool) findNext(author int, allowed *quotas) (signed *pb.SignedBallot, remove func(author int)) {
-	if overdue := p.overdueBallots[author].signed; overdue != nil && allowed.allowsOverdue(author) {
-		return overdue, p.removeOverdue
+// findNext returns the author's next ballot, or nil, and the function that removes it. isFull means that the block takes no further excess.
+func (p *ballotPool) findNext(author int, allowed *quotas, isFull bool) (signed *pb.SignedBallot, remove func(author int)) {
+	overdue := p.priorityBallots[author]
+	if deferrable := p.deferrableBallots[author]; overdue.signed == nil || !isFull && deferrable.sequence > overdue.sequence {
+		overdue = deferrable
+	}
+	if overdue.signed != nil && allowed.allowsOverdue(author) {
+		sequence := overdue.sequence
+		return overdue.signed, func(author int) {
+			p.overdueSequences[author] = max(p.overdueSequences[author], sequence)
+			p.removeOverdueUpTo(author, sequence)
+		}
 	}
 	if queue := p.queues[author]; len(queue) > 0 {
 		return queue[0].signed, p.removeQueued
@@ -228,9 +243,13 @@ func (p *ballotPool) findNext(author int, allowed *quotas) (signed *pb.SignedBal
 	return nil, nil
 }
 
-func (p *ballotPool) removeOverdue(author int) {
-	p.overdueBallots[author] = overdueBallot{}
-	p.contentCount--
+func (p *ballotPool) removeOverdueUpTo(author int, sequence uint64) {
+	for _, slot := range [...]*overdueBallot{&p.priorityBallots[author], &p.deferrableBallots[author]} {
+		if slot.signed != nil && slot.sequence <= sequence {
+			*slot = overdueBallot{}
+			p.contentCount--
+		}
+	}
 }
 
 func (p *ballotPool) removeQueued(author int) {

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -84,5 +85,28 @@ func TestPartsCountTowardTheShareOfTheirAuthor(t *testing.T) {
 	}
 	if counts, expected := takeBallotCounts(t, pool), [poolAuthorCount]int{0: 1}; counts != expected {
 		t.Errorf("the rest of the block has ballot counts %v, expected %v", counts, expected)
+	}
+}
+
+func TestNeitherOverdueBallotOfAnAuthorDelaysTheOther(t *testing.T) {
+	const author, largeSequence = 1, 100
+	pool, allowed := newBallotPool(poolAuthorCount), &quotas{accounts: make([]account, poolAuthorCount)}
+	large := buildBallot(author, maxExcessBytes)
+	pool.addOverdue(author, largeSequence, large)
+	for blockIndex := range uint64(2) {
+		addBallot(pool, author-1, maxExcessBytes)
+		addBallot(pool, author+1, maxExcessBytes)
+		small := buildBallot(author, 100)
+		if !pool.acceptsOverdue(buildReference(author, blockIndex+1, small)) {
+			t.Fatalf("block %d: the pool refuses the ballot with priority", blockIndex)
+		}
+		pool.addOverdue(author, blockIndex+1, small)
+		ballots := pool.takeBallots(allowed, getTargetPayloadBytes(100))
+		if hasSmall, hasLarge := slices.Contains(ballots, small), slices.Contains(ballots, large); hasSmall != (blockIndex == 0) || hasLarge == hasSmall {
+			t.Errorf("block %d has the small ballot: %t, and the large one: %t; expected first the small and then the large one", blockIndex, hasSmall, hasLarge)
+		}
+	}
+	if pool.acceptsOverdue(&pb.BallotReference{Author: author, Sequence: largeSequence, HasPriority: true}) {
+		t.Error("the pool accepts a sequence that a block already has")
 	}
 }

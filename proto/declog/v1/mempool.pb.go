@@ -23,9 +23,11 @@ const (
 
 // BallotReference names a ballot. Any ballot of the author with at least this sequence is as good.
 type BallotReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Author        uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Author   uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In an offer: the ballot is so small that its holder expects it even in a full block.
+	HasPriority   bool `protobuf:"varint,3,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *BallotReference) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *BallotReference) GetHasPriority() bool {
+	if x != nil {
+		return x.HasPriority
+	}
+	return false
 }
 
 // BallotOffer tells the leader which overdue ballots the sender holds and times.
@@ -285,10 +294,11 @@ var File_declog_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_declog_v1_mempool_proto_rawDesc = "" +
 	"\n" +
-	"\x17declog/v1/mempool.proto\x12\tdeclog.v1\x1a\x19declog/v1/consensus.proto\"E\n" +
+	"\x17declog/v1/mempool.proto\x12\tdeclog.v1\x1a\x19declog/v1/consensus.proto\"h\n" +
 	"\x0fBallotReference\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"C\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
+	"\fhas_priority\x18\x03 \x01(\bR\vhasPriority\"C\n" +
 	"\vBallotOffer\x124\n" +
 	"\aballots\x18\x01 \x03(\v2\x1a.declog.v1.BallotReferenceR\aballots\"$\n" +
 	"\x04Ping\x12\x1c\n" +
