@@ -176,3 +176,15 @@ func TestNewKeysDoNotCommitAChangeThatMostValidatorsReject(t *testing.T) {
 		}
 	})
 }
+
+// A panel has one of the liar's lineage, whose minimum is 0, so the commit waits for its possible dissent. A later stage need not.
+func TestSilentMemberOfALineageWithoutMinimumDoesNotStallItsPanels(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 10, byzantineCount: 1, lineageCount: 5, hasPanels: true})
+		liar := s.nodes[8]
+		liar.isByzantine, liar.judgeLatency = true, time.Hour
+		for range 20 {
+			s.checkCommitResumes()
+		}
+	})
+}

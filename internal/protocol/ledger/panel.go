@@ -89,7 +89,8 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 		switch isDue := p.widenAtMs != 0 && p.widenAtMs <= l.steadyMs; {
 		case l.isPastJudgeTimeout(p):
 			l.widenProposal(p, p.stageIndex+len(later))
-		case rule.MayCommit(current, valid), !mayCommitLater && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
+		case rule.MayCommit(current, valid) && !p.mayCommitWithoutSilentMembers(tally),
+			!mayCommitLater && !rule.MayCommit(current, expected) && votes.rejectedBy.Count() <= votes.endorsedBy.Count() && rule.MayCommit(current, afterOutage):
 			// Every later stage would wait for the same validators: a slow lineage without a minimum, or unresponsive ones.
 			l.setWideningTimer(p, 0)
 			return 0
@@ -100,6 +101,12 @@ func (l *Ledger) updateStage(p *proposal, tally policy.Tally) (irrelevantCount i
 		}
 	}
 	return validatorset.MaxValidators
+}
+
+// mayCommitWithoutSilentMembers reports whether endorsements from outside the proposal's stage would end the wait for the dissent of its members.
+func (p *proposal) mayCommitWithoutSilentMembers(tally policy.Tally) bool {
+	tally.Endorsers = tally.Endorsers.Union(tally.Outstanding.Subtract(p.panel.Stages[p.stageIndex].Members))
+	return p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }
 
 // findNextStage returns the index of the first later stage that can commit without the validators that have not stored
