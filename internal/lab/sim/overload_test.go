@@ -106,7 +106,7 @@ func TestFloodKeepsTheGoodputAndEndsWithoutBacklog(t *testing.T) {
 	runOverloadScenario(t, committee{validatorCount: 4}, nil, func(d *loadDriver) {
 		d.limitResources(slowCPUs)
 		normal := d.offerLoad(slowCPUCapacity/2, 3*time.Second)
-		d.offerLoad(5*slowCPUCapacity, 12*time.Second) // The allowance for bursts is 8 s of work for these CPUs.
+		d.offerLoad(5*slowCPUCapacity, 10*time.Second) // The allowance for bursts is 7 s of work for these CPUs.
 		d.requireService(d.offerLoad(5*slowCPUCapacity, 10*time.Second), minGoodput*slowCPUCapacity, 4*time.Second)
 		d.offerLoad(slowCPUCapacity/2, 5*time.Second)
 		d.requireService(d.offerLoad(slowCPUCapacity/2, 3*time.Second), normal.rate, 2*normal.maxLatency)
@@ -171,7 +171,8 @@ func TestAdmissionFollowsALineageWithSlowLinks(t *testing.T) {
 	const capacity = 11
 	runOverloadScenario(t, starvedCommittee, nil, func(d *loadDriver) {
 		applyFault(d.listLineageOf(d.nodes[1]), func(n *node) { n.resources.evidenceBytesPerSecond = 30_000 }, nil)
-		d.requireService(d.offerLoad(5*capacity, 45*time.Second), minGoodput*capacity, 30*time.Second)
+		d.offerLoad(5*capacity, 30*time.Second)
+		d.requireService(d.offerLoad(5*capacity, 15*time.Second), minGoodput*capacity, 10*time.Second)
 		d.requireAllCommitted(10 * time.Second)
 	})
 }

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// The active ingresses share clusterBurstSize, within these bounds for each.
-	clusterBurstSize           = 640
+	clusterBurstSize           = 512
 	minBurstSize, maxBurstSize = 64, 384
 	minWindowSize              = 4
 	// rateHeadroom lets clients shift load between ingresses.
