@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -46,4 +49,20 @@ func TestLookupsOfABacklogWaitForEarlierAnswers(t *testing.T) {
 			t.Errorf("%d lookups are in flight, expected %d", service.lookupCount.Load(), maxConcurrentLookups)
 		}
 	})
+}
+
+func TestRepeatedSearchesAndRetriesUseFewEndpoints(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
+	used := map[*endpoint]bool{}
+	for range 50 {
+		answers := map[*endpoint]bool{}
+		require.NoError(t, collectAnswers(t.Context(), c.pool, answers, func() int { return 2 }, time.Minute, func(context.Context, *endpoint) (bool, error) { return true, nil }))
+		maps.Copy(used, answers)
+		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankIngress(target, false) })] = true
+		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankReference(target, false) })] = true
+	}
+	if len(used) > standbyCount+minPreferredCount {
+		t.Errorf("%d endpoints were used, expected at most %d", len(used), standbyCount+minPreferredCount)
+	}
 }

@@ -30,7 +30,9 @@ func attachSource[T any](request func(context.Context, *endpoint) (T, error)) fu
 func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoint]T, getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
 	failures := &failureRecord{}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		op := operation[sourcedAnswer[T]]{send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers))}
+		op := operation[sourcedAnswer[T]]{
+			send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers)), rankEndpoint: pool.rankWitness,
+		}
 		received := make([]sourcedAnswer[T], max(getCount()-len(answers), 0))
 		group, groupCtx := errgroup.WithContext(ctx)
 		for index := range received {
@@ -51,4 +53,13 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoin
 			return failures.wrapError(fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers), count))
 		}
 	}
+}
+
+// rankWitness prefers the same few random endpoints in every call, so that a client that gates many changes does not connect to every validator.
+func (p *pool) rankWitness(target *endpoint, _ bool) int {
+	current := p.current.Load()
+	if slices.Index(current.rotation, target) < max(current.claimQuorum+2, standbyCount) {
+		return 0
+	}
+	return 1
 }

@@ -96,7 +96,11 @@ func (d *Deployment) recalibrate(ctx context.Context, next *genesis.Log, policie
 
 // listNodeNames returns the nodes that have a complete directory: those of genesis in order, then the later ones.
 func (d *Deployment) listNodeNames() ([]string, error) {
-	paths, err := fs.Glob(os.DirFS(filepath.Join(d.Directory, nodesDirectory)), "*/"+nodeConfigFile)
+	directory := filepath.Join(d.Directory, nodesDirectory)
+	if _, err := os.ReadDir(directory); err != nil && !errors.Is(err, fs.ErrNotExist) { // Glob ignores errors, such as a lack of file descriptors.
+		return nil, err
+	}
+	paths, err := fs.Glob(os.DirFS(directory), "*/"+nodeConfigFile)
 	if err != nil || len(paths) == 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s has no node", d.Directory))
 	}
