@@ -25,3 +25,23 @@ On 64 VMs, a script erased and restarted two halves of the cluster 5 s apart. Ea
 and nothing was decided again. That is the safe result, but `status` listed every domain as active. It now fails when too few validators hold part of the history.
 
 One `chaos` recorder on 8 cores could not keep up with 1,000 proposals/s and their claims under faults. It filled its 32 GiB and ended without a result.
+
+## The load generator collapsed first
+
+Counters in every process showed open windows and half-idle validators, while the generator lagged by 10 s and had up to 190,000 goroutines.
+The [admission windows](admission-windows.md) were therefore only one part. These were found on a machine that other work also used:
+
+- Connect has a `sync.Pool` per procedure and stub, and each pool's first use after a collection takes one global lock. Thousands of goroutines waited for it, and the collector
+  spent 65% of the CPU time in `adjustsudogs`. Clients now share their stubs.
+- 5,500 requests waited for the locks of HTTP/2 transports. Lookups are now bounded per endpoint.
+- Claims and their searches rotated over all validators, at about 500 handshakes per second. `chaos` at 500/s failed for lack of file descriptors within a minute, also on an idle machine. It now peaks at 8,800.
+- The operator's requests of `chaos` waited in the same run queue as the load. New calls now yield to it.
+
+`declog bench --validators 64 --duration 15s --timeout 5s` on an idle 32-core VM, alternating:
+
+| Offered | e7b79b9 | 7149ff6 |
+|---|---|---|
+| 800/s | 606, 806, 806/s at 41, 30, 30 CPU-ms | 813, 803, 796/s at 29, 28, 29 CPU-ms |
+| 2,500/s, one run | 622/s at 32 CPU-ms | 449/s at 30 CPU-ms |
+
+At 2,500/s the generator, which shares the machine, still lags by more than the timeout, so those runs show neither version's capacity.

@@ -65,6 +65,9 @@ The run then ends with the misleading error "has no node".
 per second. Nearly all status requests timed out, the first fault did not end within its timeout, and so the checker never ran. Once the load had ended, all honest validators
 were ready within 30 s. Whether the validators or the load generator saturated first was not examined.
 
+The slow lineage, the file descriptors and the overload have since been [examined](one-machine-overload.md#the-load-generator-collapsed-first) and [fixed](admission-windows.md).
+`chaos` uses the CPU groups again, and has a fault that starves a lineage.
+
 ## Entries after the final read
 
 A run with 16 validators once reported that a checkpoint covered 240 entries and the final log had 238. Since 7a58f43, the recorder reads the log once more at the end.
