@@ -92,7 +92,8 @@ The late-evidence test failed with 24 to 41 pull requests per proposal whenever 
 The third was our first guess, and changed nothing by itself: 40.9 requests instead of 41.5. The new order also exposed that a rebuild waited 100 ms for each silent holder of its last shard, so it now asks up to four spare ones.
 
 A trace of the scenario `power-loss` on 64 VMs at 2,000/s showed about 260 widened proposals at the onset, or 130 ms of traffic, because lag is derived from finalized blocks.
-An ingress now also avoids a validator that has no ballot in two proposed blocks. That is about three rounds sooner by construction; it was not measured by itself on machines.
+An ingress now also avoids a validator that has no ballot in two proposed blocks. This was not measured on machines. In an edited copy of the simulator's test, eight validators lost power at 200 proposals per second
+with judges that make no errors. On four seeds, the next 400 ms had 1.54, 0.73, 1.55 and 0.73 pulls per proposal without the change, and 0.88, 0.63, 0.84 and 0.45 with it. `BenchmarkPanelSizes` shows no difference beyond its noise.
 
 With uneven judges on 64 VMs for 16 s, as the first run on fresh VMs, the overhead had a median of 160 ms and a p99 of 413 ms. The earlier guess about its cause was wrong: only 0.36% of the proposals were widened,
 and they were a tenth of the slowest 2%. Bursts of 100 or more had a median of 236 ms and a p99 of 511 ms, and single proposals 150 and 359 ms. Rounds took 26 ms, against 17 ms with instant judges on the same VMs later. The target of 300 ms is still missed.
