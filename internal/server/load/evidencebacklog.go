@@ -18,6 +18,7 @@ type EvidenceBacklog struct {
 	rate float64
 	// limitTime is the time for which the limit remains without further late bundles.
 	limitTime time.Duration
+	minSlots  int
 }
 
 // MissingEvidence describes the stored proposals that a validator must judge, and whose bundles it lacks.
@@ -25,17 +26,22 @@ type MissingEvidence struct {
 	Count int
 	// ArrivedCount of those at the previous call have arrived.
 	ArrivedCount int
-	MaxAge       time.Duration
+	// MaxAge leaves out the oldest eighth, because a few lost pushes are no backlog.
+	MaxAge time.Duration
 }
 
 // CountFreeSlots must be called once per interval. The result is negative if the backlog is too long.
 func (b *EvidenceBacklog) CountFreeSlots(missing MissingEvidence, interval time.Duration) int {
 	Sample{Interval: interval}.updateAverage(&b.rate, float64(missing.ArrivedCount)/interval.Seconds(), time.Second)
-	if b.limitTime -= interval; missing.MaxAge > maxEvidenceDelay && missing.Count > minEvidenceSlots || b.limitTime > 0 && missing.MaxAge > maxEvidenceDelay/4 {
-		b.limitTime = 2 * overloadTimeout
+	isBehind := missing.MaxAge > maxEvidenceDelay/4 && missing.Count > minEvidenceSlots/2
+	if b.limitTime -= interval; missing.MaxAge > maxEvidenceDelay && missing.Count > minEvidenceSlots || b.limitTime > 0 && isBehind {
+		b.limitTime, b.minSlots = overloadTimeout, minEvidenceSlots
 	}
 	if b.limitTime <= 0 {
 		return math.MaxInt32
 	}
-	return max(int(b.rate*maxStorageDelay.Seconds()), minEvidenceSlots) - missing.Count
+	if !isBehind { // Bundles that arrive in time do not count toward rate.
+		b.minSlots += b.minSlots / 2
+	}
+	return max(int(b.rate*maxStorageDelay.Seconds()), b.minSlots) - missing.Count
 }

@@ -132,6 +132,20 @@ func TestFalseDelayOfAnIdleClusterDoesNotThrottleDistantValidators(t *testing.T)
 	}
 }
 
+func TestFewLateBundlesDoNotProlongTheLimitOfABacklog(t *testing.T) {
+	var backlog EvidenceBacklog
+	freeCount := backlog.CountFreeSlots(MissingEvidence{Count: 500, MaxAge: 5 * time.Second}, tick)
+	if freeCount >= 0 {
+		t.Errorf("a backlog leaves %d free slots, expected a negative count", freeCount)
+	}
+	for range overloadTimeout / tick {
+		freeCount = backlog.CountFreeSlots(MissingEvidence{Count: 3, MaxAge: 5 * time.Second}, tick)
+	}
+	if freeCount != math.MaxInt32 {
+		t.Errorf("three late bundles leave %d free slots, expected no limit", freeCount)
+	}
+}
+
 func TestLiarsCannotLowerTheLimitAndReportsExpire(t *testing.T) {
 	reports, needsAll := NewReports(0, 6), func(_, others validatorset.Set) bool { return others.IsEmpty() }
 	for validator, limit := range []uint32{5000, 0, 0, 100, 200, 5000} {

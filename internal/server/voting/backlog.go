@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/server/load"
@@ -20,8 +22,11 @@ func (v *Voter) TakeMissingEvidence() (missing load.MissingEvidence) {
 	for _, t := range v.orderedTasks {
 		if !t.isRemoved && t.header == nil && v.isAsked(t) && t.admitted.IsAvailable() && v.needsJudgment(t) {
 			v.fallbacks.missing = append(v.fallbacks.missing, t)
-			missing.Count, missing.MaxAge = missing.Count+1, max(missing.MaxAge, v.config.GetElapsed()-t.admittedAt)
 		}
+	}
+	if missing.Count = len(v.fallbacks.missing); missing.Count > 0 {
+		slices.SortFunc(v.fallbacks.missing, func(a, b *task) int { return cmp.Compare(a.admittedAt, b.admittedAt) })
+		missing.MaxAge = v.config.GetElapsed() - v.fallbacks.missing[missing.Count/8].admittedAt
 	}
 	return missing
 }
