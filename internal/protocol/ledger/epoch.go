@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // ErrEpochEnding is retryable: the next committee admits proposals and configuration changes again.
@@ -24,6 +26,26 @@ func (e *EpochError) Error() string { return fmt.Sprintf("snapshot belongs to ep
 // IsEpochEnding reports whether a membership change is ordered.
 func (l *Ledger) IsEpochEnding() bool { return l.drain != nil || l.successor != nil }
 
+// IsDraining reports whether a membership change has closed admission.
+func (l *Ledger) IsDraining() bool { return l.IsEpochEnding() && !l.isDrainPostponed() }
+
+// isDrainPostponed keeps admission open, for at most the decision deadline, while a pending proposal waits for the end of a lineage outage.
+func (l *Ledger) isDrainPostponed() bool {
+	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
+		return false
+	}
+	for _, p := range l.pending {
+		if !p.isCanary && l.waitsForLineage(p) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Ledger) waitsForLineage(p *proposal) bool {
+	return p.available != nil && len(l.listAwaitedLineages(p.domain)) > 0
+}
+
 // GetNextMembership returns nil until the last block of the epoch is executed. No further block may be.
 func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMembership() }
 
@@ -31,6 +53,10 @@ func (l *Ledger) GetNextMembership() *pb.Membership { return l.successor.GetMemb
 // clocks of proposals stop while too few validators respond, and the change may be what replaces those.
 func (l *Ledger) advanceDrain() {
 	drain := l.drain
+	if l.isDrainPostponed() { // The wait starts when admission closes. A snapshot may still refer to the old message.
+		l.drain = &pb.SnapshotDrain{SignedAction: drain.GetSignedAction(), OrderedAtLedgerTimeMs: drain.GetOrderedAtLedgerTimeMs(), OrderedAtSteadyClockMs: l.steadyMs}
+		return
+	}
 	if drain == nil || l.delaysEpochEnd(l.steadyMs-drain.GetOrderedAtSteadyClockMs()) {
 		return
 	}
@@ -59,13 +85,31 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 			if drainMs < l.log.Parameters.GetLeaderTimeoutMs() {
 				return true
 			}
-		case !l.isVoteClockRunning(p.domain):
-			return true
-		case !l.isPastJudgeTimeout(p) && (p.confirmAtMs != 0 || !l.awaited.Subtract(p.votes.getAnswered()).IsEmpty()):
+		case l.waitsForLineage(p):
+			// Its wait was the postponement.
+		case !l.isVoteClockRunning(p.domain), !l.isPastJudgeTimeout(p) && l.expectsVotes(p):
 			return true
 		}
 	}
 	return false
+}
+
+// expectsVotes is false if the missing or unconfirmed votes are of at most f validators, all of which are overdue.
+// Those may be Byzantine, and must not keep admission closed until the judge timeout.
+func (l *Ledger) expectsVotes(p *proposal) bool {
+	outstanding := l.awaited
+	if p.canWiden() && p.widenAtMs == 0 { // No widening is due, so the stage waits for its members or for unresponsive validators.
+		outstanding = validatorset.NewRange(len(l.validators)).Subtract(l.awaited).Union(p.panel.Stages[p.stageIndex].Members)
+	}
+	outstanding = outstanding.Subtract(p.votes.getAnswered())
+	if p.confirmAtMs != 0 {
+		endorsers, rejecters := p.votes.findValidVoters()
+		outstanding = outstanding.Union(p.votes.endorsedBy.Subtract(endorsers)).Union(p.votes.rejectedBy.Subtract(rejecters))
+	}
+	return outstanding.Count() > l.log.ByzantineCount || slices.ContainsFunc(p.domain.Rule.Lineages, func(lineage policy.Lineage) bool {
+		return !lineage.Members.Intersect(outstanding).IsEmpty() &&
+			l.getStageAgeMs(p) < l.getLineageTimeoutMs(lineage.Members)+l.log.Parameters.GetResponsiveWindowMs()
+	})
 }
 
 // closeProposals escalates the available proposals and forgets the others, so that no vote outlives its committee.

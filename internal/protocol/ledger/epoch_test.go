@@ -4,11 +4,13 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // draftReplacement returns a change that replaces validator 0.
@@ -119,4 +121,77 @@ func TestDrainDoesNotWaitForCanaries(t *testing.T) {
 	requireEqual(t, "reason", decision.GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
 	requireEqual(t, "case count", h.getFirewallDrift().GetEvidence().GetCaseCount(), 0)
 	requireEqual(t, "next epoch", h.ledger.GetNextMembership().GetEpoch(), 2)
+}
+
+var useDefaultTimeouts = editParameters(func(parameters *pb.Parameters) {
+	defaults := genesis.NewDefaultParameters()
+	parameters.JudgeTimeoutMs, parameters.DecisionDeadlineMs = defaults.GetJudgeTimeoutMs(), defaults.GetDecisionDeadlineMs()
+})
+
+// firstLineageAbstainers leaves the minimum of lineage-0 to its other members, validator 0 among them.
+var firstLineageAbstainers = firstLineage.Subtract(validatorset.New(0, 8))
+
+func TestFaultyValidatorDoesNotDelayTheDrain(t *testing.T) {
+	for name, misbehave := range map[string]func(*harness, signing.Digest){
+		"withheld vote":        func(*harness, signing.Digest) {},
+		"unconfirmed citation": func(h *harness, id signing.Digest) { h.queueVote(newSpan(0, 1), id, newEndorsement("/invented")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, useDefaultTimeouts)
+			id := h.startVoting("divided", "a")
+			h.queueVote(newSpan(1, 64).Subtract(firstLineageAbstainers), id, newEndorsement(""))
+			h.queueVote(firstLineageAbstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+			misbehave(h, id)
+			h.orderReplacement()
+			h.requirePending(id)
+			h.runUntilEpochEnd(2 * h.Log.Parameters.GetResponsiveWindowMs())
+			requireEqual(t, "reason", h.entries[0].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
+		})
+	}
+}
+
+func (h *harness) runUntilEpochEnd(timeoutMs int64) {
+	h.t.Helper()
+	for endMs := h.nowMs + timeoutMs; h.ledger.GetNextMembership() == nil; h.executeBlock(maxClockStepMs) {
+		if h.nowMs >= endMs {
+			h.t.Fatalf("the epoch did not end within %d ms", timeoutMs)
+		}
+	}
+}
+
+func TestDrainWaitsForSlowJudges(t *testing.T) {
+	const latencyMs = 10_000
+	h := newHarness(t, useDefaultTimeouts)
+	id := h.startVoting("slow", "a")
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.orderReplacement()
+	h.runFor(latencyMs)
+	h.queueVote(validatorset.New(8), id, newEndorsement(""))
+	h.queueVote(firstLineageAbstainers, id, newAbstention(pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN))
+	h.runFor(2 * latencyMs)
+	h.queueVote(newSpan(0, 1), id, newEndorsement(""))
+	h.runUntilEpochEnd(maxClockStepMs)
+	requireEqual(t, "outcome", h.entries[0].Entry.GetDecision().GetOutcome(), committed)
+}
+
+func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
+	h := newHarness(t, useDefaultTimeouts)
+	deletion := newProposal("waiting", "a")
+	deletion.Change = &pb.Change{Action: "data.delete", Resource: "dataset/a", Content: `{"created_before":"2020-01-01T00:00:00Z","reason":"expired"}`}
+	waiting := h.admitAttempt(0, h.newAttempt(deletion, 60_000))
+	h.queueEvidence(waiting)
+	h.queueVote(everyone.Subtract(lastLineage), waiting, newEndorsement(""))
+	h.reportUnusable(lastLineage)
+	h.requirePending(waiting)
+	h.orderReplacement()
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs() - 1000)
+	admitted := h.startVoting("admitted", "network")
+	h.runFor(2000)
+	h.requireIgnored(1, h.newAttempt(newProposal("late", "b"), 60_000), ErrEpochEnding)
+
+	h.queueVote(everyone.Subtract(lastLineage), admitted, newEndorsement(""))
+	result := h.executeBlock(0)
+	requireEqual(t, "entry count", len(result.Entries), 3)
+	requireEqual(t, "outcome", result.Entries[0].Entry.GetDecision().GetOutcome(), committed)
+	requireEqual(t, "reason", result.Entries[1].Entry.GetDecision().GetEscalationReason(), pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED)
 }

@@ -18,7 +18,7 @@ var ErrUpgradeRequired = errors.New("the log has protocol version 1, and admits 
 // checkAdmitting returns an error while the ledger admits no attempt at all.
 func (l *Ledger) checkAdmitting() error {
 	switch {
-	case l.IsEpochEnding():
+	case l.IsDraining():
 		return ErrEpochEnding
 	case l.log.NeedsUpgrade():
 		return ErrUpgradeRequired

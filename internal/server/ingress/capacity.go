@@ -71,7 +71,7 @@ func (in *Ingress) UpdateCapacity() {
 }
 
 func (in *Ingress) checkCapacity() error {
-	if in.config.Speculative.IsEpochEnding() {
+	if in.config.Speculative.IsDraining() {
 		return errEpochEnding
 	}
 	if err := in.config.CheckReadiness(); err != nil {

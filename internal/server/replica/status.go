@@ -15,7 +15,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		MissingShards:    r.shardRepair.CountQueued(),
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),
-		EpochEnding:      r.speculative.IsEpochEnding(),
+		EpochEnding:      r.speculative.IsDraining(),
 		Term:             coreStatus.Term,
 		Leader:           validators[coreStatus.Leader].GetName(),
 		Height:           coreStatus.FinalizedHeight,
