@@ -80,7 +80,6 @@ func NewChaosCommand(app *console.Application) *cobra.Command {
 	flags.generators.addFlags(set)
 	command.MarkFlagsMutuallyExclusive("generators", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "replacement")
-	command.MarkFlagsMutuallyExclusive("config", "scenario")
 	command.MarkFlagsMutuallyExclusive("config", "no-panels")
 	command.MarkFlagsOneRequired("validators", "config", "check")
 	command.MarkFlagsMutuallyExclusive("validators", "config")
@@ -150,12 +149,13 @@ func runChaos(ctx context.Context, app *console.Application, flags *chaosFlags) 
 
 func recordHistory(ctx context.Context, app *console.Application, flags *chaosFlags, directory string) error {
 	options := flags.options
-	if options.ConfigPath != "" {
-		return chaos.Record(ctx, options, flags.historyPath)
-	}
 	shape, err := flags.selection.loadScenario()
 	if err != nil {
 		return &console.ExitError{Code: console.ExitUsage, Err: err}
+	}
+	options.JudgeTime = shape.Judge.GetLatencyQuantile(0.99)
+	if options.ConfigPath != "" {
+		return chaos.Record(ctx, options, flags.historyPath)
 	}
 	deployment, err := devnet.Create(ctx, devnet.Options{Directory: directory, ValidatorCount: flags.validatorCount, LoadClientCount: devnet.DefaultLoadClientCount, Scenario: shape})
 	if err != nil {

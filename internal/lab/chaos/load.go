@@ -75,7 +75,7 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	for name, key := range r.keys.Attestors {
 		signers[name] = key
 	}
-	l := &load{recorder: r, start: start, callers: &bench.Callers{Template: r.client}}
+	l := &load{recorder: r, start: start, callers: &bench.Callers{Template: r.client, JudgeTime: r.JudgeTime}}
 	defer l.callers.Close()
 	l.generator, err = workload.New(workload.Config{Seed: ^r.Seed, LogID: r.log.ID, Signers: signers, Shape: r.Shape, NowMs: start.UnixMilli()})
 	if err != nil {
@@ -227,6 +227,8 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent 
 		submission.Result = history.KeyConflict
 	case errors.Is(err, client.ErrPermission):
 		submission.Result, submission.Error = history.Denied, err.Error()
+	case errors.Is(err, client.ErrThrottled):
+		submission.Result, submission.Error = history.Throttled, err.Error()
 	case errors.Is(err, context.DeadlineExceeded):
 		submission.Result, submission.Error = history.TimedOut, err.Error()
 	case err != nil:
@@ -243,7 +245,9 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent 
 		case pb.Outcome_OUTCOME_ESCALATED:
 			l.lastEscalation.Store(decision)
 		case pb.Outcome_OUTCOME_CANARY:
-			l.lastCanarySentMs.Store(request.CreatedAt.UnixMilli())
+			if decision.Entry.GetDecision().GetDomain() == l.getCanaryDomain() { // A reused key's case may have another domain.
+				l.lastCanarySentMs.Store(request.CreatedAt.UnixMilli())
+			}
 		}
 	}
 	l.writer.WriteRecord(history.Record{Submission: submission})

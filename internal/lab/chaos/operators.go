@@ -162,7 +162,7 @@ func (s *schedule) flipLineage(_ context.Context, validators []int) error {
 // restoreLineage also resumes the canaries' domain, if the drift test has suspended it.
 func (s *schedule) restoreLineage(ctx context.Context, _ []int) error {
 	s.flippedLineage.Store(nil)
-	// Canaries are decided in order. A pending one could suspend the domain after it is resumed.
+	// A domain's canaries are decided in order. A pending one could suspend the domain after it is resumed.
 	restoredAt := time.Now().Add(faultInterval)
 	for s.lastCanarySentMs.Load() < restoredAt.UnixMilli() && time.Since(restoredAt) < s.Timeout && time.Now().Before(s.end) && ctx.Err() == nil {
 		clock.Sleep(ctx, retryInterval)

@@ -48,6 +48,8 @@ type Options struct {
 	// Only the first injects faults and reads the log.
 	GeneratorIndex, GeneratorCount int
 	StartTime                      time.Time
+	// JudgeTime is the time that judges normally need at most, by which clients postpone their retries.
+	JudgeTime time.Duration
 	// Timeout is the time after which a client cancels a submission.
 	Timeout            time.Duration
 	EvidenceSampleSize int

@@ -117,6 +117,7 @@ func Check(h *history.History) (*Report, error) {
 	c.checkCheckpoints()
 	c.checkFinalReads()
 	c.checkSubmissions()
+	c.checkThrottling()
 	c.checkReads()
 	c.checkRetrievals()
 	c.checkSearches()

@@ -36,7 +36,7 @@ func (c *checker) checkSubmissions() {
 				"key %q of client %s received a conflict, and no other proposal has it", key.key, key.client)
 		case history.Denied:
 			c.assertTrue(AccessControlled, c.wasRevoked(submission), "client %s was denied at %d, when it was registered: %s", submission.Client, submission.EndedMs, submission.Error)
-		case history.TimedOut:
+		case history.TimedOut, history.Throttled: // See checkThrottling.
 		default:
 			c.assertTrue(CommitsResume, false, "proposal %s received an error that is not retryable: %s", submission.ProposalID, submission.Error)
 		}

@@ -53,6 +53,8 @@ const (
 	KeyConflict Result = "key-conflict"
 	// Denied submissions were refused for lack of permission.
 	Denied Result = "denied"
+	// Throttled submissions were refused because of their client's recent proposals.
+	Throttled Result = "throttled"
 	// TimedOut submissions received only retryable errors, or no answer. They may still be decided.
 	TimedOut Result = "timed-out"
 	// Failed submissions received any other final error.
