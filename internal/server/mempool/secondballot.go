@@ -14,25 +14,25 @@ type secondBallotTimer struct {
 	waitTime, leaderRoundTrip time.Duration
 }
 
-func (t *secondBallotTimer) recordProposal(now time.Duration) {
-	if t.votedAt != 0 {
-		t.waitTime, t.votedAt = now-t.votedAt, 0
+// RecordProposal is called when the replica has accepted a proposal. It returns the latest time from a vote to a proposal under load.
+func (m *Mempool) RecordProposal() (waitTime time.Duration) {
+	if timer := &m.secondBallot; timer.votedAt != 0 {
+		timer.waitTime, timer.votedAt = m.config.GetElapsed()-timer.votedAt, 0
 	}
+	return m.secondBallot.waitTime
 }
-
-// RecordProposal is called when the replica has accepted a proposal for its vote.
-func (m *Mempool) RecordProposal() { m.secondBallot.recordProposal(m.config.GetElapsed()) }
 
 // RecordVote schedules the second ballot of a long round.
 func (m *Mempool) RecordVote() {
-	if m.config.HasSingleCore || !m.config.Consensus.HasUnfinalizedContent() {
+	if !m.config.Consensus.HasUnfinalizedContent() {
 		return
 	}
 	timer, now := &m.secondBallot, m.config.GetElapsed()
-	minSpareTime := m.config.GetBlockInterval() + spareTimeFactor*m.monitor.GetLocalCost() + m.config.GetLeaderTimeout()/70
-	if timer.votedAt = now; timer.waitTime > minSpareTime {
-		m.sendPing(m.config.Consensus.GetLeader())
+	minSpareTime := 2*m.config.GetBlockInterval() + spareTimeFactor*m.monitor.GetLocalCost()
+	if timer.votedAt = now; m.config.HasSingleCore || timer.waitTime <= minSpareTime {
+		return
 	}
+	m.sendPing(m.config.Consensus.GetLeader())
 	if spareTime := timer.waitTime - timer.leaderRoundTrip; spareTime > minSpareTime {
 		m.config.Scheduler.RunAfter(spareTime*7/8-m.monitor.GetLocalCost(), func() {
 			if timer.votedAt == now && m.outbox.hasQueuedContent() {

@@ -101,7 +101,7 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 
 func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
 	r.config.Store.AppendSafety(state)
-	r.mempool.RecordProposal()
+	r.voter.SetRoundTime(r.mempool.RecordProposal())
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {
 		r.prober.recordSync()

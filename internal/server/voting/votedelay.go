@@ -6,15 +6,21 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 )
 
-// maxVoteDelay is the longest time for which a block vote and its ballot wait for the verdicts on the block's attempts.
-// A verdict that misses that ballot is ordered a whole round later. See journal/judging-after-admission.md.
-const maxVoteDelay = 5 * time.Millisecond
+// A block vote and its ballot wait for the verdicts on the block's attempts, because a verdict that misses that ballot is ordered
+// a round later. A decision takes about roundsPerDecision rounds, so a wait of up to that fraction of a round pays.
+// See journal/judging-after-admission.md and journal/round-pacing.md.
+const (
+	roundsPerDecision                    = 4
+	minVoteDelayLimit, maxVoteDelayLimit = 5 * time.Millisecond, 25 * time.Millisecond
+)
 
 // voteDelay postpones block votes while verdicts are about to be ready. It does nothing for a judge that is too slow for that.
 type voteDelay struct {
 	scheduler runloop.Scheduler
 	// judgeTime is a moving average of the duration of a judge call.
 	judgeTime time.Duration
+	// roundTime is the duration of the last round without this delay.
+	roundTime time.Duration
 	// generation counts the releases. Work of an earlier generation delays no vote.
 	generation, workCount int
 	callbacks             []func()
@@ -24,9 +30,16 @@ func (d *voteDelay) recordJudgeTime(duration time.Duration) {
 	d.judgeTime += (duration - d.judgeTime) / 16
 }
 
+// SetRoundTime takes the time from the replica's last block vote to the next proposal.
+func (v *Voter) SetRoundTime(duration time.Duration) { v.delay.roundTime = duration }
+
+func (d *voteDelay) getLimit() time.Duration {
+	return min(max(d.roundTime/roundsPerDecision, minVoteDelayLimit), maxVoteDelayLimit)
+}
+
 // beginWork delays votes until endWork is called.
 func (d *voteDelay) beginWork() (endWork func()) {
-	if d.judgeTime > maxVoteDelay {
+	if d.judgeTime > d.getLimit() {
 		return func() {}
 	}
 	d.workCount++
@@ -41,7 +54,7 @@ func (d *voteDelay) beginWork() (endWork func()) {
 	}
 }
 
-// runAfterWork runs the callbacks in the order of the calls, each within maxVoteDelay.
+// runAfterWork runs the callbacks in the order of the calls, each within the limit.
 func (d *voteDelay) runAfterWork(callback func()) {
 	if d.workCount == 0 {
 		callback()
@@ -49,7 +62,7 @@ func (d *voteDelay) runAfterWork(callback func()) {
 	}
 	if d.callbacks = append(d.callbacks, callback); len(d.callbacks) == 1 {
 		generation := d.generation
-		d.scheduler.RunAfter(maxVoteDelay, func() { d.releaseVotes(generation) })
+		d.scheduler.RunAfter(d.getLimit(), func() { d.releaseVotes(generation) })
 	}
 }
 

@@ -211,7 +211,7 @@ func (v *Voter) HandleProposed(block execution.ProposedBlock) {
 	}
 }
 
-// RunAfterVerdicts runs callback once the verdicts on the proposed attempts are ready, or after maxVoteDelay.
+// RunAfterVerdicts runs callback once the verdicts on the proposed attempts are ready, or after a short limit.
 func (v *Voter) RunAfterVerdicts(callback func()) { v.delay.runAfterWork(callback) }
 
 func (v *Voter) setProposedPosition(blockID, attemptID signing.Digest, position ballot.Position) {
