@@ -292,10 +292,12 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	case isDomainWaiting(err):
 		e.pool.retryCount.Add(1)
 		e.deferring = append(e.deferring, target)
+		e.limitUseCount(target)
 		e.backoff = min(max(4*e.backoff, minOverloadBackoff), maxDomainBackoff)
 		return e.drawBackoff(), nil
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		e.pool.overloadCount.Add(1)
+		e.limitUseCount(target)
 		if lowerBound = minOverloadBackoff; e.backoff > 0 { // The first validator to name a delay may be a liar.
 			lowerBound = max(lowerBound, 2*rpc.GetRetryDelay(err, maxBackoff))
 		}
@@ -310,6 +312,17 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 		}
 	}
 	return e.drawBackoff(), nil
+}
+
+// limitUseCount keeps an endpoint that asks for a later retry ahead of the lowest ranks. Those would give the same answer,
+// and a long overload would connect every client to every validator.
+func (e *execution[T]) limitUseCount(target *endpoint) {
+	const maxRank = 4
+	if e.rankEndpoint != nil {
+		e.pool.mutex.Lock()
+		defer e.pool.mutex.Unlock()
+		e.useCount[target] = min(e.useCount[target], max(maxRank-e.rankEndpoint(target, e.isInProgress), 1))
+	}
 }
 
 func (e *execution[T]) drawBackoff() time.Duration { return e.backoff/2 + rand.N(e.backoff/2) }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
@@ -65,4 +66,20 @@ func TestRepeatedSearchesAndRetriesUseFewEndpoints(t *testing.T) {
 	if len(used) > standbyCount+minPreferredCount {
 		t.Errorf("%d endpoints were used, expected at most %d", len(used), standbyCount+minPreferredCount)
 	}
+}
+
+func TestLongOverloadUsesFewEndpoints(t *testing.T) {
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		used := map[*endpoint]bool{}
+		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, rankEndpoint: c.pool.rankIngress, send: func(_ context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+			used[target] = true
+			return false, newMockError(connect.CodeResourceExhausted)
+		}})
+		if synctest.Wait(); err == nil || len(used) < standbyCount || len(used) > standbyCount+minPreferredCount {
+			t.Errorf("%d endpoints were used and the error is %v, expected the standbys and at most %d more", len(used), err, minPreferredCount)
+		}
+	})
 }
