@@ -67,9 +67,9 @@ that a proposal without an attestation or a creation time searches the whole log
 
 | Event | Reaction |
 |---|---|
-| The first submission | The client asks two random validators for an ingress hint, and takes the first answer. An ingress may update only part of that hint |
+| The first submission | The client asks a random validator for an ingress hint, and a second one after 20 ms, and takes the first answer. An ingress may update only part of that hint |
 | A burst | It continues at the next hinted ingress after every 16 to 32 submissions |
-| `Submit` is silent for 1.5 times the hinted time to storage | The client asks another validator, and uploads there only if the proposal is not stored and that validator is faster |
+| `Submit` is silent for 1.5 times the hinted time to storage, or [unacknowledged](client-latency.md#failover) for a third of it | The client asks another validator, and uploads there only if the proposal is not stored and that validator is faster |
 | A repeated `Submit` | It shares the running call, or costs one lookup |
 | A failure or overload | The next endpoint is asked after a backoff of up to 1 s. A failed one is avoided for 2 to 32 s |
 | Three endpoints refuse within 0.5 s | The client limits its concurrent submissions, and starts the newest first |

@@ -27,7 +27,23 @@ Variants ran in turn on one set of 64 VMs, with `--duration 10s` and the seeds 1
 | The same with 8 instead of 16 proposals per ingress | 166, 177 | 235, 225 | 38.0, 37.9 | 4.0, 3.8 | 15, 17 |
 | The same with uploads compressed by S2 | 173, 169 | 236, 235 | 37.6, 37.4 | 4.5, 3.9 | 16, 17 |
 
-No variant changed the latency by more than the runs differ.
+No variant changed the latency by more than the runs differ. A second experiment alternated the variants from burst to burst in one run: 24 validator VMs, one generator
+of 8 cores, no other load, and ten bursts of 250 per cell. The figures are the p50 and p90 of the time to the receipt, in ms.
+
+| Variant | With open connections | Without |
+|---|---|---|
+| As shipped | 121, 142 | 142, 164 |
+| The client does not merge writes | 107, 123 | 139, 161 |
+| A: sign and encode only once the connection is ready | 109, 128 | 142, 161 |
+| S2 | 117, 132 | 139, 152 |
+| A with S2 | 107, 119 | 135, 151 |
+| A with zstd, which the ingress does not reuse | 115, 137 | 135, 157 |
+| A, omitting shared items that the ingress has (an upper bound: the client always knew) | 107, 131 | 130, 158 |
+| A with S2 and omission | 109, 125 | 126, 145 |
+
+New connections cost 20 to 30 ms, more than any variant saves. Fewer bytes gain at most 16 ms, because the client's CPU time binds as much as its link.
+None of these prototypes was kept, and one request for several submissions was not built.
+Merged writes do not shorten a burst, and may lengthen it by up to 14 ms. They stay for the validators' 2% of CPU time, of which their share was not isolated.
 
 ## Kept
 
@@ -47,6 +63,18 @@ unless that one reports a slow cluster. An ingress that acknowledges and then st
 In virtual time, with 90 ms to storage, the hedge comes after 30 instead of 136 ms.
 
 The first version treated a declined early hedge like any other, which doubled the delay: the same case then took 302 ms.
+
+Fault p99 in ms on 32 VMs at 1,500/s, with `--table ROW --duration 10s`, in two runs each:
+
+| Row | Without acknowledgements | With |
+|---|---|---|
+| `lossy-links` | 285, 268 | 202, 197 |
+| `followers-paused` | 205, 199 | 198, 199 |
+| `power-loss` | 3,353, 1,597 | 3,181, 2,156 |
+
+Repeated uploads rose from 0.1 to 1.0% of the proposals to 0.6 to 1.2%. In `power-loss`, commits never paused for more than 36 ms. With four of 32 validators off
+and two lying, some proposals probably lacked votes until the restart; that was not confirmed.
+An earlier comparison on 64 VMs gave 311, 262 and 351 ms without, and 401, 557 and 341 ms with the first version. That version ran first on new VMs, and was already slower before each fault.
 
 ## Start of the CLI
 
