@@ -307,7 +307,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	e.pool.retryCount.Add(1)
 	e.backoff = min(max(2*e.backoff, lowerBound), maxBackoff)
 	if e.window != nil && e.backoff > minOverloadBackoff { // One refusal may only mean that the load is uneven.
-		if e.window.signalCongestion(target, time.Now()); len(e.inFlight) == 0 && e.window.isExceeded() {
+		if e.window.signalCongestion(target, time.Now()); len(e.inFlight)+len(e.verdicts) == 0 && e.window.isExceeded() { // Yielding would discard the verdicts.
 			return 0, e.failures.wrapError(errYield)
 		}
 	}

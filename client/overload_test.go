@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// silentService counts the lookups that it receives, and answers none.
+type silentService struct {
+	declogv1connect.DecisionServiceClient
+	lookupCount atomic.Int64
+}
+
+func (s *silentService) GetDecision(ctx context.Context, _ *pb.GetDecisionRequest) (*pb.GetDecisionResponse, error) {
+	s.lookupCount.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestLookupsOfABacklogWaitForEarlierAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, service := new(pool).newEndpoint("127.0.0.1:1", nil), &silentService{}
+		target.getService = func() declogv1connect.DecisionServiceClient { return service }
+		for range 1000 {
+			go func() { _, _ = lookUpProposal(t.Context(), target, signing.Digest{}, nil) }()
+		}
+		if synctest.Wait(); service.lookupCount.Load() != maxConcurrentLookups {
+			t.Errorf("%d lookups are in flight, expected %d", service.lookupCount.Load(), maxConcurrentLookups)
+		}
+	})
+}
+
+func TestRepeatedSearchesAndRetriesUseFewEndpoints(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
+	used := map[*endpoint]bool{}
+	for range 50 {
+		answers := map[*endpoint]bool{}
+		require.NoError(t, collectAnswers(t.Context(), c.pool, answers, func() int { return 2 }, time.Minute, func(context.Context, *endpoint) (bool, error) { return true, nil }))
+		maps.Copy(used, answers)
+		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankIngress(target, false) })] = true
+		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankReference(target, false) })] = true
+	}
+	if len(used) > standbyCount+minPreferredCount {
+		t.Errorf("%d endpoints were used, expected at most %d", len(used), standbyCount+minPreferredCount)
+	}
+}
+
+func TestLongOverloadUsesFewEndpoints(t *testing.T) {
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		used := map[*endpoint]bool{}
+		_, err := execute(ctx, c.pool, operation[bool]{hedgeDelay: time.Minute, rankEndpoint: c.pool.rankIngress, send: func(_ context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+			used[target] = true
+			return false, newMockError(connect.CodeResourceExhausted)
+		}})
+		if synctest.Wait(); err == nil || len(used) < standbyCount || len(used) > standbyCount+minPreferredCount {
+			t.Errorf("%d endpoints were used and the error is %v, expected the standbys and at most %d more", len(used), err, minPreferredCount)
+		}
+	})
+}
+
+func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
+	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 8)...)
+	synctest.Test(t, func(t *testing.T) {
+		requestCount, exceeded := 0, newWindow(1)
+		exceeded.size, exceeded.activeCount = minWindowSize, 100
+		_, err := execute(t.Context(), c.pool, operation[bool]{hedgeDelay: time.Minute, window: exceeded, send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
+			if requestCount++; requestCount%3 == 1 {
+				return false, newMockError(connect.CodeAlreadyExists)
+			}
+			return false, newMockError(connect.CodeResourceExhausted)
+		}})
+		if !errors.Is(err, ErrKeyConflict) {
+			t.Errorf("error is %v, expected %v", err, ErrKeyConflict)
+		}
+	})
+}
