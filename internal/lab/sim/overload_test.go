@@ -91,8 +91,8 @@ var slowCPUs = resourceModel{cpuFactor: 40}
 
 const slowCPUCapacity = 110
 
-// minGoodput allows for short measurements, in which the requests in progress at either end are a tenth of all.
-const minGoodput = 0.8
+// minGoodput is the share of its capacity that an overloaded cluster must decide.
+const minGoodput = 0.9
 
 func TestGradualOverloadDoesNotGrowTheQueue(t *testing.T) {
 	runOverloadScenario(t, committee{validatorCount: 4}, nil, func(d *loadDriver) {
@@ -146,7 +146,7 @@ func TestBacklogAfterAnOutageDrainsAtFullRate(t *testing.T) {
 				runOutage(d)
 				d.collectLatencies()
 				d.requireService(d.offerLoad(5*slowCPUCapacity, 3*time.Second), 1, time.Minute)
-				d.requireService(d.offerLoad(5*slowCPUCapacity, 8*time.Second), minGoodput*slowCPUCapacity, time.Minute)
+				d.requireService(d.offerLoad(5*slowCPUCapacity, 8*time.Second), 0.8*slowCPUCapacity, time.Minute) // Lost pushes and shards take the rest.
 			})
 		})
 	}
