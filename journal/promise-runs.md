@@ -76,3 +76,61 @@ validator must serve all entries with a submission's receipt. Only a detached pr
 
 That run's history is gone, and 12 more runs of its seed had no late entry. The two entries were probably claims: the end of the load cancels the claims in flight,
 up to four in those runs, and the recorder's wait counts only pending proposals. A late *commit* would still fail `evidence-retained`, because nobody retrieves its evidence.
+
+## Overlapping faults on 64 VMs
+
+A reviewer who had written none of the code ran two clusters at once, one with instant judges and one with those of `uneven-judges`. Each had 64 VMs of 4 cores, a spare
+validator, and six recorders on VMs of 8 cores. The network is a software tunnel with a round trip of at least 2 ms. The scenario `S` has `segment_bytes` of 4 MiB,
+`idempotency_window_ms` of 90 s and `hot_window_bytes` of 640 MiB, so that the archive is read.
+
+```sh
+# Recorders 0 to 3. The timeout is 30 s with slow judges.
+declog chaos --config C --scenario S --byzantine 0,1,2,3,4 --rate 2000 --duration D --timeout 10s --generators 4 --generator I \
+  --seed SEED --start-at T --history hI.jsonl --replacement member.json --fault flip-lineage@20s+20s --fault change-profile@90s \
+  --fault replace-validator@100s --fault suspend-domain@A+8s --fault revoke-client@B+8s --fault slow-evidence@E+8s
+# Two more add about 5,000 proposals per second.
+declog chaos --config C --scenario S --byzantine 0,1,2,3,4 --rate 7500 --duration 25s --timeout 10s --generators 3 --generator J \
+  --seed FLOOD_SEED --start-at T+45s --history floodJ.jsonl
+declog chaos --check h0.jsonl ... --check faults.jsonl
+```
+
+The five liars drew new behaviors every 5 s. The other faults came from outside, and a power loss drops unsynced writes. Commits had to go on during those marked as tolerated.
+
+| Seconds of the load | Fault | Tolerated |
+|---|---|---|
+| 16 to 76 | Six machines have eight busy loops, 30 ms of delay, 1% loss, and a disk of 300 IOPS and 20 MiB/s | Yes |
+| 24 to 31 | Power loss on seven machines | Yes |
+| 38 to 58 | Everything that those seven send to other validators is lost | Yes |
+| 45 to 70 | Overload | Yes |
+| 48, 54 | Three disks are restored from second 11, and three erased. Those of odd validators lose their watermark too | Yes |
+| 62 to 66 | Power loss on all machines | |
+| 86 to 118 | Power loss on one lineage, during which the profile and the membership change | Yes |
+| 106 to 112 | Power loss on seven more | |
+| 136 to 176 | 32/32 partition, during which the same six disks are erased or restored again | |
+| 191 to 195 | Power loss on all machines | |
+
+### First run: c44ef68
+
+The load took 235 s, with `A`, `B` and `E` at 205, 207 and 212 s. The seeds were 708886558 and 2792865318 with instant judges, and 1625359166 and 2597361379 with slow ones.
+In both clusters 16 requirements held, over 338,705 and 267,690 entries, and **`commits-resume` failed**.
+
+**The membership change closed admission for 98 and 107 s.** Under instant judges one proposal held the drain. Six members of a lineage had abstained, so the minimum
+depended on a liar's endorsement, whose citation nobody confirmed, and the drain waited for the judge timeout. Under slow judges three proposals held it; the one examined
+also had six abstentions in a liar's lineage. Reading the code showed a second cause: a pending deletion waits for a lineage that is down, and would have closed the waived domains for 120 s.
+
+Since 3840335, the drain does not wait for a proposal that lacks only the overdue votes of at most `f` validators, and admission stays open while a proposal waits for a lineage.
+A fixed grace time was rejected: with slow judges and a lineage of at most `f` members, it would escalate every proposal in flight. Escalating the deletions at once was rejected
+because an outage must not escalate. On one machine, `declog chaos --validators 64 --duration 35s --timeout 10s --fault kill-lineage@5s+18s --fault replace-validator@10s`
+then passed with a longest gap of 2.1 s.
+
+The recorder had three faults, which 04e9e29 fixes:
+
+- It retried after 2 s whatever the judges' time, so the slow cluster received about 4,800 calls per second.
+- It took a canary of another domain as proof that the flip's canaries were decided. The drift test suspended `deletion` later, 51 and 89 s after the flip began, and nobody resumed it.
+- The busiest client was then throttled for that domain, as documented, and the checker counted 14,041 such answers as failures. It now requires the log to justify each one.
+
+In the instant cluster, about 20 submissions per second timed out even at a p99 below 1 s. The example that was kept had reused a key.
+After the power loss under overload, decisions stayed at 600 to 1,300 per second for 20 s.
+
+Outside these runs, `TestByzantineFollowerCannotReplaceAnHonestLeader/view-flood` failed at 04e9e29 with the random seed 132667. Two of seven validators had skipped the current term in
+their start-up recovery, and the term changed 23 ms after the liar began. Commits went on. It is not fixed.
