@@ -71,7 +71,7 @@ Both runs of `declog chaos --validators 64` had five liars, and shared 32 cores 
 
 | Flags | Commit | Result |
 |---|---|---|
-| `--rate 500 --duration 60s --seed 1058363236` | 6521076 | Passed. The generator needed 190 s to offer that load. Five earlier runs had [failed in the generator](one-machine-overload.md#the-load-generator-collapsed-first) |
+| `--rate 500 --duration 60s --seed 1058363236` | 6521076 | Passed. The generator needed 190 s to offer that load. Five earlier runs had [stalled or failed in the generator](one-machine-overload.md#the-load-generator-collapsed-first) |
 | `--duration 145s --fault starve-lineage@3s+135s` | 1a98f47 | Passed; 2 of 13,434 valid proposals escalated. An earlier run had exhausted its file descriptors, because refused clients went on to every validator |
 
 ## What failed
@@ -79,6 +79,6 @@ Both runs of `declog chaos --validators 64` had five liars, and shared 32 cores 
 - **The quiet clients' p99 grows 8.7 times in that flood, against a target of 2.** The ingresses admit 1.8 s of work before they learn of each other's load. Afterwards the median is still five times the normal one,
   because all proposals share the rounds and the evidence queues. The smallest window above halves that, and costs a quarter of the capacity.
 - Probing the base delay cost a quarter of the throughput for a second each time, and held three regions at 1,200 of 2,000/s. The shortest delay ever seen now counts as pipeline delay, and short delays are not probed.
-- With evidence 1.5 s late, refused bursts started an overload and so a probe, and the p99 rose from 1.7 to 10 s. A stall at a normal rate of ordered attempts now starts none.
+- With evidence 1.5 s late, refused bursts started an overload and so a probe, and the p99 rose from 1.7 to 10 s. A stall at a normal rate of ordered attempts now starts none, and the p99 is 1.7 s again.
 - Any one late bundle renewed the limit for missing bundles. That probably held 64 VMs at half of their rate for 15 s after a power loss; the correction has only a unit test.
 - The first counters took a global lock, and slowed the load generator that they measured.
