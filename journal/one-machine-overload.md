@@ -35,7 +35,7 @@ The [admission windows](admission-windows.md) were therefore only one part. Thes
   spent 65% of the CPU time in `adjustsudogs`. Clients now share their stubs.
 - 5,500 requests waited for the locks of HTTP/2 transports. Lookups are now bounded per endpoint.
 - Claims and their searches rotated over all validators, at about 500 handshakes per second. `chaos` at 500/s failed for lack of file descriptors within a minute, also on an idle machine. It now peaks at 8,800.
-- The operator's requests of `chaos` waited in the same run queue as the load. New calls now yield to it.
+- The operator's requests of `chaos` waited in the same run queue as the load. Letting new calls yield to it stretched a load of 60 s to 190 s, which is an easier load, so that was removed again.
 
 `declog bench --validators 64 --duration 15s --timeout 5s` on an idle 32-core VM, alternating:
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -91,8 +90,6 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 			if duration = arrival.Offset; duration >= r.Duration && !shouldExtend() {
 				return
 			}
-			// If this process is short of CPU time, new calls wait for its run queue, in which the faults and the readers also wait.
-			runtime.Gosched()
 			if !yield(l.varyArrival(random, arrival)) {
 				return
 			}
