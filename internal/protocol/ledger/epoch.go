@@ -34,9 +34,17 @@ func (l *Ledger) isDrainPostponed() bool {
 	if l.drain == nil || len(l.outage.logged) == 0 || l.timeMs-l.drain.GetOrderedAtLedgerTimeMs() >= l.log.Parameters.GetDecisionDeadlineMs() {
 		return false
 	}
-	for _, p := range l.pending {
-		if !p.isCanary && l.waitsForLineage(p) {
-			return true
+	// This runs for each attempt, so it must not visit the proposals of the domains that continue.
+	for _, d := range l.domains {
+		if len(l.listAwaitedLineages(d)) == 0 {
+			continue
+		}
+		for _, timers := range []*linkedList[proposal]{&d.judgeTimers, &d.deadlineTimers} {
+			for p := range timers.listValues() {
+				if !p.isCanary {
+					return true
+				}
+			}
 		}
 	}
 	return false
