@@ -13,7 +13,7 @@ one before commit e7b79b9, and one of all that followed. Each break has a direct
 | 2. No two honest validators differ at an index | Held for entries. Checkpoints differed after a restore; fixed | By test: the seeds, which now restore every snapshot of the first epoch |
 | 3. Gap-free, verified reads | Held | By test for validators; the client's parallel reads by reading |
 | 4. No commit without calibration or beyond a lineage budget | Held | By test: the seeds, and the rule's property tests |
-| 5. Commits resume within 10 s | Broken in four ways; fixed | By test |
+| 5. Commits resume within 10 s | Broken in four ways; fixed. One seed with a hot window of 2 MiB still fails | By test |
 | A retry returns the first decision | Held | By test, also with a hot window below the idempotency window |
 | No second draw | Held. The throttle could be bypassed; fixed | By test |
 | Only validators that endorse most canaries are excluded | Broken; fixed | By test |
@@ -64,6 +64,10 @@ The checkpoint fault passed 550 seeds, because replicas restore few snapshots. W
 | b19e395 | 10064405 | 600 | Passed |
 | 403693c | 12421690 | 1,500 | Panel seed 12421952 failed; see above |
 | 7068f06 | 5806229 | 1,500 | Passed |
+| 24d86a5 | 14820812 | 1,200 | **Archive seed 14820880 failed, and is not fixed** |
+
+In that seed, a liar's flood of ballots fills the hot window of 2 MiB, which a default one of 64 GiB would absorb. The oldest partition then needs two blocks beyond the last sealed segment.
+The validators request a seal, but that needs 32 blocks since the last snapshot, and none followed for 10 s. A window that is full for another cause could also wait for those 32 blocks.
 
 ## Changed fault tests
 
@@ -74,6 +78,8 @@ The checkpoint fault passed 550 seeds, because replicas restore few snapshots. W
 | Five overload tests required 80% of the capacity instead of 90% (4d1260d) | **Weaker; restored**, and they pass |
 | Deadline tests add `judge_timeout` abstentions; silent validators get 300 s; the ledger's drain waits as long | A replaced rule. As strict: the exact times are asserted, and a new test shows that `f` silent validators extend nothing |
 | Seeds with more than `f` liars wait for the extended deadline (597165d) | Weaker only where nothing is promised. Those seeds now also forge attempts |
+| Fault runs accept a throttled submission, and their clients allow for the judges' time (04e9e29) | As strict as the manual: the checker requires the cause of each throttling. With slow judges there are fewer retries |
+| Fault runs postponed arrivals while the recorder was short of CPU time (7149ff6) | A lighter load; undone in e945501 |
 | The drain, quarantine and cooldown tests use other votes | As strict: the old votes now escalate at once, and the assertions are unchanged |
 | `TestLeadersThatOrphanTheirBlocksObtainOneDrawInAll` is removed | Replaced by three scenarios and four mutants for a stricter rule. The limit per term became one per client |
 | The checker sees votes in messages instead of at the signer | As strict: it sees votes, the leader's own in certificates, and now those in ballots |
@@ -108,6 +114,7 @@ None of these gives a wrong decision. The first is a loss, and the next two can 
 - Rationales have one copy, and are lost with their author's object store.
 - A redaction does not list an entry that is decided between its draft and its execution. Validators serve each other its shards until operators extend it.
 - The Go client scans for secrets only if its caller asks; the commands always do.
+- `f` silent liars cannot extend a deadline, but with one honest validator that is two minutes behind they can, while it stays behind.
 - A validator that restarts forgets an orphaned draw that the ledger could not count.
 - A whole cluster that is restored from copies less than 250 ms old passes the watermark.
 - Evidence that crashes a lineage's agents causes an outage, and so a waiver in the domains that continue.
