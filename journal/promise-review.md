@@ -67,7 +67,7 @@ The checkpoint fault passed 550 seeds, because replicas restore few snapshots. W
 | 24d86a5 | 14820812 | 1,200 | **Archive seed 14820880 failed, and is not fixed** |
 
 In that seed, a liar's flood of ballots fills the hot window of 2 MiB, which a default one of 64 GiB would absorb. The oldest partition then needs two blocks beyond the last sealed segment.
-The validators request a seal, but that needs 32 blocks since the last snapshot, and none followed for 10 s. A window that is full for another cause could also wait for those 32 blocks.
+The validators request a seal, but that needs 32 blocks since the last snapshot, which never happens with this fixture's snapshot interval of 12 (the default is 512). A window that is full for another cause could also wait for those 32 blocks.
 
 ## Changed fault tests
 
