@@ -10,6 +10,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -135,6 +136,11 @@ func submitDraft(ctx context.Context, app *console.Application, cluster *client.
 	// The next command then finds the new epoch in the epoch store.
 	if err := cluster.WaitForEpoch(ctx, draft.After.Log.GetEpoch()); err != nil {
 		fmt.Fprintf(app.Stderr, "The change is in the log, but %v\n", err)
+	}
+	if decision.GetAction().GetRedaction() != nil {
+		for _, endpoint := range audit.WaitForExecution(ctx, cluster, decision.Index) {
+			fmt.Fprintf(app.Stderr, "%s has not confirmed the redaction, and can serve the evidence until it has caught up.\n", console.EscapeText(endpoint))
+		}
 	}
 	return certificate.DeliverDecision(ctx, app, cluster, decision)
 }

@@ -58,12 +58,23 @@ func (r *redactCommand) runRedaction(command *cobra.Command, arguments []string)
 		}
 		return err
 	})(command, arguments)
-	if err != nil {
-		return err
+	if err == nil && len(entries) == 0 {
+		return errors.New("no entry of the searched range has the items, apart from those that are already redacted")
 	}
-	return r.flags.runAction(command, r.Application, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
-		return wrapDraft(state)(state.DraftRedaction(r.flags.reason, itemDigests, entries...))
-	})
+	for len(entries) > 0 && err == nil {
+		err = r.flags.runAction(command, r.Application, func(_ context.Context, _ *client.Client, state governance.State) (*governance.Draft, error) {
+			return wrapDraft(state)(state.DraftRedaction(r.flags.reason, itemDigests, entries...))
+		})
+		if err != nil || r.flags.draftPath != "" || command.Flags().Changed("to") {
+			return err
+		}
+		// A further redaction lists the entries that were decided since the search.
+		err = r.flags.cluster.CallCluster(command, func(_ context.Context, cluster *client.Client) (err error) {
+			entries, err = r.findEntries(command, cluster, itemDigests)
+			return err
+		})
+	}
+	return err
 }
 
 func (r *redactCommand) selectItems(ctx context.Context, cluster *client.Client, decision *verify.Decision) ([][]byte, error) {
@@ -80,7 +91,7 @@ func (r *redactCommand) selectItems(ctx context.Context, cluster *client.Client,
 	return governance.SelectItemDigests(manifest, r.itemNames...)
 }
 
-// findEntries applies the timeout to each entry, because the search of a long log exceeds it.
+// findEntries continues after its previous search. It applies the timeout to each entry, because the search of a long log exceeds it.
 func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Client, itemDigests [][]byte) ([]*pb.Entry, error) {
 	searched := audit.LogRange{FirstIndex: r.SkipPrunedEntries(command.Context(), cluster, r.firstIndex), Timeout: r.flags.cluster.Timeout}
 	if command.Flags().Changed("to") {
@@ -91,9 +102,8 @@ func (r *redactCommand) findEntries(command *cobra.Command, cluster *client.Clie
 	}
 	bar := r.NewProgressBar("entries")
 	defer bar.Clear()
-	entries, err := searched.FindEntriesToRedact(command.Context(), cluster, itemDigests, func(index uint64) { bar.ShowCount(index-searched.FirstIndex, searched.Count) })
-	if err == nil && len(entries) == 0 {
-		err = errors.New("no entry of the searched range has the items, apart from those that are already redacted")
-	}
-	return entries, err
+	return searched.FindEntriesToRedact(command.Context(), cluster, itemDigests, func(index uint64) {
+		r.firstIndex = index + 1
+		bar.ShowCount(index-searched.FirstIndex, searched.Count)
+	})
 }
