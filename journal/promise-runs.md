@@ -115,7 +115,7 @@ The load took 235 s, with `A`, `B` and `E` at 205, 207 and 212 s. The seeds were
 In both clusters 16 requirements held, over 338,705 and 267,690 entries, and **`commits-resume` failed**.
 
 **The membership change closed admission for 98 and 107 s.** Under instant judges one proposal held the drain. Six members of a lineage had abstained, so the minimum
-depended on a liar's endorsement, whose citation nobody confirmed, and the drain waited for the judge timeout. Under slow judges three proposals held it; the one examined
+depended on a liar's endorsement, whose citation nobody confirmed, and the drain waited for the judge timeout. Under slow judges three proposals were pending; the one examined
 also had six abstentions in a liar's lineage. Reading the code showed a second cause: a pending deletion waits for a lineage that is down, and would have closed the waived domains for 120 s.
 
 Since 3840335, the drain does not wait for a proposal that lacks only the overdue votes of at most `f` validators, and admission stays open while a proposal waits for a lineage.
@@ -129,7 +129,7 @@ The recorder had three faults, which 04e9e29 fixes:
 - It took a canary of another domain as proof that the flip's canaries were decided. The drift test suspended `deletion` later, 51 and 89 s after the flip began, and nobody resumed it.
 - The busiest client was then throttled for that domain, as documented, and the checker counted 14,041 such answers as failures. It now requires the log to justify each one.
 
-In the instant cluster, about 20 submissions per second timed out even at a p99 below 1 s. The example that was kept had reused a key.
+In the instant cluster, about 20 submissions per second timed out even at a p99 below 1 s. My first guess, unanswered key conflicts, was wrong: the rate is that of the canaries, which wait up to 45 s for a liar's vote.
 After the power loss under overload, decisions stayed at 600 to 1,300 per second for 20 s.
 
 Outside these runs, `TestByzantineFollowerCannotReplaceAnHonestLeader/view-flood` failed at 04e9e29 with the random seed 132667. Two of seven validators had skipped the current term in
