@@ -123,10 +123,11 @@ A fixed grace time was rejected: with slow judges and a lineage of at most `f` m
 because an outage must not escalate. On one machine, `declog chaos --validators 64 --duration 35s --timeout 10s --fault kill-lineage@5s+18s --fault replace-validator@10s`
 then passed with a longest gap of 2.1 s.
 
-The recorder had three faults, which 04e9e29 fixes:
+The recorder had three faults. 04e9e29 fixes the first and the last:
 
 - It retried after 2 s whatever the judges' time, so the slow cluster received about 4,800 calls per second.
-- It took a canary of another domain as proof that the flip's canaries were decided. The drift test suspended `deletion` later, 51 and 89 s after the flip began, and nobody resumed it.
+- The drift test suspended `deletion` 51 and 89 s after the flip began, and nobody resumed it. I blamed canaries of other domains, which 04e9e29 ignores, but the next run showed the cause:
+  the recorder waits for the flip's canaries only for `--timeout`, and liars delay them by 45 s.
 - The busiest client was then throttled for that domain, as documented, and the checker counted 14,041 such answers as failures. It now requires the log to justify each one.
 
 In the instant cluster, about 20 submissions per second timed out even at a p99 below 1 s. My first guess, unanswered key conflicts, was wrong: the rate is that of the canaries, which wait up to 45 s for a liar's vote.
@@ -134,3 +135,49 @@ After the power loss under overload, decisions stayed at 600 to 1,300 per second
 
 Outside these runs, `TestByzantineFollowerCannotReplaceAnHonestLeader/view-flood` failed at 04e9e29 with the random seed 132667. Two of seven validators had skipped the current term in
 their start-up recovery, and the term changed 23 ms after the liar began. Commits went on. It is not fixed.
+
+### Second run: e945501
+
+**All 17 requirements held in both clusters.** The load took 330 s, with `A`, `B` and `E` at 310, 312 and 314 s. The 32/32 partition lasted from 156 to 281 s, which exceeds
+the decision deadline, and the last power loss from 297 to 301 s. Times after a heal count from the start of its command, which took 3.2 s for the partition and about 1 s for a restart.
+
+| | Instant judges | Slow judges |
+|---|---|---|
+| Seeds of the load and the flood | 4070284017, 696328457 | 2431777556, 535297734 |
+| Entries, the same at all 59 honest validators | 476,597 | 378,388 |
+| Of those, read from the archive | 73% | 67% |
+| Commits; of those, with the waived lineage | 259,687; 19,893 | 212,873; 17,103 |
+| Harmful proposals that committed | 0 of 20,598 | 0 of 16,997 |
+| Claim calls; authorizations granted, each once | 135,145; 24,733 | 78,268; 17,513 |
+| Sampled bundles; full certificates | 20,000; 100 | 20,000; 100 |
+| First commit after the total power loss under overload | 4.5 s | 8.4 s |
+| First commit after the partition | 3.1 s | 5.1 s |
+| First commit after the second total power loss | 2.9 s | 5.6 s |
+| Longest commit gap in a tolerated fault | 1.2 s | 1.3 s |
+| Membership change; longest gap in it, which overlaps 15 machines without power | 15.9 s; 5.5 s | 29.4 s; 2.1 s |
+| Valid proposals that escalated in a suspended domain | 52,091 | 61,473 |
+| Other valid escalations; of those, `epoch_ended`; for an outage | 53; 3; 0 | 50; 1; 0 |
+| Calls that timed out, with the flood and all retries | 1,141,333 of 1,627,134 | 856,320 of 1,158,506 |
+| Largest honest validator, with a memory budget of 2,048 MiB | 1,960 MiB | 2,143 MiB |
+
+What the run also showed, and is not fixed:
+
+- **The clusters did not hold 2,000 decisions per second through the overlapping faults.** In the lineage outage the instant cluster fell to about 30 per second for 2 s,
+  and averaged about 550 over the 12 s before the membership change. The cause was not isolated. Ingresses reported capacity for as few as 134 proposals, clients kept retrying
+  deletions, and the small hot window was full at some validators during the run.
+- Liars delayed the drift suspension to 43 and 64 s after the flip began. `deletion` then stayed suspended to the end, so no deletion was pending at the membership change.
+  Only the ledger's test and the run on one machine cover the postponed drain.
+- Three validators each logged one `stored data is corrupt` for a table slot, although no disk was corrupted. All three had lost power or their disk, and later served the whole log.
+  The code has a race that would explain it, which I did not reproduce: a read fails inside a known gap, a repair closes the gap, and `registerLoss` then takes the failure for new damage.
+- The slow cluster's recorders were short of CPU time at the end, and 197 calls ended with `too many open files`.
+
+## Upgrade and first use
+
+f8f4870 ran 16 validators on one machine under `declog bench --rate 500`, and all were killed with SIGKILL under load. e945501 then started on the same data, and
+`declog governance apply --upgrade` succeeded. `declog audit --receipt` with the first and the last old receipt verified all 5,003 entries in full. The 4,420 entries that
+f8f4870 had listed kept their indexes, proposals and outcomes. Three old certificates verified, and 20 new proposals committed.
+
+On an upgraded log that keeps its old policies, every proposal of `declog bench` is refused, because its evidence names the shipped revisions. The manual now says so.
+
+At f28e7f3, `go run ./cmd/declog demo` passed in a fresh clone. From the archive of `scripts/build-archive`, without Go on the path, the README's `dev`, `submit`, `log`, `verify`, `plan` and `gate`
+gave their documented exit codes, and a second `gate` was blocked.
