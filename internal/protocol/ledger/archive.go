@@ -15,8 +15,8 @@ import (
 const (
 	// maxAcknowledgementBytes exceeds a segment record with two tree nodes of every level.
 	maxAcknowledgementBytes = 8 << 10
-	// minSealIntervalBlocks is the least distance from a snapshot to a requested end of a segment.
-	minSealIntervalBlocks = 32
+	// minSealIntervalMs is the minimum time by the steady clock between two requested ends of a segment.
+	minSealIntervalMs = 2000
 )
 
 // archiveState holds the sealed segments and the acknowledgements of the next one. Slices are replaced, never modified.
@@ -26,14 +26,21 @@ type archiveState struct {
 	acknowledgements map[int]signing.Digest
 	// configurationIndexes are the retained entries that installed a configuration.
 	configurationIndexes []uint64
-	// sealRequests holds the validators that have set requests_seal since the last snapshot, so no snapshot contains it.
-	sealRequests validatorset.Set
+	// sealRequests holds the validators that have set requests_seal since sealGrantedAtSteadyMs.
+	sealRequests          validatorset.Set
+	sealGrantedAtSteadyMs int64
+	// endsSegment is set if the last block granted the requests.
+	endsSegment bool
 }
 
-// isSealDue reports whether the open segment ends early, and a snapshot follows. Both are otherwise paced by blocks and
-// entries, which a full hot window makes rare.
-func (l *Ledger) isSealDue() bool {
-	return l.archive.sealRequests.Count() > l.log.ByzantineCount && l.header.GetHeight() >= l.checkpoint.GetSnapshotHeight()+minSealIntervalBlocks
+// grantSealRequests decides whether the open segment ends early, and a snapshot follows. Both are otherwise paced by blocks and
+// entries, which a full hot window makes rare. The last block of an epoch causes both anyway.
+func (l *Ledger) grantSealRequests() {
+	a := &l.archive
+	a.endsSegment = a.sealRequests.Count() > l.log.ByzantineCount && l.steadyMs-a.sealGrantedAtSteadyMs >= minSealIntervalMs && l.successor == nil
+	if a.endsSegment {
+		a.sealRequests, a.sealGrantedAtSteadyMs = validatorset.Set{}, l.steadyMs
+	}
 }
 
 // GetCatalog returns the roots of the catalog of sealed segments.
@@ -54,9 +61,6 @@ func (l *Ledger) applyAcknowledgements(batch *Batch) {
 		a.configurationIndexes = append(slices.Clip(a.configurationIndexes), version.GetEntryIndex())
 	}
 	for _, record := range batch.Ballots {
-		if record.IsValid && record.Ballot.GetRequestsSeal() {
-			a.sealRequests.Add(int(record.Ballot.GetValidator()))
-		}
 		encoded := record.Ballot.GetSegment()
 		if !record.IsValid || len(encoded) == 0 || len(encoded) > maxAcknowledgementBytes {
 			continue
@@ -141,7 +145,10 @@ func (l *Ledger) pruneCatalog() {
 }
 
 func (l *Ledger) buildArchiveState() *pb.ArchiveState {
-	state := &pb.ArchiveState{Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes}
+	state := &pb.ArchiveState{
+		Catalog: l.archive.catalog, ConfigurationIndexes: l.archive.configurationIndexes,
+		SealRequests: l.archive.sealRequests.Encode(), SealGrantedAtSteadyClockMs: l.archive.sealGrantedAtSteadyMs, EndsSegment: l.archive.endsSegment,
+	}
 	for validator := range l.validators {
 		if digest, isFound := l.archive.acknowledgements[validator]; isFound {
 			state.Acknowledgements = append(state.Acknowledgements, &pb.SegmentAcknowledgement{Validator: uint32(validator), Digest: bytes.Clone(digest[:])})
@@ -151,7 +158,11 @@ func (l *Ledger) buildArchiveState() *pb.ArchiveState {
 }
 
 func (l *Ledger) restoreArchiveState(state *pb.ArchiveState) error {
-	l.archive = archiveState{catalog: state.GetCatalog(), configurationIndexes: state.GetConfigurationIndexes()}
+	bitmaps := &bitmapDecoder{validatorCount: len(l.validators)}
+	l.archive = archiveState{
+		catalog: state.GetCatalog(), configurationIndexes: state.GetConfigurationIndexes(),
+		sealRequests: bitmaps.decodeSet(state.GetSealRequests()), sealGrantedAtSteadyMs: state.GetSealGrantedAtSteadyClockMs(), endsSegment: state.GetEndsSegment(),
+	}
 	for _, acknowledgement := range state.GetAcknowledgements() {
 		digest, err := signing.DecodeDigest(acknowledgement.GetDigest())
 		if err != nil {
@@ -159,5 +170,5 @@ func (l *Ledger) restoreArchiveState(state *pb.ArchiveState) error {
 		}
 		l.archive.addAcknowledgement(int(acknowledgement.GetValidator()), digest)
 	}
-	return nil
+	return bitmaps.err
 }

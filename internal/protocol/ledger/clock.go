@@ -82,6 +82,9 @@ func (l *Ledger) advanceTime(batch *Batch) {
 			l.validators[validator].isBehind = record.Ballot.GetClockBehind()
 			heard.Add(validator)
 			l.outage.recordReport(record.Ballot)
+			if record.Ballot.GetRequestsSeal() { // Only a new ballot counts, because any leader can order an old one again.
+				l.archive.sealRequests.Add(validator)
+			}
 		}
 	}
 	if heard.IsEmpty() {

@@ -155,7 +155,7 @@ func adaptToEpoch(log *genesis.Log, state *pb.SnapshotState) error {
 		state.Outage.Reports = nil
 	}
 	if state.Archive != nil {
-		state.Archive.Acknowledgements = nil
+		state.Archive.Acknowledgements, state.Archive.SealRequests = nil, nil
 	}
 	state.Configurations = []*pb.SnapshotConfiguration{{Version: successor, VoteClocksMs: make([]int64, len(successor.GetConfiguration().GetPolicies()))}}
 	// As at genesis, every validator is awaited at first and none is responsive.

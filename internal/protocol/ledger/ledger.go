@@ -219,6 +219,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.advanceDrain()
 	l.applyClaims(batch)
 	l.applyAcknowledgements(batch)
+	l.grantSealRequests()
 	l.positions.prune(l.steadyMs)
 	l.pruneConfigurations()
 
@@ -235,7 +236,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	l.checkpoint = &pb.Checkpoint{
 		Height: l.header.GetHeight(), LogSize: l.frontier.End(), LogRoot: previous.GetLogRoot(),
 		SnapshotHeight: previous.GetSnapshotHeight(), SnapshotDigest: previous.GetSnapshotDigest(), EpochEnd: l.buildEpochEnd(),
-		EndsSegment: snapshot == nil && l.isSealDue(), // A snapshot satisfies the requests, and does not contain them.
+		EndsSegment: l.archive.endsSegment,
 	}
 	if l.frontier.End() != previous.GetLogSize() {
 		root, err := l.frontier.GetRootHash(nil)
@@ -246,7 +247,7 @@ func (l *Ledger) updateCheckpoint(snapshot *Snapshot) {
 	}
 	if snapshot != nil {
 		l.checkpoint.SnapshotHeight, l.checkpoint.SnapshotDigest = snapshot.Height, slices.Clone(snapshot.Digest[:])
-		l.snapshotLogSize, l.snapshotSteadyMs, l.archive.sealRequests = snapshot.LogSize, l.steadyMs, validatorset.Set{}
+		l.snapshotLogSize, l.snapshotSteadyMs = snapshot.LogSize, l.steadyMs
 	}
 }
 

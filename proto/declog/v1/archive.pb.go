@@ -722,8 +722,13 @@ type ArchiveState struct {
 	Acknowledgements []*SegmentAcknowledgement `protobuf:"bytes,2,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// The retained entries that installed a configuration.
 	ConfigurationIndexes []uint64 `protobuf:"varint,3,rep,packed,name=configuration_indexes,json=configurationIndexes,proto3" json:"configuration_indexes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Bitmap of the validators that have set requests_seal since the last granted request.
+	SealRequests               []byte `protobuf:"bytes,4,opt,name=seal_requests,json=sealRequests,proto3" json:"seal_requests,omitempty"`
+	SealGrantedAtSteadyClockMs int64  `protobuf:"varint,5,opt,name=seal_granted_at_steady_clock_ms,json=sealGrantedAtSteadyClockMs,proto3" json:"seal_granted_at_steady_clock_ms,omitempty"`
+	// The value of Checkpoint.ends_segment.
+	EndsSegment   bool `protobuf:"varint,6,opt,name=ends_segment,json=endsSegment,proto3" json:"ends_segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveState) Reset() {
@@ -775,6 +780,27 @@ func (x *ArchiveState) GetConfigurationIndexes() []uint64 {
 		return x.ConfigurationIndexes
 	}
 	return nil
+}
+
+func (x *ArchiveState) GetSealRequests() []byte {
+	if x != nil {
+		return x.SealRequests
+	}
+	return nil
+}
+
+func (x *ArchiveState) GetSealGrantedAtSteadyClockMs() int64 {
+	if x != nil {
+		return x.SealGrantedAtSteadyClockMs
+	}
+	return 0
+}
+
+func (x *ArchiveState) GetEndsSegment() bool {
+	if x != nil {
+		return x.EndsSegment
+	}
+	return false
 }
 
 type SegmentAcknowledgement struct {
@@ -1456,11 +1482,14 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\v2\x12.declog.v1.SegmentR\asegment\"?\n" +
 	"\rRationaleList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05texts\x18\x02 \x03(\fR\x05texts\"\xc0\x01\n" +
+	"\x05texts\x18\x02 \x03(\fR\x05texts\"\xcd\x02\n" +
 	"\fArchiveState\x12,\n" +
 	"\acatalog\x18\x01 \x03(\v2\x12.declog.v1.SegmentR\acatalog\x12M\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2!.declog.v1.SegmentAcknowledgementR\x10acknowledgements\x123\n" +
-	"\x15configuration_indexes\x18\x03 \x03(\x04R\x14configurationIndexes\"N\n" +
+	"\x15configuration_indexes\x18\x03 \x03(\x04R\x14configurationIndexes\x12#\n" +
+	"\rseal_requests\x18\x04 \x01(\fR\fsealRequests\x12C\n" +
+	"\x1fseal_granted_at_steady_clock_ms\x18\x05 \x01(\x03R\x1asealGrantedAtSteadyClockMs\x12!\n" +
+	"\fends_segment\x18\x06 \x01(\bR\vendsSegment\"N\n" +
 	"\x16SegmentAcknowledgement\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd6\x01\n" +
