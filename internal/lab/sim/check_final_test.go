@@ -30,7 +30,7 @@ func (s *simulation) checkCommitResumes() time.Duration {
 	submittedAt, probe := s.now, s.submit(requestOptions{hedgeDelay: 500 * time.Millisecond})
 	s.runUntil(commitDeadline, 50*time.Millisecond, func() error {
 		if probe.receipt.GetEntry().GetDecision().GetOutcome() != pb.Outcome_OUTCOME_COMMITTED {
-			return fmt.Errorf("no commit after the heal: %v has last error %w", probe, probe.lastError)
+			return errors.Join(fmt.Errorf("no commit after the heal: %v is not committed", probe), probe.lastError)
 		}
 		return nil
 	})
@@ -60,7 +60,7 @@ func (s *simulation) findUnansweredRequest() error {
 		isDecided := isKeyDecided && s.checker.entries[index].ProposalID == r.proposalID
 		switch {
 		case !r.isAnswered():
-			return fmt.Errorf("%v has no answer; the last error is %w", r, r.lastError)
+			return errors.Join(fmt.Errorf("%v has no answer", r), r.lastError)
 		case !isDecided && (r.receipt != nil || r.isStored):
 			return fmt.Errorf("%v was confirmed, but the log has no decision", r)
 		case r.receipt != nil && !proto.Equal(r.receipt.GetEntry(), s.checker.entries[index].Entry):

@@ -203,6 +203,14 @@ func (p *proposal) hasEquivalentAttempt(subject authenticitySubject) bool {
 	return slices.ContainsFunc(p.attempts, func(attempt *Attempt) bool { return attempt.getSubject().getKey() == key })
 }
 
+// IsKnownAuthentic reports whether the pending proposal is certain not to be removed as forged, even if t validators have
+// falsely checked it. The caller must have verified verifiedAttempt, which is an attempt of the same proposal.
+func (l *Ledger) IsKnownAuthentic(proposalID signing.Digest, verifiedAttempt *pb.Attempt) bool {
+	p := l.pending[proposalID]
+	return p != nil && (l.isSignatureConfirmed(p) || p.configuration.Sequence == verifiedAttempt.GetConfigurationSequence() &&
+		p.hasEquivalentAttempt(authenticitySubject{p.configuration.Log, proposalID, verifiedAttempt}))
+}
+
 // verifyRivals verifies, in one batch, what authenticateRival is going to need for the block.
 func (l *Ledger) verifyRivals(batch *Batch) {
 	var subjects []authenticitySubject

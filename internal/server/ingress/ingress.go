@@ -92,8 +92,9 @@ func (in *Ingress) admit(entered *admission) {
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		return
 	}
-	if in.config.Finalized.IsAvailable(entered.ProposalID) {
+	if in.config.Finalized.IsAvailable(entered.ProposalID) && in.config.Speculative.IsKnownAuthentic(entered.ProposalID, entered.attempt) {
 		// Another ingress has disseminated the evidence, so a retry costs nothing.
+		// A forged attempt would end without an entry, so it is replaced by ordering this one.
 		in.admissions[entered.keyID], entered.encoded = entered, nil
 		in.markStored(entered)
 		return
@@ -204,7 +205,7 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 		isInLedger := in.config.Speculative.FindAttempt(entered.attemptID) != nil
 		switch {
 		case entered.isClosed:
-		case in.config.Speculative.IsAvailable(entered.ProposalID):
+		case in.config.Speculative.IsAvailable(entered.ProposalID) && in.config.Speculative.IsKnownAuthentic(entered.ProposalID, entered.attempt):
 			in.recordStorage(entered)
 			in.markStored(entered)
 		case isInLedger:
