@@ -13,7 +13,7 @@ one before commit e7b79b9, and one of all that followed. Each break has a direct
 | 2. No two honest validators differ at an index | Held for entries. Checkpoints differed after a restore; fixed | By test: the seeds, which now restore every snapshot of the first epoch |
 | 3. Gap-free, verified reads | Held | By test for validators; the client's parallel reads by reading |
 | 4. No commit without calibration or beyond a lineage budget | Held | By test: the seeds, and the rule's property tests |
-| 5. Commits resume within 10 s | Broken in four ways; fixed. One seed with a hot window of 2 MiB still fails | By test |
+| 5. Commits resume within 10 s | Broken in five ways; fixed | By test |
 | A retry returns the first decision | Held | By test, also with a hot window below the idempotency window |
 | No second draw | Held. The throttle could be bypassed; fixed | By test |
 | Only validators that endorse most canaries are excluded | Broken; fixed | By test |
@@ -26,7 +26,7 @@ one before commit e7b79b9, and one of all that followed. Each break has a direct
 
 | Promise | Attack | Fix | Test |
 |---|---|---|---|
-| Equal checkpoints | None needed. After seal requests, a snapshot's own checkpoint had `ends_segment`, which no snapshot can restore. A validator that restarted or rolled back there computed another checkpoint | A snapshot's checkpoint never has it | `TestSealRequestsCauseOneSnapshotThatRestoresToTheSameCheckpoint` |
+| Equal checkpoints | None needed. After seal requests, a snapshot's own checkpoint had `ends_segment`, which no snapshot could restore. A validator that restarted or rolled back there computed another checkpoint | The snapshot contains it | `TestSealRequestsAreGrantedOncePerIntervalAtAnySnapshotInterval` |
 | 5 | A liar in a lineage with minimum 0 stays responsive and never votes. Its panels waited 90 s for its dissent, although a later stage would not. A seed found it; 64 default judges have no such lineage | Such a stage widens like any late one | `TestSilentMemberOfALineageWithoutMinimumDoesNotStallItsPanels` |
 | 5, exclusion | None needed. Only rejections lowered a score, so judges that abstain on three quarters of the canaries and endorse the rest were excluded. Seven of one lineage would stop the domain | Final abstentions lower it too, also in the deviation test | `TestLineageThatAbstainsOnMostCanariesIsNeitherExcludedNorDeviating` |
 | 5, outages | None needed. After one group of late decisions, proposals that wait for a lineage kept the vote window at 20, which refuses their clients in every domain | The limit ends once decisions are timely | `TestVoteWindowEndsWhenDecisionsAreTimelyBesideWaitingProposals` |
@@ -64,10 +64,22 @@ The checkpoint fault passed 550 seeds, because replicas restore few snapshots. W
 | b19e395 | 10064405 | 600 | Passed |
 | 403693c | 12421690 | 1,500 | Panel seed 12421952 failed; see above |
 | 7068f06 | 5806229 | 1,500 | Passed |
-| 24d86a5 | 14820812 | 1,200 | **Archive seed 14820880 failed, and is not fixed** |
+| 24d86a5 | 14820812 | 1,200 | Archive seed 14820880 failed; fixed, see below |
+| e945501 | 3118232226 | 2 | Parameter seed 3118232226 failed; fixed, see below |
+| With both fixes | 980443396 | 200 | Passed |
 
-In that seed, a liar's flood of ballots fills the hot window of 2 MiB, which a default one of 64 GiB would absorb. The oldest partition then needs two blocks beyond the last sealed segment.
-The validators request a seal, but that needs 32 blocks since the last snapshot, which never happens with this fixture's snapshot interval of 12 (the default is 512). A window that is full for another cause could also wait for those 32 blocks.
+Each of the two seeds passes at its own commit with only its fix applied.
+
+**Archive seed 14820880.** A liar's flood of ballots fills the hot window of 2 MiB, and the validators request a seal. That needed 32 blocks since the last snapshot,
+which never happens with a snapshot interval of 12, and takes 32 s on an idle log with the default of 512. The ledger now grants the requests of more than `f` validators
+at most once per 2 s of the steady clock, and snapshots contain that state. The seed commits 2.2 s after the heal.
+Only new ballots count, because a lying leader could otherwise force snapshots by replaying honest requests. The ledger's `seal_test.go` tests all three rules.
+A minimum of 4 blocks also passed the seed, but cannot fire at snapshot intervals up to 4, and allows a snapshot every few blocks under load.
+
+**Parameter seed 3118232226.** Two liars, with `f` = 1, falsely check a forged attempt of a client's proposal, which makes it available. Each ingress attached the client's retry to it,
+and waited forever after the ledger had removed it without an entry. An ingress now relies on an available attempt only if its signature is confirmed, or equals the one that the ingress verified.
+Otherwise it orders its own, which removes the forged one (`TestRetryReplacesAnAvailableForgedAttempt`). So a retry with a new signature costs a push if at most `t` validators have checked or judged the first attempt.
+The first suspects were wrong: the extended deadline only delayed the removal, and orphaned draws had no part.
 
 ## Changed fault tests
 
