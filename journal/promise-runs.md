@@ -179,5 +179,6 @@ f8f4870 had listed kept their indexes, proposals and outcomes. Three old certifi
 
 On an upgraded log that keeps its old policies, every proposal of `declog bench` is refused, because its evidence names the shipped revisions. The manual now says so.
 
-At f28e7f3, `go run ./cmd/declog demo` passed in a fresh clone. From the archive of `scripts/build-archive`, without Go on the path, the README's `dev`, `submit`, `log`, `verify`, `plan` and `gate`
+At f28e7f3, `go run ./cmd/declog demo` passed in a fresh clone, and at cc12a93 so did `go test ./...`, in 7.3 minutes on 4 shared cores.
+From the archive of `scripts/build-archive`, without Go on the path, the README's `dev`, `submit`, `log`, `verify`, `plan` and `gate`
 gave their documented exit codes, and a second `gate` was blocked.
