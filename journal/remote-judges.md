@@ -73,3 +73,19 @@ optional rationale. The header names no client or proposal, and is the same for 
 | Five outages or timeouts in a row | Opens the circuit breaker: it abstains at once, and probes with one case at a time, at most once a second. Calibration has its own breaker |
 
 If agents stay down and too little weight remains for the threshold, proposals escalate at their deadline.
+
+## Thousands of open calls
+
+On 64 VMs of 4 cores at 2,000/s, the row `uneven-agents` collapsed at commit e945501: 29% goodput at 310 CPU-ms per decision, where the same judges without the protocol cost 41.
+The slowest lineage has about 6,000 open calls per validator. They shared one connection, and Go's HTTP/2 server visits every open stream to find the next frame to write.
+Each evidence item was also a message of its own, with a system call on both sides.
+
+A connection now carries about 256 calls, and the items of a case share chunks. The changes were measured only together, in one simultaneous run each of
+`declog bench --validators 4 --rate 1000 --duration 15s --timeout 20s --scenario uneven-agents` on 32 cores, which gives each validator as many calls as the peak does.
+
+| | Valid proposals committed | CPU-ms per decision |
+|---|---|---|
+| Before | 10.8% | 224 |
+| After | 99.9% | 12 |
+
+The first profile, at 200 calls per second, did not show the scheduler, because its cost grows with the square of the rate.

@@ -17,6 +17,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
+// callsPerConnection bounds the cost of a frame, for which Go's HTTP/2 server visits every open stream.
+const callsPerConnection = 256
+
 // ErrUnavailable means that the agent is down or busy and has not assessed the case. The call may be repeated.
 var ErrUnavailable = errors.New("agent is unavailable")
 
@@ -26,9 +29,11 @@ var errBreakerOpen = fmt.Errorf("%w: its circuit breaker is open", ErrUnavailabl
 type agent struct {
 	version        string
 	maxConcurrency int
-	client         *Client
-	options        Options
-	logger         *slog.Logger
+	// clients take the calls in turn.
+	clients   []*Client
+	callCount atomic.Uint64
+	options   Options
+	logger    *slog.Logger
 	// The breakers are separate so that calibration cases can neither open that of live proposals nor hold its probe.
 	liveBreaker, shadowBreaker breaker
 	pushback                   pushback
@@ -42,13 +47,17 @@ func newAgent(config Config, options Options) (*agent, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	client, err := NewClient(config.Address, config.PublicKey, options.Key)
-	if err != nil {
-		return nil, err
-	}
 	concurrency := int64(cmp.Or(config.MaxConcurrency, defaultMaxConcurrency))
+	var clients []*Client
+	for range (concurrency + callsPerConnection - 1) / callsPerConnection {
+		client, err := NewClient(config.Address, config.PublicKey, options.Key)
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, client)
+	}
 	return &agent{
-		version: config.JudgeVersion, maxConcurrency: int(concurrency), client: client, options: options,
+		version: config.JudgeVersion, maxConcurrency: int(concurrency), clients: clients, options: options,
 		logger:   options.Logger.With("agent", config.Address, "judge_version", config.JudgeVersion),
 		admitted: semaphore.NewWeighted(concurrency + int64(cmp.Or(config.MaxQueued, defaultMaxQueued))),
 		running:  semaphore.NewWeighted(concurrency), shadows: semaphore.NewWeighted(concurrency / 2),
@@ -102,11 +111,11 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *b
 		return judge.Judgment{}, errBreakerOpen
 	}
 	if isProbe {
-		a.client.Close() // A connection to a host that went silent would otherwise last until TCP times out.
+		a.closeIdleConnections() // A connection to a host that went silent would otherwise last until TCP times out.
 	}
 	callCtx, cancel := context.WithTimeout(ctx, a.options.CallTimeout)
 	defer cancel()
-	judgment, err := a.client.Judge(callCtx, c)
+	judgment, err := a.clients[a.callCount.Add(1)%uint64(len(a.clients))].Judge(callCtx, c)
 	a.pushback.recordError(time.Now(), err)
 
 	result, cause, elapsed := resultSuccess, err, time.Since(startedAt)
@@ -138,6 +147,12 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *b
 		a.logger.Warn("the agent's circuit breaker changed state", "open", circuit.isOpen(), "shadow", circuit == &a.shadowBreaker, "error", cause)
 	}
 	return judgment, err
+}
+
+func (a *agent) closeIdleConnections() {
+	for _, client := range a.clients {
+		client.Close()
+	}
 }
 
 // logWarning writes at most one record a second, because its causes recur with every proposal.

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -103,11 +104,10 @@ func sendCase(send func(*pb.JudgeRequest) error, judged *justification.Case) err
 	}}}); err != nil {
 		return err
 	}
-	for _, content := range judged.Bundle.Contents {
-		for chunk := range slices.Chunk(content, maxChunkBytes) {
-			if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Chunk{Chunk: chunk}}); err != nil {
-				return err
-			}
+	// Each message costs a system call on both sides, so small items share one.
+	for chunk := range slices.Chunk(bytes.Join(judged.Bundle.Contents, nil), maxChunkBytes) {
+		if err := send(&pb.JudgeRequest{Part: &pb.JudgeRequest_Chunk{Chunk: chunk}}); err != nil {
+			return err
 		}
 	}
 	return nil

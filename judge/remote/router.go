@@ -48,7 +48,7 @@ func NewRouter(configs []Config, options Options) (*Router, error) {
 // Close closes the connections that no call uses.
 func (r *Router) Close() {
 	for _, target := range r.agents {
-		target.client.Close()
+		target.closeIdleConnections()
 	}
 }
 

@@ -133,7 +133,9 @@ func assembleCase(opener *judge.CaseOpener, requests iter.Seq[*pb.JudgeRequest])
 		if header == nil {
 			header = request.GetHeader()
 		}
-		if data = append(data, request.GetChunk()...); len(data) > maxCaseBytes {
+		if data == nil {
+			data = request.GetChunk()
+		} else if data = append(data, request.GetChunk()...); len(data) > maxCaseBytes {
 			return nil, fmt.Errorf("evidence exceeds the limit of %d bytes", maxCaseBytes)
 		}
 	}
