@@ -43,3 +43,8 @@ Storing item digests with each shard would have made that search needless, but a
 Finding a row needs the segment's header and the entry's stripe, which only `t+1` peers together can supply, and those must not serve the row meanwhile. Refusing the whole segment deadlocks.
 Serving any range that verifies as a unit under a root in the request lets a peer guess a row byte by byte. So the withheld range narrows in steps, from a subtree of the catalog
 to a segment without its header, a stripe's evidence and the row. No step contains the unit that the next one needs. Other reads of that range fail, retryably, for those few round trips.
+
+## Lagging validators, and entries decided during the search
+
+On a loaded machine, `audit` once read an entry in full just after `declog redact` had returned. The likely cause is a validator that had not executed the action yet.
+The submitting command now waits for every reachable validator, and names the others. It also searches the entries that were decided since its first search, and redacts those too.
