@@ -137,18 +137,17 @@ func (s *Store) readBlock(height uint64) (*pb.Block, error) {
 	if finalizedHeight, _ := s.getProgress(); height == 0 || height > finalizedHeight {
 		return nil, fmt.Errorf("%w: block %d, finalized height is %d", ErrNotFound, height, finalizedHeight)
 	}
-	payload, err := s.readSlotRecord(blockTable, height, kindBlock)
-	var block *pb.Block
-	if err == nil {
-		_, block, err = decodeBlock(payload)
-	}
-	if err == nil && block.GetHeader().GetHeight() != height {
-		err = fmt.Errorf("%w: record has height %d", ErrCorrupt, block.GetHeader().GetHeight())
-	}
-	if err != nil {
-		return nil, s.registerBlockLoss(height, err)
-	}
-	return block, nil
+	return readOrRegisterLoss(s, blockTable, height, func() (*pb.Block, error) {
+		payload, err := s.readSlotRecord(blockTable, height, kindBlock)
+		if err != nil {
+			return nil, err
+		}
+		_, block, err := decodeBlock(payload)
+		if err == nil && block.GetHeader().GetHeight() != height {
+			return nil, fmt.Errorf("%w: record has height %d", ErrCorrupt, block.GetHeader().GetHeight())
+		}
+		return block, err
+	})
 }
 
 func decodeBlock(payload []byte) (id signing.Digest, block *pb.Block, err error) {
@@ -208,14 +207,13 @@ func (s *Store) readEntryBatch(first, end uint64, maxBytes int) [][]byte {
 
 // readEntry returns the entry at index, which is below the log size.
 func (s *Store) readEntry(index uint64) ([]byte, error) {
-	payload, err := s.readSlotRecord(entryTable, index, kindEntry)
-	if err == nil {
-		payload, err = cutKey(payload, binary.BigEndian.AppendUint64(nil, index))
-	}
-	if err != nil {
-		return nil, s.registerEntryLoss(index, err)
-	}
-	return payload, nil
+	return readOrRegisterLoss(s, entryTable, index, func() ([]byte, error) {
+		payload, err := s.readSlotRecord(entryTable, index, kindEntry)
+		if err != nil {
+			return nil, err
+		}
+		return cutKey(payload, binary.BigEndian.AppendUint64(nil, index))
+	})
 }
 
 func (s *Store) readSlotRecord(table tableID, number uint64, kind recordKind) ([]byte, error) {
@@ -243,29 +241,38 @@ func markCorrupt(err error) error {
 	return err
 }
 
-func (s *Store) registerEntryLoss(index uint64, cause error) error {
-	return s.registerLoss(&s.entryGaps, s.GetFirstRequiredIndex(), "entry", index, cause)
-}
-
-func (s *Store) registerBlockLoss(height uint64, cause error) error {
-	return s.registerLoss(&s.blockGaps, s.GetLowWatermark().Height, "block", height, cause)
-}
-
-// registerLoss classifies a failed read of the entry or block with the given number. Data loss below
-// low watermark is ErrArchived, and inside a gap ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
-func (s *Store) registerLoss(gaps *gapSet, lowWatermark uint64, noun string, number uint64, cause error) error {
-	if isDataLoss(cause) {
+// readOrRegisterLoss calls read for the entry or block with the given number, and classifies a failure. Data loss below
+// the low watermark is ErrArchived, and inside a gap ErrNotFound; elsewhere it is ErrCorrupt and becomes a gap.
+// A repair can close a gap between read and the classification, so only a second failure outside the gaps is corruption.
+func readOrRegisterLoss[T any](s *Store, table tableID, number uint64, read func() (T, error)) (T, error) {
+	var zero T
+	for isRetry := false; ; isRetry = true {
+		value, err := read()
+		if err == nil {
+			return value, nil
+		}
+		gaps, lowWatermark, noun := &s.entryGaps, s.GetFirstRequiredIndex(), "entry"
+		if table == blockTable {
+			gaps, lowWatermark, noun = &s.blockGaps, s.GetLowWatermark().Height, "block"
+		}
+		if !isDataLoss(err) {
+			return zero, fmt.Errorf("read %s %d: %w", noun, number, err)
+		}
 		if number < lowWatermark {
-			return fmt.Errorf("%s %d: %w", noun, number, ErrArchived)
+			return zero, fmt.Errorf("%s %d: %w", noun, number, ErrArchived)
 		}
 		s.mutex.Lock()
 		isKnown := gaps.containsValue(number)
-		gaps.addRange(number, number+1)
+		if isRetry {
+			gaps.addRange(number, number+1)
+		}
 		s.mutex.Unlock()
 		if isKnown {
-			return fmt.Errorf("%w: %s %d awaits repair", ErrNotFound, noun, number)
+			return zero, fmt.Errorf("%w: %s %d awaits repair", ErrNotFound, noun, number)
 		}
-		s.logger.Error("stored data is corrupt and awaits repair", noun, number, "error", cause)
+		if isRetry {
+			s.logger.Error("stored data is corrupt and awaits repair", noun, number, "error", err)
+			return zero, fmt.Errorf("read %s %d: %w", noun, number, markCorrupt(err))
+		}
 	}
-	return fmt.Errorf("read %s %d: %w", noun, number, markCorrupt(cause))
 }

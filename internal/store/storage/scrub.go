@@ -88,7 +88,10 @@ func (s *Store) scrubEntry(index uint64) error {
 		return err
 	}
 	if !bytes.Equal(hashes[0], hashLeaf(encoded)) {
-		return s.registerEntryLoss(index, fmt.Errorf("%w: leaf hash mismatch", ErrCorrupt))
+		_, err := readOrRegisterLoss(s, entryTable, index, func() ([]byte, error) {
+			return nil, fmt.Errorf("%w: leaf hash mismatch", ErrCorrupt)
+		})
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

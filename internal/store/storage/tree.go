@@ -58,17 +58,26 @@ func (s *Store) readNodes(nodes []compact.NodeID) ([][]byte, error) {
 	hashes := make([][]byte, len(nodes))
 	for i, node := range nodes {
 		var err error
-		if hashes[i], err = s.readSlot(nodeTable, getNodeSlot(node)); err == nil {
-			continue
-		}
-		s.mutex.Lock()
-		hashes[i] = s.findEvictedNode(node)
-		s.mutex.Unlock()
-		if hashes[i] == nil {
-			return nil, s.registerEntryLoss(getLastLeaf(node), fmt.Errorf("tree level %d: %w", node.Level, err))
+		if hashes[i], err = s.readNode(node); err != nil {
+			return nil, err
 		}
 	}
 	return hashes, nil
+}
+
+func (s *Store) readNode(node compact.NodeID) ([]byte, error) {
+	return readOrRegisterLoss(s, entryTable, getLastLeaf(node), func() ([]byte, error) {
+		hash, err := s.readSlot(nodeTable, getNodeSlot(node))
+		if err == nil {
+			return hash, nil
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if hash = s.findEvictedNode(node); hash == nil {
+			return nil, fmt.Errorf("tree level %d: %w", node.Level, err)
+		}
+		return hash, nil
+	})
 }
 
 // GetNodes returns the hashes of tree nodes.
