@@ -69,6 +69,10 @@ func (c *Core) mergeComplaintCertificate(certificate *pb.ComplaintCertificate) e
 
 func (c *Core) adoptQuorumCertificate(certified certifiedBlock) {
 	if certifiedView := certified.getView(); certifiedView.isAfter(c.highest.getView()) {
+		checkpointView := view{term: c.term, round: firstCheckpointRound}
+		if checkpointView.isAfter(c.highest.getView()) && !checkpointView.isAfter(certifiedView) {
+			c.pacemaker.resetComplaints()
+		}
 		c.highest = certified
 		c.enterTerm(certifiedView.term)
 		if certifiedView.term == c.term {

@@ -31,6 +31,11 @@ type pacemaker struct {
 	certifiedViews []view
 }
 
+// resetComplaints runs once per term, at the first certificate of a round of at least firstCheckpointRound.
+// Complaints of replicas whose recovery skipped round 1 are then stale, and must not count toward t+1 with a faulty
+// replica's. A replica that still has cause to complain retransmits immediately.
+func (p *pacemaker) resetComplaints() { p.complaints, p.complainAt = collector{}, 0 }
+
 func (c *Core) broadcastComplaint() {
 	p := &c.pacemaker
 	if !c.checkPeriod(&p.complainAt, c.timers.retransmit) {
