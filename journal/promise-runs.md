@@ -134,7 +134,9 @@ In the instant cluster, about 20 submissions per second timed out even at a p99 
 After the power loss under overload, decisions stayed at 600 to 1,300 per second for 20 s.
 
 Outside these runs, `TestByzantineFollowerCannotReplaceAnHonestLeader/view-flood` failed at 04e9e29 with the random seed 132667. Two of seven validators had skipped the current term in
-their start-up recovery, and the term changed 23 ms after the liar began. Commits went on. It is not fixed.
+their start-up recovery, and the term changed 23 ms after the liar began. Commits went on. The two had complained because they could not vote in round 1. Their complaints
+stayed valid after they resumed voting, and the liar's was the third of `t+1`. Replicas now discard complaints once per term, at the QC of round 3, and those that still have cause repeat theirs.
+Of the seeds 132667 to 132766, 4 failed before this change and none after it. Before that QC, a liar can still complete `t+1` with such complaints.
 
 ### Second run: e945501
 
@@ -168,7 +170,8 @@ What the run also showed, and is not fixed:
 - Liars delayed the drift suspension to 43 and 64 s after the flip began. `deletion` then stayed suspended to the end, so no deletion was pending at the membership change.
   Only the ledger's test and the run on one machine cover the postponed drain.
 - Three validators each logged one `stored data is corrupt` for a table slot, although no disk was corrupted. All three had lost power or their disk, and later served the whole log.
-  The code has a race that would explain it, which I did not reproduce: a read fails inside a known gap, a repair closes the gap, and `registerLoss` then takes the failure for new damage.
+  `TestRepairDuringReadIsNotCorruption` reproduces a race with that error: a read fails inside a known gap, a repair closes the gap, and the store classified the failure as corruption.
+  That lost no data and returned no wrong data, but failed one read and caused a redundant repair. The store now retries a read that fails outside the gaps. The fix has not run on the VMs.
 - The slow cluster's recorders were short of CPU time at the end, and 197 calls ended with `too many open files`.
 
 ## Upgrade and first use
