@@ -43,3 +43,7 @@ Ten VMs also ran `-run Seeds -sim.count 1000` of the simulator at that commit, e
 
 In the failed run, handshakes between validators timed out before the load began. The cluster then passed through 134 terms in five minutes and decided about 40 proposals per second,
 while the generator held 10,000 connections. Nothing between the two commits addresses that. A machine that starves validators and clients alike can still keep them in this state.
+
+## After the last fixes
+
+The first five seeds with 64 validators passed again on commit 72d7126. The other seeds, and the run with overlapping faults on 64 VMs, were not repeated on that commit.

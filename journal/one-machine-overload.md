@@ -45,3 +45,15 @@ The [admission windows](admission-windows.md) were therefore only one part. Thes
 | 2,500/s, one run | 622/s at 32 CPU-ms | 449/s at 30 CPU-ms |
 
 At 2,500/s the generator, which shares the machine, still lags by more than the timeout, so those runs show neither version's capacity.
+
+## Open: VMs of one core collapse
+
+On 64 VMs of 1 core at commit 72d7126, three runs of 12 s with a timeout of 3 s followed each other on one cluster. The network tunnel shares that core.
+
+| Offered/s | Decided/s in time | CPU-ms | KB sent | Judge calls | Leader changes |
+|---|---|---|---|---|---|
+| 500 | 484 | 48 | 557 | 34 | 0 |
+| 1,000 | 134 | 82 | 1,199 | 46 | 3 |
+| 2,000 | 82 | 84 | 1,207 | 51 | 4 |
+
+Other VMs gave 140 to 377/s at e945501. Traffic and judge calls per decision rise with the load, so a feedback loop remains, probably through widening and pulls. It was not profiled.
