@@ -41,6 +41,9 @@ code at the same time. On c35c10e, each run started after the load of the previo
 
 ## What the failures showed
 
+This section describes commit c35c10e. CPU groups have since returned to `chaos`. [admission-windows.md](admission-windows.md) has the fix for slow lineages,
+[tallies-and-snapshots.md](tallies-and-snapshots.md) the shorter replay, and [fault-seeds.md](fault-seeds.md) the later runs.
+
 **CPU groups starved whole lineages.** In each of the first three failures, the validators that did not answer status requests had the indexes 0 or 1
 modulo 8. Those are two lineages, and also the two [CPU groups](rounds.md) on CPUs 0 to 7. Other tests were found pinned to those CPUs during the third.
 That was a fault on top of the schedule, so since c35c10e `chaos` sets no CPU affinity. `bench` and `dev` still do. Both seeds passed afterwards.
@@ -50,12 +53,12 @@ The first guess, that handshakes and reconnecting clients were the cost, was wro
 trips for 7,500 entries. Since 381542e, batches overlap up to 128 entries. In the simulator, with a round trip of 1 s, the rate rose from 32 to about 100 entries
 per second (`TestShardRepairOverlapsRoundTrips`). Its own gain with 64 validators was not measured: the seed's run on 381542e ended before the handover.
 
-**Open: a slow lineage makes valid proposals escalate.** With seed 3040476758, the starved lineage kept sending ballots, but obtained bundles more slowly than
+**A slow lineage makes valid proposals escalate.** With seed 3040476758, the starved lineage kept sending ballots, but obtained bundles more slowly than
 they arrived, for over two minutes. It was not waived. Admission went on, because a validator's load report counts its judge queue and its memory,
 but not the bundles that it lacks. At the decision deadline, 2,037 valid proposals escalated; those examined had `LINEAGE_MINIMUM`. Nothing was lost or wrongly committed.
 Removing the CPU groups removed the trigger, not this cause. Counting overdue bundles in the load report is the likely fix, and was not tried.
 
-**Open: replay takes most of a restart.** One validator needed 3.1 s to execute the 7,300 entries since its snapshot, and after `kill-all` 64 do so at once.
+**Replay takes most of a restart.** One validator needed 3.1 s to execute the 7,300 entries since its snapshot, and after `kill-all` 64 do so at once.
 A rollback replays the same way, and kept one starved validator out for at least 18 s.
 
 **Open: the load generator can run out of file descriptors.** After admission had been closed for a minute, its 1,000 clients reached the limit of 20,000.

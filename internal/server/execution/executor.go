@@ -63,9 +63,6 @@ func (e *Executor) SetCertificate(certificate *pb.QuorumCertificate) {
 	e.finalized.certificate = certificate
 }
 
-// GetSpeculated returns the block that is executed but not finalized, or nil.
-func (e *Executor) GetSpeculated() *ExecutedBlock { return e.finalized.speculated }
-
 // Speculate executes the certified child of the last finalized block.
 func (e *Executor) Speculate(id signing.Digest, block *pb.Block) *ExecutedBlock {
 	executed := &ExecutedBlock{parent: e.finalized.GetBase(), Batch: e.takeBatch(id, block)}
