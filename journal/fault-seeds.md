@@ -46,4 +46,4 @@ while the generator held 10,000 connections. Nothing between the two commits add
 
 ## After the last fixes
 
-The first five seeds with 64 validators passed again on commit 72d7126. The other seeds, and the run with overlapping faults on 64 VMs, were not repeated on that commit.
+All ten seeds with 64 validators passed again on commit 72d7126. Those with 16, and the run with overlapping faults on 64 VMs, were not repeated on that commit.
