@@ -70,7 +70,7 @@ func (l *Log) openEpoch(proof *pb.EpochProof) (*Log, error) {
 		}
 	}
 	// A later version may have fields that decoding has dropped, so its digest would be wrong.
-	if err := signing.CheckProtocolVersion("its protocol", max(membership.GetProtocolVersion(), 1)); err != nil {
+	if err := signing.CheckConfigurationVersion("its protocol", max(membership.GetProtocolVersion(), 1)); err != nil {
 		return nil, err
 	}
 	end := origin.GetEpochEnd()

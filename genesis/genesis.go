@@ -125,7 +125,7 @@ func (l *Log) compileConfiguration(verifier signing.Verifier) error {
 	l.Validators, l.ByzantineCount, l.Parameters = configuration.GetValidators(), int(configuration.GetByzantineCount()), configuration.GetParameters()
 	l.Committee = &signing.Committee{Scope: signing.Scope{LogID: l.ID, Epoch: l.Membership.GetEpoch()}, Verifier: verifier}
 	l.getCommitment = sync.OnceValue(l.buildCommitment)
-	if err := signing.CheckProtocolVersion("configuration", l.GetProtocolVersion()); err != nil {
+	if err := signing.CheckConfigurationVersion("configuration", l.GetProtocolVersion()); err != nil {
 		return err
 	}
 	if err := errors.Join(l.validateParameters(), l.validateArchive(), ValidateExemptions(l.Configuration.GetExemptions())); err != nil {

@@ -53,7 +53,7 @@ func TestSetParameterRefusesBadInput(t *testing.T) {
 
 func TestProtocolVersionMustBeKnownAndThatOfTheProfiles(t *testing.T) {
 	fixture := genesistest.New(4, signingtest.Verifier{})
-	for version, expected := range map[uint32]string{0: "profile has version 2", signing.ProtocolVersion + 1: "configuration has version 3"} {
+	for version, expected := range map[uint32]string{0: "profile has version 2", signing.ConfigurationVersion + 1: "configuration has version 3"} {
 		source := proto.CloneOf(fixture.Log.Genesis)
 		source.Configuration.ProtocolVersion = version
 		_, err := genesis.New(source, signingtest.Verifier{})

@@ -15,8 +15,8 @@ import (
 // GetProtocolVersion returns the version of the rules under which the configuration decides proposals.
 func (l *Log) GetProtocolVersion() uint32 { return cmp.Or(l.Configuration.GetProtocolVersion(), 1) }
 
-// NeedsUpgrade reports whether the log admits no proposal until its operators sign the upgrade to signing.ProtocolVersion.
-func (l *Log) NeedsUpgrade() bool { return l.GetProtocolVersion() < signing.ProtocolVersion }
+// NeedsUpgrade reports whether the log admits no proposal until its operators sign the upgrade to signing.ConfigurationVersion.
+func (l *Log) NeedsUpgrade() bool { return l.GetProtocolVersion() < signing.ConfigurationVersion }
 
 // HasGenesisCommittee reports whether no membership change precedes the configuration.
 // Validators and clients may then take addresses from their own configuration files.

@@ -12,10 +12,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// ListUpgradeOperations returns the operations that move the log to signing.ProtocolVersion. They raise the judge timeout
+// ListUpgradeOperations returns the operations that move the log to signing.ConfigurationVersion. They raise the judge timeout
 // and the decision deadline to their defaults, and each parameter that the new version requires to be higher.
 func (s State) ListUpgradeOperations() []*pb.Operation {
-	operations := []*pb.Operation{{Body: &pb.Operation_SetProtocolVersion{SetProtocolVersion: signing.ProtocolVersion}}}
+	operations := []*pb.Operation{{Body: &pb.Operation_SetProtocolVersion{SetProtocolVersion: signing.ConfigurationVersion}}}
 	changes, defaults := proto.CloneOf(s.Log.Parameters), genesis.NewDefaultParameters()
 	changes.JudgeTimeoutMs = max(changes.JudgeTimeoutMs, defaults.JudgeTimeoutMs)
 	changes.DecisionDeadlineMs = max(changes.DecisionDeadlineMs, defaults.DecisionDeadlineMs)
@@ -36,8 +36,8 @@ func (e *editor) upgradeProtocol(version uint32) error {
 	if !e.current.NeedsUpgrade() {
 		return fmt.Errorf("the log already has protocol version %d", e.current.GetProtocolVersion())
 	}
-	if version != signing.ProtocolVersion {
-		return fmt.Errorf("set_protocol_version is %d, expected %d", version, signing.ProtocolVersion)
+	if version != signing.ConfigurationVersion {
+		return fmt.Errorf("set_protocol_version is %d, expected %d", version, signing.ConfigurationVersion)
 	}
 	e.ProtocolVersion, e.Profiles = version, nil
 	for _, domain := range e.current.ListDomains() {

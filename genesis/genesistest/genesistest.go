@@ -70,7 +70,7 @@ func buildFixture(validatorCount int, verifier signing.Verifier, hasPanels bool,
 		Policies:        domains.ListPolicies(),
 		Parameters:      genesis.NewDefaultParameters(),
 		Operators:       &pb.OperatorSet{Threshold: 2},
-		ProtocolVersion: signing.ProtocolVersion,
+		ProtocolVersion: signing.ConfigurationVersion,
 	}
 	// Tests wait for these timeouts, and their judges answer within seconds.
 	configuration.Parameters.JudgeTimeoutMs, configuration.Parameters.DecisionDeadlineMs = 10_000, 30_000

@@ -86,7 +86,7 @@ func (f *genesisFlags) assembleGenesis(memberPaths []string) (*genesis.Log, erro
 	}
 	configuration := &pb.Configuration{
 		Validators: validators, ByzantineCount: f.byzantineCount, Parameters: genesis.NewDefaultParameters(),
-		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold}, ProtocolVersion: signing.ProtocolVersion,
+		Operators: &pb.OperatorSet{Threshold: f.operatorThreshold}, ProtocolVersion: signing.ConfigurationVersion,
 	}
 	configuration.Parameters.BlockIntervalMs = genesis.DedicatedBlockIntervalMs
 	if err := console.AssignParameters(configuration.Parameters, f.parameters); err != nil {

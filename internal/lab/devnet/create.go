@@ -129,7 +129,7 @@ func generateGenesis(options Options) (*pb.Genesis, *secrets, error) {
 		ByzantineCount:  *cmp.Or(options.ByzantineCount, new(uint32(genesis.GetDefaultByzantineCount(len(validators))))),
 		Policies:        domains.ListPolicies(),
 		Parameters:      genesis.NewDefaultParameters(),
-		ProtocolVersion: signing.ProtocolVersion,
+		ProtocolVersion: signing.ConfigurationVersion,
 	}
 	parameters := configuration.Parameters
 	if len(slices.Compact(slices.Sorted(slices.Values(options.Hosts)))) == options.ValidatorCount {

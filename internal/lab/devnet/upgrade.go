@@ -34,7 +34,7 @@ func (c *Cluster) UpgradeLog(ctx context.Context) (*genesis.Log, error) {
 	upgraded := state.Log
 	if upgraded.NeedsUpgrade() {
 		if upgraded, err = c.submitUpgrade(ctx, state); err != nil {
-			return nil, fmt.Errorf("upgrade the log to protocol version %d: %w", signing.ProtocolVersion, err)
+			return nil, fmt.Errorf("upgrade the log to protocol version %d: %w", signing.ConfigurationVersion, err)
 		}
 	}
 	if err := c.Client.WaitForEpoch(ctx, upgraded.GetEpoch()); err != nil {

@@ -135,7 +135,7 @@ func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
 	for offset, attempt := range DecodeBatch(payload).Attempts {
 		c.positions[attempt.ID] = ballot.Position{Height: c.height, Offset: uint32(offset)}
 	}
-	return &pb.BlockHeader{Version: signing.FormatVersion, Epoch: genesis.Epoch, Height: c.height}, payload
+	return &pb.BlockHeader{Version: signing.ProtocolVersion, Epoch: genesis.Epoch, Height: c.height}, payload
 }
 
 func newEndorsement(location string) *pb.Vote {
