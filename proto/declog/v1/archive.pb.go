@@ -956,15 +956,20 @@ func (*ArchiveMessage_Holdings) isArchiveMessage_Body() {}
 
 // SegmentReadRequest asks for a byte range of the receiver's object.
 type SegmentReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	HeaderRoot    []byte                 `protobuf:"bytes,4,opt,name=header_root,json=headerRoot,proto3" json:"header_root,omitempty"`
-	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RequestId  uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Number     uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	HeaderRoot []byte                 `protobuf:"bytes,4,opt,name=header_root,json=headerRoot,proto3" json:"header_root,omitempty"`
+	Offset     uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length     uint64                 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	// Asks instead for the whole content of the unit at offset, rebuilt from the receiver's data directory.
+	FromHotTier bool `protobuf:"varint,7,opt,name=from_hot_tier,json=fromHotTier,proto3" json:"from_hot_tier,omitempty"`
+	// Asks instead whether the receiver lacks its shard of the bundle with this root in both tiers. The byte range is
+	// the bundle's row, and header_root is empty while the segment is not sealed.
+	AbsentShardRoot []byte `protobuf:"bytes,8,opt,name=absent_shard_root,json=absentShardRoot,proto3" json:"absent_shard_root,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentReadRequest) Reset() {
@@ -1039,13 +1044,29 @@ func (x *SegmentReadRequest) GetLength() uint64 {
 	return 0
 }
 
+func (x *SegmentReadRequest) GetFromHotTier() bool {
+	if x != nil {
+		return x.FromHotTier
+	}
+	return false
+}
+
+func (x *SegmentReadRequest) GetAbsentShardRoot() []byte {
+	if x != nil {
+		return x.AbsentShardRoot
+	}
+	return nil
+}
+
 // SegmentReadResponse has no data if the peer lacks it or is over its limit for the requester.
 type SegmentReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Data      []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The shard that data belongs to. A validator whose index has changed may still have an earlier one.
-	ShardIndex    uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	ShardIndex uint32 `protobuf:"varint,3,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	// The answer to absent_shard_root. It is false if the peer cannot tell.
+	IsShardAbsent bool `protobuf:"varint,4,opt,name=is_shard_absent,json=isShardAbsent,proto3" json:"is_shard_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1120,13 @@ func (x *SegmentReadResponse) GetShardIndex() uint32 {
 		return x.ShardIndex
 	}
 	return 0
+}
+
+func (x *SegmentReadResponse) GetIsShardAbsent() bool {
+	if x != nil {
+		return x.IsShardAbsent
+	}
+	return false
 }
 
 // Holdings is periodic gossip about the shards that the sender may lack.
@@ -1176,6 +1204,8 @@ type ArchiveStatus struct {
 	FirstHotIndex uint64 `protobuf:"varint,9,opt,name=first_hot_index,json=firstHotIndex,proto3" json:"first_hot_index,omitempty"`
 	// The validator admits no proposal, because too little of its hot window can be deleted.
 	HotWindowFull bool `protobuf:"varint,10,opt,name=hot_window_full,json=hotWindowFull,proto3" json:"hot_window_full,omitempty"`
+	// Contains the entries whose evidence had too few shards left when this validator archived it.
+	LostEvidence  *IndexRange `protobuf:"bytes,20,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1308,13 @@ func (x *ArchiveStatus) GetHotWindowFull() bool {
 		return x.HotWindowFull
 	}
 	return false
+}
+
+func (x *ArchiveStatus) GetLostEvidence() *IndexRange {
+	if x != nil {
+		return x.LostEvidence
+	}
+	return nil
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1497,7 +1534,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\fread_request\x18\x01 \x01(\v2\x1d.declog.v1.SegmentReadRequestH\x00R\vreadRequest\x12E\n" +
 	"\rread_response\x18\x02 \x01(\v2\x1e.declog.v1.SegmentReadResponseH\x00R\freadResponse\x121\n" +
 	"\bholdings\x18\x03 \x01(\v2\x13.declog.v1.HoldingsH\x00R\bholdingsB\x06\n" +
-	"\x04body\"\xbd\x01\n" +
+	"\x04body\"\x8d\x02\n" +
 	"\x12SegmentReadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
@@ -1507,16 +1544,19 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\vheader_root\x18\x04 \x01(\fR\n" +
 	"headerRoot\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x06 \x01(\x04R\x06length\"i\n" +
+	"\x06length\x18\x06 \x01(\x04R\x06length\x12\"\n" +
+	"\rfrom_hot_tier\x18\a \x01(\bR\vfromHotTier\x12*\n" +
+	"\x11absent_shard_root\x18\b \x01(\fR\x0fabsentShardRoot\"\x91\x01\n" +
 	"\x13SegmentReadResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1f\n" +
 	"\vshard_index\x18\x03 \x01(\rR\n" +
-	"shardIndex\"\x8c\x01\n" +
+	"shardIndex\x12&\n" +
+	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc7\x03\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\x83\x04\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1528,7 +1568,8 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x12object_store_error\x18\b \x01(\tR\x10objectStoreError\x12&\n" +
 	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
 	"\x0fhot_window_full\x18\n" +
-	" \x01(\bR\rhotWindowFullB\x13\n" +
+	" \x01(\bR\rhotWindowFull\x12:\n" +
+	"\rlost_evidence\x18\x14 \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidenceB\x13\n" +
 	"\x11_least_redundancy\"\xb2\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
@@ -1607,12 +1648,13 @@ var file_declog_v1_archive_proto_depIdxs = []int32{
 	15, // 16: declog.v1.ArchiveMessage.holdings:type_name -> declog.v1.Holdings
 	20, // 17: declog.v1.Holdings.missing_segments:type_name -> declog.v1.IndexRange
 	20, // 18: declog.v1.Holdings.missing_entries:type_name -> declog.v1.IndexRange
-	21, // 19: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 19: declog.v1.ArchiveStatus.lost_evidence:type_name -> declog.v1.IndexRange
+	21, // 20: declog.v1.SearchQuery.outcome:type_name -> declog.v1.Outcome
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_archive_proto_init() }

@@ -154,8 +154,15 @@ type ArchiveProgress struct {
 	NextScrubbedSegment uint64      `protobuf:"varint,3,opt,name=next_scrubbed_segment,json=nextScrubbedSegment,proto3" json:"next_scrubbed_segment,omitempty"`
 	// The object store has no segment below this one.
 	FirstUnprunedSegment uint64 `protobuf:"varint,4,opt,name=first_unpruned_segment,json=firstUnprunedSegment,proto3" json:"first_unpruned_segment,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Segments whose object the scrub has found corrupt, and that are not rebuilt.
+	CorruptSegments []uint64 `protobuf:"varint,5,rep,packed,name=corrupt_segments,json=corruptSegments,proto3" json:"corrupt_segments,omitempty"`
+	// The rationales of this validator's votes in the blocks below this height are stored outside the hot window.
+	RationaleHeight uint64 `protobuf:"varint,6,opt,name=rationale_height,json=rationaleHeight,proto3" json:"rationale_height,omitempty"`
+	// Contains the entries whose evidence this validator has archived as lost.
+	LostEvidence  *IndexRange    `protobuf:"bytes,7,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
+	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -216,6 +223,106 @@ func (x *ArchiveProgress) GetFirstUnprunedSegment() uint64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetCorruptSegments() []uint64 {
+	if x != nil {
+		return x.CorruptSegments
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetRationaleHeight() uint64 {
+	if x != nil {
+		return x.RationaleHeight
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetLostEvidence() *IndexRange {
+	if x != nil {
+		return x.LostEvidence
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetRetentionScan() *RetentionScan {
+	if x != nil {
+		return x.RetentionScan
+	}
+	return nil
+}
+
+// RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
+type RetentionScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first index of the catalog that is searched.
+	CatalogFirstIndex uint64 `protobuf:"varint,1,opt,name=catalog_first_index,json=catalogFirstIndex,proto3" json:"catalog_first_index,omitempty"`
+	// The end of the entries that were found.
+	FirstRetainedIndex uint64 `protobuf:"varint,2,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	NextIndex          uint64 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The ledger time that has passed between those two entries.
+	ElapsedMs     int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionScan) Reset() {
+	*x = RetentionScan{}
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionScan) ProtoMessage() {}
+
+func (x *RetentionScan) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_repair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionScan.ProtoReflect.Descriptor instead.
+func (*RetentionScan) Descriptor() ([]byte, []int) {
+	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetentionScan) GetCatalogFirstIndex() uint64 {
+	if x != nil {
+		return x.CatalogFirstIndex
+	}
+	return 0
+}
+
+func (x *RetentionScan) GetFirstRetainedIndex() uint64 {
+	if x != nil {
+		return x.FirstRetainedIndex
+	}
+	return 0
+}
+
+func (x *RetentionScan) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *RetentionScan) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 var File_declog_v1_repair_proto protoreflect.FileDescriptor
 
 const file_declog_v1_repair_proto_rawDesc = "" +
@@ -229,12 +336,23 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xe6\x01\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xb9\x03\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
 	"\x15next_scrubbed_segment\x18\x03 \x01(\x04R\x13nextScrubbedSegment\x124\n" +
-	"\x16first_unpruned_segment\x18\x04 \x01(\x04R\x14firstUnprunedSegmentB\x9b\x01\n" +
+	"\x16first_unpruned_segment\x18\x04 \x01(\x04R\x14firstUnprunedSegment\x12)\n" +
+	"\x10corrupt_segments\x18\x05 \x03(\x04R\x0fcorruptSegments\x12)\n" +
+	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
+	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
+	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\"\xaf\x01\n" +
+	"\rRetentionScan\x12.\n" +
+	"\x13catalog_first_index\x18\x01 \x01(\x04R\x11catalogFirstIndex\x120\n" +
+	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMsB\x9b\x01\n" +
 	"\rcom.declog.v1B\vRepairProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
@@ -250,21 +368,24 @@ func file_declog_v1_repair_proto_rawDescGZIP() []byte {
 	return file_declog_v1_repair_proto_rawDescData
 }
 
-var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_declog_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_declog_v1_repair_proto_goTypes = []any{
 	(*ShardRepairQueue)(nil), // 0: declog.v1.ShardRepairQueue
 	(*IndexRange)(nil),       // 1: declog.v1.IndexRange
 	(*ArchiveProgress)(nil),  // 2: declog.v1.ArchiveProgress
+	(*RetentionScan)(nil),    // 3: declog.v1.RetentionScan
 }
 var file_declog_v1_repair_proto_depIdxs = []int32{
 	1, // 0: declog.v1.ShardRepairQueue.ranges:type_name -> declog.v1.IndexRange
 	2, // 1: declog.v1.ShardRepairQueue.archive:type_name -> declog.v1.ArchiveProgress
 	1, // 2: declog.v1.ArchiveProgress.unverified_segments:type_name -> declog.v1.IndexRange
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 3: declog.v1.ArchiveProgress.lost_evidence:type_name -> declog.v1.IndexRange
+	3, // 4: declog.v1.ArchiveProgress.retention_scan:type_name -> declog.v1.RetentionScan
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_repair_proto_init() }
@@ -278,7 +399,7 @@ func file_declog_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_repair_proto_rawDesc), len(file_declog_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
