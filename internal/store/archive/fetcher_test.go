@@ -5,84 +5,16 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sort"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/require"
-	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
-
-// virtualCluster runs the archives of a stopped cluster on one goroutine, in virtual time. It is their Scheduler.
-type virtualCluster struct {
-	services []*Service
-	// silentPeers receive no messages.
-	silentPeers validatorset.Set
-	now         time.Duration
-	timers      []virtualTimer
-}
-
-type virtualTimer struct {
-	deadline time.Duration
-	callback func()
-}
-
-type virtualNetwork struct {
-	*virtualCluster
-	self int
-}
-
-func newVirtualCluster(c *cluster) *virtualCluster {
-	v := &virtualCluster{}
-	for _, n := range c.nodes {
-		n.stop()
-		config := n.service.env.Config
-		config.Scheduler, config.Network = v, virtualNetwork{v, n.index}
-		service := NewService(config, &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()})
-		service.SetCatalog(c.ledger.GetCatalog())
-		v.services = append(v.services, service)
-	}
-	return v
-}
-
-func (v *virtualCluster) GetElapsed() time.Duration { return v.now }
-
-func (v *virtualCluster) GetWallClockMs() int64 { return v.now.Milliseconds() }
-
-func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
-	position := sort.Search(len(v.timers), func(position int) bool { return v.timers[position].deadline > v.now+delay })
-	v.timers = slices.Insert(v.timers, position, virtualTimer{v.now + delay, callback})
-}
-
-func (v *virtualCluster) RunJob(_ runloop.Pool, work, done func()) {
-	v.RunAfter(0, func() {
-		work()
-		done()
-	})
-}
-
-func (v *virtualCluster) runFor(duration time.Duration) {
-	end := v.now + duration
-	for len(v.timers) > 0 && v.timers[0].deadline <= end {
-		first := v.timers[0]
-		v.now, v.timers = first.deadline, v.timers[1:]
-		first.callback()
-	}
-	v.now = end
-}
-
-func (n virtualNetwork) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
-	if !n.silentPeers.Contains(peer) {
-		n.RunAfter(0, func() { n.services[peer].HandleMessage(n.self, message.GetArchive()) })
-	}
-}
-
-func (virtualNetwork) Broadcast(runloop.Lane, *pb.PeerMessage) {}
 
 // TestSilentPeerDoesNotDelayAFailedFetch has two peers that refuse the read, so the third cannot complete it.
 func TestSilentPeerDoesNotDelayAFailedFetch(t *testing.T) {

@@ -3,16 +3,16 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// maxLocatorFetches leaves most of the fetcher to other reads, and keeps what one pass decodes within the caches.
+// maxLocatorFetches leaves most of the fetcher to other reads.
 const maxLocatorFetches = 8
 
 // locator finds the rows of redacted bundles in the objects. Only erasure-coded units say where a row is, so the server
@@ -21,6 +21,8 @@ type locator struct {
 	env     *environment
 	readers *readerFactory
 	isBusy  bool
+	// failedFetchCount rotates the units that a round fetches, so that unavailable ones do not starve the others.
+	failedFetchCount int
 }
 
 // narrowByCatalog makes the step that needs no read, so that a new redaction never withholds the whole archive.
@@ -61,21 +63,49 @@ func (l *locator) locateRows() {
 		return
 	}
 	l.isBusy = true
-	runRead(l.readers, func(r *Reader) (_ struct{}, err error) {
-		var updated []*pb.WithheldBundle
-		for position, known := range unlocated {
-			if known.GetHeaderRoot() == nil && len(r.missing) < maxLocatorFetches {
-				withheld := proto.CloneOf(known)
-				if err = errors.Join(err, r.locateRow(withheld)); !proto.Equal(withheld, known) {
-					unlocated[position], updated = withheld, append(updated, withheld)
-				}
+	reader := l.readers.newReader()
+	reader.fetched = map[runKey]*decodedRun{}
+	l.runRound(reader, unlocated)
+}
+
+// runRound narrows all bundles and then fetches some of the units that they lack. No bundle may be skipped, because
+// its wider range can contain the unit that another needs. The pass ends with a round that fetches nothing.
+func (l *locator) runRound(reader *Reader, unlocated []*pb.WithheldBundle) {
+	l.env.Scheduler.RunJob(runloop.PoolDisk, func() { l.narrowByUnits(reader, unlocated) }, func() {
+		untried := slices.DeleteFunc(reader.missing, func(unit run) bool { _, isTried := reader.fetched[unit.getKey()]; return isTried })
+		if len(untried) == 0 {
+			l.isBusy = false
+			return
+		}
+		untried = untried[l.failedFetchCount%len(untried):]
+		reader.missing = untried[:min(len(untried), maxLocatorFetches)]
+		reader.fetchMissing(func(error) {
+			if slices.ContainsFunc(reader.missing, func(unit run) bool { return reader.fetched[unit.getKey()] != nil }) {
+				l.runRound(reader, unlocated)
+			} else {
+				l.isBusy, l.failedFetchCount = false, l.failedFetchCount+len(reader.missing)
 			}
+		})
+	})
+}
+
+// narrowByUnits runs in a job, and replaces each element of unlocated that it narrows.
+func (l *locator) narrowByUnits(reader *Reader, unlocated []*pb.WithheldBundle) {
+	reader.missing = nil
+	var updated []*pb.WithheldBundle
+	for position, known := range unlocated {
+		if known.GetHeaderRoot() != nil {
+			continue
 		}
-		if len(updated) > 0 {
-			l.env.Store.UpdateWithheldBundles(updated)
+		withheld := proto.CloneOf(known)
+		_ = reader.locateRow(withheld) // After an error the bundle stays unlocated, and reader.missing has its next unit.
+		if !proto.Equal(withheld, known) {
+			unlocated[position], updated = withheld, append(updated, withheld)
 		}
-		return struct{}{}, err
-	}, func(struct{}, error) { l.isBusy = false })
+	}
+	if len(updated) > 0 {
+		l.env.Store.UpdateWithheldBundles(updated)
+	}
 }
 
 // locateRow narrows the range of withheld as far as the fetched units allow.

@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func (v *virtualCluster) redactEntries(entries ...*pb.Entry) {
+	var state governance.State
+	for _, entry := range entries {
+		state.RedactedBundles = append(state.RedactedBundles, governance.IdentifyBundle(entry))
+	}
+	for _, service := range v.services {
+		service.env.Store.AdoptRedactions(state)
+	}
+}
+
+// TestRedactionInManyStripesWithholdsOnlyItsBundles redacts more units of one catalog subtree than one round fetches.
+func TestRedactionInManyStripesWithholdsOnlyItsBundles(t *testing.T) {
+	t.Parallel()
+	c := newSealedCluster(t, 4, 300)
+	_, entries := c.getModel()
+	v := newVirtualCluster(c)
+	var redacted []*pb.Entry
+	for index := 0; index+1 < len(entries); index += 7 {
+		redacted = append(redacted, entries[index])
+	}
+	v.redactEntries(redacted...)
+	v.advanceFor(2 * time.Second)
+	for _, entry := range redacted {
+		require.NoError(t, v.checkEvidence(0, entry.GetIndex()+1))
+		if err := v.checkEvidence(0, entry.GetIndex()); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("reading the redacted bundle of entry %d gives %v, expected ErrUnavailable", entry.GetIndex(), err)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+const maintenanceInterval = 200 * time.Millisecond
+
+// virtualCluster runs the archives of a stopped cluster on one goroutine, in virtual time. It is their Scheduler.
+type virtualCluster struct {
+	cluster  *cluster
+	services []*Service
+	// silentPeers receive no messages.
+	silentPeers validatorset.Set
+	now         time.Duration
+	timers      []virtualTimer
+}
+
+type virtualTimer struct {
+	deadline time.Duration
+	callback func()
+}
+
+type virtualNetwork struct {
+	*virtualCluster
+	self int
+}
+
+func newVirtualCluster(c *cluster) *virtualCluster {
+	v := &virtualCluster{cluster: c}
+	for _, n := range c.nodes {
+		n.running.Swap(nil).Stop()
+		n.loop.Wait()
+		c.t.Cleanup(func() { require.NoError(c.t, n.store.Close()) })
+		v.services = append(v.services, n.service)
+	}
+	v.restartServices(func(*Service) *pb.ArchiveProgress {
+		return &pb.ArchiveProgress{NextSegment: Catalog(c.ledger.GetCatalog()).getSealedCount()}
+	})
+	return v
+}
+
+// restartServices cancels all work in progress, and replaces each service with one that has the same Config.
+func (v *virtualCluster) restartServices(getProgress func(*Service) *pb.ArchiveProgress) {
+	v.timers = nil
+	for index, stopped := range v.services {
+		config := stopped.env.Config
+		config.Scheduler, config.Network = v, virtualNetwork{v, index}
+		v.services[index] = NewService(config, getProgress(stopped))
+		v.services[index].SetCatalog(v.cluster.ledger.GetCatalog())
+	}
+}
+
+// advanceFor makes the periodic calls of a replica.
+func (v *virtualCluster) advanceFor(duration time.Duration) {
+	for range duration / maintenanceInterval {
+		for index, service := range v.services {
+			service.LocateRedactions()
+			service.Advance(*v.cluster.nodes[index].state.Load())
+		}
+		v.runFor(maintenanceInterval)
+	}
+}
+
+func readInVirtualTime[T any](v *virtualCluster, validator int, operation func(*Reader) (T, error)) (result T, err error) {
+	errPending := errors.New("the read has not ended")
+	err = errPending
+	Read(v.services[validator], operation, func(value T, readErr error) { result, err = value, readErr })
+	for deadline := v.now + time.Minute; errors.Is(err, errPending) && v.now < deadline; {
+		v.runFor(time.Millisecond)
+	}
+	return result, err
+}
+
+func (v *virtualCluster) checkEvidence(validator int, index uint64) error {
+	packed, err := readInVirtualTime(v, validator, func(r *Reader) ([]byte, error) { return r.GetPackedBundle(index) })
+	if err == nil && !bytes.Equal(packed, v.cluster.makeEvidence(index)) {
+		return fmt.Errorf("the evidence of entry %d is wrong", index)
+	}
+	return err
+}
+
+func (v *virtualCluster) GetElapsed() time.Duration { return v.now }
+
+func (v *virtualCluster) GetWallClockMs() int64 { return v.now.Milliseconds() }
+
+func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
+	position := sort.Search(len(v.timers), func(position int) bool { return v.timers[position].deadline > v.now+delay })
+	v.timers = slices.Insert(v.timers, position, virtualTimer{v.now + delay, callback})
+}
+
+func (v *virtualCluster) RunJob(_ runloop.Pool, work, done func()) {
+	v.RunAfter(0, func() {
+		work()
+		done()
+	})
+}
+
+func (v *virtualCluster) runFor(duration time.Duration) {
+	end := v.now + duration
+	for len(v.timers) > 0 && v.timers[0].deadline <= end {
+		first := v.timers[0]
+		v.now, v.timers = first.deadline, v.timers[1:]
+		first.callback()
+	}
+	v.now = end
+}
+
+func (n virtualNetwork) Send(peer int, _ runloop.Lane, message *pb.PeerMessage) {
+	if !n.silentPeers.Contains(peer) {
+		n.RunAfter(0, func() { n.services[peer].HandleMessage(n.self, message.GetArchive()) })
+	}
+}
+
+func (n virtualNetwork) Broadcast(lane runloop.Lane, message *pb.PeerMessage) {
+	for peer := range n.services {
+		if peer != n.self {
+			n.Send(peer, lane, message)
+		}
+	}
+}
