@@ -60,6 +60,7 @@ func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	a.service.LocateRedactions()
 	if !a.config.IsParticipating() {
+		a.service.SuspendEviction()
 		return
 	}
 	checkpoint := a.config.Finalized.GetCheckpoint()

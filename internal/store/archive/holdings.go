@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -62,45 +64,78 @@ func (h *holdings) getLeastRedundancy() *int32 {
 	if h.reportAt == 0 || now < h.startedAt+2*reportInterval {
 		return nil
 	}
-	var missingSegments, missingEntries [][]numberRange
-	for _, current := range h.reports {
-		if now < current.expiresAt {
-			missingSegments, missingEntries = append(missingSegments, current.missingSegments), append(missingEntries, current.missingEntries)
-		}
+	catalog := h.env.getCatalog()
+	redundancy := h.getSegmentRedundancy(allNumbers)
+	for _, shards := range h.listLayouts(catalog.getLast().GetEpoch(), h.env.Log.GetEpoch()) {
+		redundancy = min(redundancy, h.countTolerableLosses(shards, allNumbers, func(r report) []numberRange { return r.missingEntries }))
 	}
-	holderCount := len(missingSegments) - max(countMaxOverlap(missingSegments), countMaxOverlap(missingEntries))
-	return new(int32(holderCount - h.env.Log.Committee.GetFaultTolerance() - 1))
+	return new(int32(redundancy))
 }
 
 // areReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
 func (h *holdings) areReadable(segments numberRange) bool {
-	var missingSegments [][]numberRange
-	for _, current := range h.reports {
-		if h.env.Scheduler.GetElapsed() < current.expiresAt {
-			var clipped []numberRange
-			for _, missing := range current.missingSegments {
-				clipped = append(clipped, numberRange{max(missing.first, segments.first), min(missing.end, segments.end)})
-			}
-			missingSegments = append(missingSegments, clipped)
-		}
-	}
-	log := h.env.Log
-	return len(missingSegments)-countMaxOverlap(missingSegments) > log.Committee.GetFaultTolerance()+log.ByzantineCount
+	return h.getSegmentRedundancy(segments) >= h.env.Log.ByzantineCount
 }
 
-// countMaxOverlap returns the largest number of sets, each a union of ranges, that have a value in common.
-func countMaxOverlap(sets [][]numberRange) (maxCount int) {
-	for _, candidate := range slices.Concat(sets...) {
-		if candidate.isEmpty() {
-			continue
+// getSegmentRedundancy returns how many holders any of the segments can lose, and at most what a new one could.
+func (h *holdings) getSegmentRedundancy(segments numberRange) int {
+	current := genesis.NewShardLayout(len(h.reports))
+	redundancy := h.countTolerableLosses(current, allNumbers, func(report) []numberRange { return nil })
+	for shards, numbers := range h.groupByLayout() {
+		if numbers = numbers.intersect(segments); !numbers.isEmpty() {
+			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) []numberRange { return r.missingSegments }))
 		}
-		count := 0
-		for _, set := range sets {
-			if slices.ContainsFunc(set, func(r numberRange) bool { return r.contains(candidate.first) }) {
-				count++
+	}
+	return redundancy
+}
+
+// groupByLayout returns, for each erasure code, a range that contains the sealed segments with that code.
+// Data keeps the code of the committee that stored it first.
+func (h *holdings) groupByLayout() map[genesis.ShardLayout]numberRange {
+	groups := map[genesis.ShardLayout]numberRange{}
+	var firstEpoch uint64
+	for _, record := range h.env.getCatalog() {
+		if record.GetSubtreeFirstNumber() == record.GetNumber() {
+			firstEpoch = record.GetEpoch()
+		}
+		for _, shards := range h.listLayouts(firstEpoch, record.GetEpoch()) {
+			groups[shards] = groups[shards].join(numberRange{record.GetSubtreeFirstNumber(), record.GetNumber() + 1})
+		}
+		firstEpoch = record.GetEpoch()
+	}
+	return groups
+}
+
+// listLayouts returns the distinct erasure codes of the epochs from firstEpoch to lastEpoch.
+func (h *holdings) listLayouts(firstEpoch, lastEpoch uint64) (layouts []genesis.ShardLayout) {
+	for epoch := max(firstEpoch, genesis.Epoch); epoch <= min(lastEpoch, h.env.Log.GetEpoch()); epoch++ {
+		if shards := genesis.NewShardLayout(len(h.env.Log.FindEpoch(epoch).Validators)); !slices.Contains(layouts, shards) {
+			layouts = append(layouts, shards)
+		}
+	}
+	return layouts
+}
+
+// countTolerableLosses returns the minimum over numbers, which are segments or entries with the code shards.
+func (h *holdings) countTolerableLosses(shards genesis.ShardLayout, numbers numberRange, listMissing func(report) []numberRange) int {
+	// The set of holders shrinks only where a missing range starts.
+	candidates := []uint64{numbers.first}
+	for _, current := range h.reports {
+		for _, missing := range listMissing(current) {
+			if missing = missing.intersect(numbers); !missing.isEmpty() && !slices.Contains(candidates, missing.first) {
+				candidates = append(candidates, missing.first)
 			}
 		}
-		maxCount = max(maxCount, count)
 	}
-	return maxCount
+	lossCount, now := math.MaxInt, h.env.Scheduler.GetElapsed()
+	for _, number := range candidates {
+		var holders []int
+		for validator, current := range h.reports {
+			if now < current.expiresAt && !slices.ContainsFunc(listMissing(current), func(missing numberRange) bool { return missing.contains(number) }) {
+				holders = append(holders, validator)
+			}
+		}
+		lossCount = min(lossCount, shards.CountTolerableLosses(holders), len(holders)-shards.DataCount)
+	}
+	return lossCount
 }

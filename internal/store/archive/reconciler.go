@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	checkPause = 5 * time.Millisecond
 	// maxScrubAttempts keeps one object from holding up the scrub of the others.
 	maxScrubAttempts = 60
+	// The scrub pauses while maxCorruptCount objects await their rebuild.
+	maxCorruptCount = 4096
 	// Unless a rate is configured, the scrub reads at minScrubRate, in bytes per second, or as fast as a pass of maxScrubPassTime needs.
 	minScrubRate     = 8 << 20
 	maxScrubPassTime = 30 * 24 * time.Hour
@@ -41,10 +44,13 @@ type reconciler struct {
 	// so that one segment that cannot be restored does not hold up the others.
 	unverified, deferred numberRange
 	retryAt              time.Duration
-	// corrupt holds the objects that this pass of the scrub has found corrupt and has not restored.
-	corrupt           numberRange
+	// corrupt holds the objects that the scrub has found corrupt, in the order of their next check at recheckAt.
+	// Only a rebuild or a read of the whole object removes one.
+	corrupt           []uint64
+	recheckAt         time.Duration
 	scrubFailureCount int
-	// unreadable holds all stored objects while the latest probe failed with an error that does not mean a loss.
+	// unreadable holds all stored objects before the first probe, and while the latest one failed with an error that
+	// does not mean a loss.
 	unreadable numberRange
 	// readError is the latest such error of any read.
 	readError error
@@ -61,13 +67,18 @@ func newReconciler(env *environment, readers *readerFactory, writer *bucketWrite
 		env: env, readers: readers, writer: writer, restorer: &restorer{env: env, readers: readers, writer: writer},
 		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
 		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
+		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()},
 	}
 }
 
 func (r *reconciler) addUnverified(added numberRange) { r.unverified = r.unverified.join(added) }
 
 func (r *reconciler) getUnverified() numberRange {
-	return r.unverified.join(r.deferred).join(r.corrupt)
+	unverified := r.unverified.join(r.deferred)
+	for _, number := range r.corrupt {
+		unverified = unverified.join(numberRange{number, number + 1})
+	}
+	return unverified
 }
 
 // getReadError returns nil once every object that a read failed on has been read.
@@ -86,19 +97,21 @@ func (r *reconciler) reconcileObjects() {
 	firstNumber, _ := catalog.getFirstRetained()
 	stored := numberRange{firstNumber, min(r.getBuiltCount(), catalog.getSealedCount())}
 	r.unverified.first = max(r.unverified.first, firstNumber)
+	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
 	r.isBusy = true
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt:
 		r.pruneDirectory(firstNumber)
+	case !stored.isEmpty() && now >= r.probeAt:
+		r.probeBucket(stored)
 	case !r.unverified.isEmpty():
 		r.sweepSegment(r.unverified.first)
 	case !r.deferred.isEmpty() && now >= r.retryAt:
 		r.unverified, r.deferred = r.deferred, numberRange{}
 		r.resumeAfter(0)
-	case !stored.isEmpty() && now >= r.probeAt:
-		r.probeAt = now + min(maxProbeInterval, r.env.ScrubInterval)
-		r.probeBucket(stored)
-	case !stored.isEmpty() && now >= r.scrubAt:
+	case len(r.corrupt) > 0 && now >= r.recheckAt:
+		r.recheckSegment(stored)
+	case !stored.isEmpty() && now >= r.scrubAt && len(r.corrupt) < maxCorruptCount:
 		r.scrubSegment(stored)
 	default:
 		r.isBusy = false
@@ -173,6 +186,7 @@ func (r *reconciler) sweepSegment(number uint64) {
 // probeBucket checks the first and the last object that are not known to be missing. Without one of them, any other
 // may be lost too.
 func (r *reconciler) probeBucket(stored numberRange) {
+	r.probeAt = r.env.Scheduler.GetElapsed() + min(maxProbeInterval, r.env.ScrubInterval)
 	probed, missing := stored, r.getUnverified()
 	if missing.contains(probed.first) {
 		probed.first = missing.end
@@ -195,6 +209,8 @@ func (r *reconciler) probeBucket(stored numberRange) {
 				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
 				r.addUnverified(stored)
 			}
+			// A probe that outlasts its interval must leave the other work a turn.
+			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
 			r.resumeAfter(0)
 		})
 	})
@@ -203,17 +219,14 @@ func (r *reconciler) probeBucket(stored numberRange) {
 func (r *reconciler) scrubSegment(stored numberRange) {
 	now := r.env.Scheduler.GetElapsed()
 	if r.scrubNumber >= stored.end {
-		if r.scrubNumber, r.scrubAt = 0, max(r.nextPassAt, now+retryDelay); !r.corrupt.isEmpty() {
-			r.scrubNumber, r.scrubAt, r.corrupt = r.corrupt.first, now+retryDelay, numberRange{}
-		}
+		r.scrubNumber, r.scrubAt = 0, max(r.nextPassAt, now+retryDelay)
 		r.nextPassAt = r.scrubAt + r.env.ScrubInterval
 		r.resumeAfter(0)
 		return
 	}
 	r.scrubNumber = max(r.scrubNumber, stored.first)
-	var size uint64
-	finish := func(err error) {
-		finishedAt, period := r.env.Scheduler.GetElapsed(), r.env.getScrubPeriod(size, stored.end-stored.first)
+	r.verifySegment(r.scrubNumber, stored, func(period time.Duration, err error) {
+		finishedAt := r.env.Scheduler.GetElapsed()
 		r.scrubAt = max(r.scrubAt, finishedAt-maxScrubLag) + period
 		if r.scrubFailureCount++; err != nil && r.scrubFailureCount < maxScrubAttempts {
 			r.scrubAt = finishedAt + period + retryDelay
@@ -221,8 +234,25 @@ func (r *reconciler) scrubSegment(stored numberRange) {
 			r.scrubNumber, r.scrubFailureCount = r.scrubNumber+1, 0
 		}
 		r.resumeAfter(checkPause)
-	}
-	r.inspectObject(r.scrubNumber, func(segment *pb.Segment, layout layout) error {
+	})
+}
+
+func (r *reconciler) recheckSegment(stored numberRange) {
+	number := r.corrupt[0]
+	r.corrupt = append(r.corrupt[1:], number)
+	r.verifySegment(number, stored, func(period time.Duration, _ error) {
+		r.recheckAt = r.env.Scheduler.GetElapsed() + period + retryDelay
+		r.resumeAfter(checkPause)
+	})
+}
+
+// verifySegment reads a whole object, and rebuilds it if it is corrupt. It passes done the time that the scrub allots
+// to the read, and an error if the read was inconclusive.
+func (r *reconciler) verifySegment(number uint64, stored numberRange, done func(period time.Duration, err error)) {
+	var size uint64
+	finish := func(err error) { done(r.env.getScrubPeriod(size, max(stored.end, stored.first+1)-stored.first), err) }
+	clearCorruption := func() { r.corrupt = slices.DeleteFunc(r.corrupt, func(other uint64) bool { return other == number }) }
+	r.inspectObject(number, func(segment *pb.Segment, layout layout) error {
 		object, err := r.env.Bucket.Get(r.env.formatOwnKey(segment))
 		if size = uint64(len(object)); err != nil {
 			return err
@@ -231,35 +261,40 @@ func (r *reconciler) scrubSegment(stored numberRange) {
 	}, func(segment *pb.Segment, err error) {
 		// EIO reports a bad sector. Only the scrub repairs it, because on a failed disk it recurs after each repair.
 		if !isLoss(err) && !errors.Is(err, syscall.EIO) {
-			if errors.Is(err, errUnreadable) { // It counts as missing until a sweep can read it.
-				r.deferSegment(segment.GetNumber())
+			if err == nil {
+				clearCorruption()
+			} else if errors.Is(err, errUnreadable) { // It counts as missing until a sweep can read it.
+				r.deferSegment(number)
 			}
 			finish(err)
 			return
 		}
-		if errors.Is(err, fs.ErrNotExist) && r.deferred.contains(segment.GetNumber()) {
+		isAbsent := errors.Is(err, fs.ErrNotExist)
+		isKnown := isAbsent && r.deferred.contains(number) || !isAbsent && slices.Contains(r.corrupt, number)
+		if !isKnown {
+			r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", number, "error", err)
+			if isAbsent {
+				r.addUnverified(numberRange{number, stored.end})
+			} else {
+				r.corrupt = append(r.corrupt, number)
+			}
+		}
+		if isAbsent {
+			clearCorruption()
 			finish(nil)
 			return
 		}
-		r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", segment.GetNumber(), "error", err)
-		if errors.Is(err, fs.ErrNotExist) {
-			r.addUnverified(numberRange{segment.GetNumber(), stored.end})
+		// The object stays until its replacement is ready, because most of its rows are still of use.
+		r.restorer.restoreObject(segment, func(err error) {
+			if errors.Is(err, errUnreadable) { // The object is replaced, and another rebuild would not help.
+				r.deferSegment(number)
+				err = nil
+			}
+			if err == nil {
+				clearCorruption()
+			}
 			finish(nil)
-		} else {
-			// The object stays until its replacement is ready, because most of its rows are still of use.
-			earlier := r.corrupt
-			r.corrupt = earlier.join(numberRange{segment.GetNumber(), segment.GetNumber() + 1})
-			r.restorer.restoreObject(segment, func(err error) {
-				if errors.Is(err, errUnreadable) { // Another rebuild would not help.
-					r.deferSegment(segment.GetNumber())
-					err = nil
-				}
-				if err == nil || r.scrubFailureCount+1 < maxScrubAttempts {
-					r.corrupt = earlier
-				}
-				finish(err)
-			})
-		}
+		})
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	maxRestoreBackoff = time.Minute
 )
 
+var errUploadsFail = errors.New("the latest upload has failed")
+
 // restorer starts restorations, unless their upload would probably fail.
 type restorer struct {
 	env     *environment
@@ -41,7 +43,7 @@ type restoreStep func(*Reader) (uint64, error)
 
 func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
 	if s.writer.lastError != nil && s.env.Scheduler.GetElapsed() < s.restoreAt {
-		done(s.writer.lastError)
+		done(errUploadsFail)
 		return
 	}
 	runRead(s.readers, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {

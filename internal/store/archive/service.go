@@ -90,6 +90,7 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.locator = &locator{env: env, readers: s.readers}
 	s.SetCatalog(nil)
 	s.SetCorrectionIndexes(nil)
+	s.SuspendEviction()
 	return s
 }
 
@@ -98,6 +99,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
+		CorruptSegments: slices.Clone(s.reconciler.corrupt),
 	}
 }
 
@@ -131,6 +133,10 @@ func (s *Service) Advance(state State) {
 	}
 	s.lowWatermark.releaseHistory(state, archived)
 }
+
+// SuspendEviction keeps all local history until a call of Advance finds that enough validators hold it.
+// The replica calls it while it is not caught up, because it then saves snapshots without calling Advance.
+func (s *Service) SuspendEviction() { s.env.Store.SuspendEviction(true) }
 
 // GetAcknowledgement returns the record of the next segment to seal if this validator's object of it is durable, or nil.
 func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.getAcknowledgement() }

@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const smallHotBytes = 1 << 20
+
+// newSmallWindowCluster returns a cluster whose hot window holds about 100 blocks.
+func newSmallWindowCluster(t testing.TB) *cluster {
+	return newCluster(t, clusterOptions{
+		workloadShape: workloadShape{validatorCount: 4, attemptsPerBlock: 5, evidenceBytes: 300, hasRationales: true},
+		runningCount:  4, segmentBytes: 24 << 10, snapshotInterval: 1, hotBytes: smallHotBytes,
+	})
+}
+
+// overflowWindow fills the hot window, and saves the snapshots that delete what the store may evict.
+func (n *testNode) overflowWindow() {
+	n.store.AppendShard(&pb.Shard{ShardRoot: make([]byte, len(signing.Digest{})), Data: make([]byte, smallHotBytes)})
+	for checkpoint, count := n.ledger.GetCheckpoint(), 0; count < 4; count++ {
+		require.NoError(n.t, n.store.SaveSnapshot(checkpoint.GetHeight(), checkpoint.GetLogSize(), [][]byte{{1}}))
+	}
+}
+
+func TestRestartedValidatorEvictsOnlyAfterItsPeersHaveReported(t *testing.T) {
+	t.Parallel()
+	c := newSmallWindowCluster(t)
+	c.appendBlocks(60, 10)
+	n := c.nodes[0]
+	c.waitUntil("the validators have reported", func() bool {
+		return callOnLoop(n, func() bool { return n.service.lowWatermark.isColdTierReadable })
+	})
+	n.store.SetLowWatermark(Catalog(c.ledger.GetCatalog()).GetEnd(), storage.Position{})
+	v := newVirtualCluster(c)
+	if n.overflowWindow(); n.store.GetWindowUsage().FirstIndex != 0 {
+		t.Fatalf("the usage is %+v before any report, expected FirstIndex 0", n.store.GetWindowUsage())
+	}
+	v.advanceFor(10 * time.Second)
+	if n.overflowWindow(); n.store.GetWindowUsage().FirstIndex == 0 {
+		t.Fatalf("the usage is %+v after the reports, expected an eviction", n.store.GetWindowUsage())
+	}
+}
