@@ -38,6 +38,11 @@ type manifest struct {
 	Window            window `json:"window"`
 }
 
+func (m *manifest) encode() []byte {
+	encoded, _ := json.Marshal(m) // It cannot fail on integers, strings and slices.
+	return encoded
+}
+
 func formatManifestName(generation uint64) string {
 	return manifestPrefix + formatFileNumber(generation)
 }
@@ -64,6 +69,7 @@ type snapshotDirectory struct {
 	directory      directory
 	current        *manifest
 	partNames      map[partID]string // the parts of current
+	currentFiles   []startupFile     // the manifest and the parts of current
 	nextGeneration uint64
 }
 
@@ -140,8 +146,10 @@ func (d *snapshotDirectory) readParts(names []string) ([][]byte, error) {
 
 func (d *snapshotDirectory) setCurrent(current *manifest, parts [][]byte) {
 	d.current, d.partNames = current, make(map[partID]string, len(parts))
+	d.currentFiles = []startupFile{{d.directory, formatManifestName(current.Generation), current.encode()}}
 	for i, part := range parts {
 		d.partNames[makePartID(part)] = current.PartNames[i]
+		d.currentFiles = append(d.currentFiles, startupFile{d.directory, current.PartNames[i], part})
 	}
 }
 
@@ -175,11 +183,7 @@ func (d *snapshotDirectory) writeSnapshot(next *manifest, parts [][]byte) error 
 }
 
 func (d *snapshotDirectory) writeManifest(next *manifest) error {
-	encoded, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	if err := d.directory.writeChecksummed(formatManifestName(next.Generation), encoded); err != nil {
+	if err := d.directory.writeChecksummed(formatManifestName(next.Generation), next.encode()); err != nil {
 		return err
 	}
 	return d.directory.sync()

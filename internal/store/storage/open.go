@@ -124,7 +124,7 @@ func (s *Store) loadDirectory(options Options) (*Recovered, error) {
 	root := s.root
 	secrets, err := loadIdentity(root, options)
 	if err == nil {
-		err = s.loadRedactions()
+		err = errors.Join(s.loadRedactions(), s.loadRootFiles())
 	}
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ type ScrubCursor struct{ Index, Height uint64 }
 // Scrub verifies a bounded run of entries, tree nodes and blocks above the low watermark, and returns the next cursor, whose
 // fields wrap to 0 at the end of the log. Damage becomes a gap, not an error; data in a gap that
 // proves intact leaves the gap. After the loss of the index, each call also restores the keys of the
-// shards and rationales in one log segment.
+// shards and rationales in one log segment. It rewrites damaged snapshot, identity and epoch files from memory.
 func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 	height, logSize := s.getProgress()
 	next, lowWatermark := cursor, s.GetLowWatermark()
@@ -31,7 +31,7 @@ func (s *Store) Scrub(cursor ScrubCursor) (ScrubCursor, error) {
 		var entryErr, blockErr error
 		next.Index, entryErr = s.scrubEntries(max(cursor.Index, s.GetFirstRequiredIndex()), logSize)
 		next.Height, blockErr = scrubRange(max(cursor.Height, lowWatermark.Height, 1), height+1, scrubBlockCount, s.scrubBlock)
-		return errors.Join(entryErr, blockErr, s.reindexSegment())
+		return errors.Join(entryErr, blockErr, s.scrubFrontier(logSize), s.reindexSegment(), s.scrubStartupFiles())
 	})
 	return next, err
 }
@@ -103,6 +103,16 @@ func (s *Store) scrubEntry(index uint64) error {
 		s.putEntryKeys(index, &entry)
 		s.entryGaps.removeRange(index, index+1)
 	}
+	return err
+}
+
+// scrubFrontier verifies the tree nodes of archived entries that the proofs of all later entries need.
+func (s *Store) scrubFrontier(logSize uint64) error {
+	nodes := compact.RangeNodes(0, min(s.GetFirstRequiredIndex(), logSize), nil)
+	_, err := scrubRange(0, uint64(len(nodes)), math.MaxUint64, func(position uint64) error {
+		_, err := s.readNode(nodes[position])
+		return err
+	})
 	return err
 }
 

@@ -55,12 +55,14 @@ type Store struct {
 	// The mutexes are listed in locking order.
 	closeMutex    sync.RWMutex // read-locked by every blocking method
 	isClosed      bool
-	snapshotMutex sync.Mutex // guards snapshots and the next three fields
+	snapshotMutex sync.Mutex // guards snapshots and the next five fields
 	flushMutex    sync.Mutex // serializes writes of derived data
 	syncMutex     sync.Mutex // serializes writes of the log
 
 	indexIncarnation                           uint64
 	removedPartitionCount, removedSegmentCount uint32
+	rootFiles                                  []startupFile
+	scrubbedFileIndex                          int
 
 	mutex               sync.Mutex // guards the fields below; never held during I/O
 	failure             error

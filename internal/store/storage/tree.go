@@ -2,6 +2,7 @@ package storage
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -65,8 +66,10 @@ func (s *Store) readNodes(nodes []compact.NodeID) ([][]byte, error) {
 	return hashes, nil
 }
 
+// readNode registers the loss of a node as a gap at the entry whose repair rewrites it. If the entry that completes
+// the node is archived, that is the first required entry, whose repair stores its frontier.
 func (s *Store) readNode(node compact.NodeID) ([]byte, error) {
-	return readOrRegisterLoss(s, entryTable, getLastLeaf(node), func() ([]byte, error) {
+	readHash := func() ([]byte, error) {
 		hash, err := s.readSlot(nodeTable, getNodeSlot(node))
 		if err == nil {
 			return hash, nil
@@ -77,7 +80,15 @@ func (s *Store) readNode(node compact.NodeID) ([]byte, error) {
 			return nil, fmt.Errorf("tree level %d: %w", node.Level, err)
 		}
 		return hash, nil
-	})
+	}
+	hash, err := readOrRegisterLoss(s, entryTable, getLastLeaf(node), readHash)
+	if !errors.Is(err, ErrArchived) {
+		return hash, err
+	}
+	if first := s.GetFirstRequiredIndex(); first < s.GetLogSize() && slices.Contains(compact.RangeNodes(0, first, nil), node) {
+		return readOrRegisterLoss(s, entryTable, first, readHash)
+	}
+	return nil, err
 }
 
 // GetNodes returns the hashes of tree nodes.

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+)
+
+// scrubFileBytes is the size at which one call of Scrub stops reading startup files. Its last file may exceed it.
+const scrubFileBytes = 4 << 20
+
+// startupFile is a checksummed file that only a start reads, with a copy of its payload in memory.
+// Without the scrub, its damage would stay unnoticed until that start needs it.
+type startupFile struct {
+	directory directory
+	name      string
+	payload   []byte
+}
+
+// loadRootFiles keeps the payloads of the identity and of the epochs, which do not change while the store is in use.
+func (s *Store) loadRootFiles() error {
+	for _, name := range append([]string{epochsFileName}, identityFileNames[:]...) {
+		if payload, err := s.root.readChecksummed(name); err == nil {
+			s.rootFiles = append(s.rootFiles, startupFile{s.root, name, payload})
+		} else if !isDataLoss(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// scrubStartupFiles verifies the next files in a cycle, and rewrites the damaged ones.
+func (s *Store) scrubStartupFiles() error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	files := slices.Concat(s.rootFiles, s.snapshots.currentFiles)
+	for count, readBytes := 0, 0; count < len(files) && readBytes < scrubFileBytes; count++ {
+		s.scrubbedFileIndex = (s.scrubbedFileIndex + 1) % len(files)
+		file := files[s.scrubbedFileIndex]
+		readBytes += len(file.payload)
+		_, err := file.directory.readChecksummed(file.name)
+		if isDataLoss(err) {
+			s.logger.Error("rewriting a damaged file", "path", file.directory.getPath(file.name), "error", err)
+			if err = file.directory.writeChecksummed(file.name, file.payload); err == nil {
+				err = file.directory.sync()
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("scrub %s: %w", file.name, err)
+		}
+	}
+	return nil
+}
