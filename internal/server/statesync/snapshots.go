@@ -39,7 +39,7 @@ type Snapshots struct {
 	durableHeight, durableLogSize uint64
 	// blocked holds the callbacks of RunWhenDurable that wait for the last snapshot of the epoch.
 	blocked []func()
-	// target is the latest certified checkpoint to download the snapshot of; nil without a download.
+	// target names the latest certified or confirmed snapshot to download; nil without a download.
 	target *pb.Checkpoint
 }
 
@@ -166,6 +166,9 @@ func (s *Snapshots) fetchParts(download *snapshotDownload) {
 	}, func(isAccepted bool) {
 		if download.failureCount++; isAccepted {
 			download.failureCount = 0
+		}
+		if confirmed := s.transfer.offers.confirmed; confirmed.GetSnapshotHeight() > s.target.GetSnapshotHeight() {
+			s.target = confirmed
 		}
 		switch {
 		case restoreErr != nil:

@@ -33,6 +33,7 @@ type Transfer struct {
 	failedPeers validatorset.Set
 	// reads paces sync requests, and blockReads those of consensus.
 	reads, blockReads *readPacer
+	offers            snapshotOffers
 }
 
 type sentRequest struct {
@@ -113,6 +114,7 @@ func (t *Transfer) selectPeer() (peer int, isFound bool) {
 func (t *Transfer) HandleResponse(peer int, response *pb.SyncResponse) {
 	if request, isOutstanding := t.requests[response.GetRequestId()]; isOutstanding && request.peer == peer {
 		delete(t.requests, response.GetRequestId())
+		t.offers.addOffer(peer, response.GetLaterSnapshot(), t.config.Log.Committee.GetFaultTolerance())
 		request.done(response)
 	}
 }
@@ -124,6 +126,10 @@ func (t *Transfer) HandleRequest(peer int, request *pb.SyncRequest, snapshots *S
 		t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncResponse{SyncResponse: response}})
 	}
 	snapshotParts := snapshots.listParts(request.GetSnapshotParts())
+	if latest := snapshots.GetLatest(); request.GetSnapshotParts() != nil && len(snapshotParts) == 0 &&
+		latest != nil && latest.Height > request.GetSnapshotParts().GetSnapshotHeight() {
+		response.LaterSnapshot = &pb.SnapshotOffer{Height: latest.Height, Digest: latest.Digest[:]}
+	}
 	read := func() int {
 		response.SnapshotParts = snapshotParts
 		if entries := request.GetEntries(); entries != nil {

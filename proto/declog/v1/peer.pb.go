@@ -603,13 +603,15 @@ func (x *BlockRangeRequest) GetCount() uint64 {
 	return 0
 }
 
-// SyncResponse is empty apart from request_id if the peer lacks the data.
+// SyncResponse has only request_id and later_snapshot if the peer lacks the data.
 type SyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	SnapshotParts [][]byte               `protobuf:"bytes,2,rep,name=snapshot_parts,json=snapshotParts,proto3" json:"snapshot_parts,omitempty"`
 	Entries       *EntryRange            `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	Blocks        []*Block               `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The peer's latest snapshot, if it is later than a requested one that the peer lacks.
+	LaterSnapshot *SnapshotOffer `protobuf:"bytes,5,opt,name=later_snapshot,json=laterSnapshot,proto3" json:"later_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +674,66 @@ func (x *SyncResponse) GetBlocks() []*Block {
 	return nil
 }
 
+func (x *SyncResponse) GetLaterSnapshot() *SnapshotOffer {
+	if x != nil {
+		return x.LaterSnapshot
+	}
+	return nil
+}
+
+// SnapshotOffer names the snapshot of a finalized block, whose checkpoint need not be certified.
+type SnapshotOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotOffer) Reset() {
+	*x = SnapshotOffer{}
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotOffer) ProtoMessage() {}
+
+func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
+func (*SnapshotOffer) Descriptor() ([]byte, []int) {
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotOffer) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // EntryRange is a run of consecutive entries with the proof that a tree contains them.
 type EntryRange struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -687,7 +749,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +761,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_peer_proto_msgTypes[6]
+	mi := &file_declog_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +774,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_declog_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_declog_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryRange) GetFirstIndex() uint64 {
@@ -788,13 +850,17 @@ const file_declog_v1_peer_proto_rawDesc = "" +
 	"\x11BlockRangeRequest\x12\x1f\n" +
 	"\vlast_height\x18\x01 \x01(\x04R\n" +
 	"lastHeight\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xaf\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf0\x01\n" +
 	"\fSyncResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0esnapshot_parts\x18\x02 \x03(\fR\rsnapshotParts\x12/\n" +
 	"\aentries\x18\x03 \x01(\v2\x15.declog.v1.EntryRangeR\aentries\x12(\n" +
-	"\x06blocks\x18\x04 \x03(\v2\x10.declog.v1.BlockR\x06blocks\"\x8b\x01\n" +
+	"\x06blocks\x18\x04 \x03(\v2\x10.declog.v1.BlockR\x06blocks\x12?\n" +
+	"\x0elater_snapshot\x18\x05 \x01(\v2\x18.declog.v1.SnapshotOfferR\rlaterSnapshot\"?\n" +
+	"\rSnapshotOffer\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x01\n" +
 	"\n" +
 	"EntryRange\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -818,7 +884,7 @@ func file_declog_v1_peer_proto_rawDescGZIP() []byte {
 	return file_declog_v1_peer_proto_rawDescData
 }
 
-var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declog_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_declog_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 0: declog.v1.PeerMessage
 	(*SyncRequest)(nil),          // 1: declog.v1.SyncRequest
@@ -826,48 +892,50 @@ var file_declog_v1_peer_proto_goTypes = []any{
 	(*EntryRangeRequest)(nil),    // 3: declog.v1.EntryRangeRequest
 	(*BlockRangeRequest)(nil),    // 4: declog.v1.BlockRangeRequest
 	(*SyncResponse)(nil),         // 5: declog.v1.SyncResponse
-	(*EntryRange)(nil),           // 6: declog.v1.EntryRange
-	(*ConsensusMessage)(nil),     // 7: declog.v1.ConsensusMessage
-	(*EvidenceMessage)(nil),      // 8: declog.v1.EvidenceMessage
-	(*SignedBallot)(nil),         // 9: declog.v1.SignedBallot
-	(*BallotOffer)(nil),          // 10: declog.v1.BallotOffer
-	(*BallotReference)(nil),      // 11: declog.v1.BallotReference
-	(*Ping)(nil),                 // 12: declog.v1.Ping
-	(*PayloadPart)(nil),          // 13: declog.v1.PayloadPart
-	(*AbbreviatedProposal)(nil),  // 14: declog.v1.AbbreviatedProposal
-	(*ArchiveMessage)(nil),       // 15: declog.v1.ArchiveMessage
-	(*Probe)(nil),                // 16: declog.v1.Probe
-	(*ProbeAnswer)(nil),          // 17: declog.v1.ProbeAnswer
-	(*LoadReport)(nil),           // 18: declog.v1.LoadReport
-	(*Block)(nil),                // 19: declog.v1.Block
+	(*SnapshotOffer)(nil),        // 6: declog.v1.SnapshotOffer
+	(*EntryRange)(nil),           // 7: declog.v1.EntryRange
+	(*ConsensusMessage)(nil),     // 8: declog.v1.ConsensusMessage
+	(*EvidenceMessage)(nil),      // 9: declog.v1.EvidenceMessage
+	(*SignedBallot)(nil),         // 10: declog.v1.SignedBallot
+	(*BallotOffer)(nil),          // 11: declog.v1.BallotOffer
+	(*BallotReference)(nil),      // 12: declog.v1.BallotReference
+	(*Ping)(nil),                 // 13: declog.v1.Ping
+	(*PayloadPart)(nil),          // 14: declog.v1.PayloadPart
+	(*AbbreviatedProposal)(nil),  // 15: declog.v1.AbbreviatedProposal
+	(*ArchiveMessage)(nil),       // 16: declog.v1.ArchiveMessage
+	(*Probe)(nil),                // 17: declog.v1.Probe
+	(*ProbeAnswer)(nil),          // 18: declog.v1.ProbeAnswer
+	(*LoadReport)(nil),           // 19: declog.v1.LoadReport
+	(*Block)(nil),                // 20: declog.v1.Block
 }
 var file_declog_v1_peer_proto_depIdxs = []int32{
-	7,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
-	8,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
-	9,  // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
-	9,  // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
-	10, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
-	11, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
-	12, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
-	12, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
-	13, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
-	14, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
+	8,  // 0: declog.v1.PeerMessage.consensus:type_name -> declog.v1.ConsensusMessage
+	9,  // 1: declog.v1.PeerMessage.evidence:type_name -> declog.v1.EvidenceMessage
+	10, // 2: declog.v1.PeerMessage.ballot:type_name -> declog.v1.SignedBallot
+	10, // 3: declog.v1.PeerMessage.overdue_ballot:type_name -> declog.v1.SignedBallot
+	11, // 4: declog.v1.PeerMessage.ballot_offer:type_name -> declog.v1.BallotOffer
+	12, // 5: declog.v1.PeerMessage.ballot_request:type_name -> declog.v1.BallotReference
+	13, // 6: declog.v1.PeerMessage.ping:type_name -> declog.v1.Ping
+	13, // 7: declog.v1.PeerMessage.ping_answer:type_name -> declog.v1.Ping
+	14, // 8: declog.v1.PeerMessage.payload_part:type_name -> declog.v1.PayloadPart
+	15, // 9: declog.v1.PeerMessage.abbreviated_proposal:type_name -> declog.v1.AbbreviatedProposal
 	1,  // 10: declog.v1.PeerMessage.sync_request:type_name -> declog.v1.SyncRequest
 	5,  // 11: declog.v1.PeerMessage.sync_response:type_name -> declog.v1.SyncResponse
-	15, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
-	16, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
-	17, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
-	18, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
+	16, // 12: declog.v1.PeerMessage.archive:type_name -> declog.v1.ArchiveMessage
+	17, // 13: declog.v1.PeerMessage.probe:type_name -> declog.v1.Probe
+	18, // 14: declog.v1.PeerMessage.probe_answer:type_name -> declog.v1.ProbeAnswer
+	19, // 15: declog.v1.PeerMessage.load_report:type_name -> declog.v1.LoadReport
 	2,  // 16: declog.v1.SyncRequest.snapshot_parts:type_name -> declog.v1.SnapshotPartsRequest
 	3,  // 17: declog.v1.SyncRequest.entries:type_name -> declog.v1.EntryRangeRequest
 	4,  // 18: declog.v1.SyncRequest.blocks:type_name -> declog.v1.BlockRangeRequest
-	6,  // 19: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
-	19, // 20: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 19: declog.v1.SyncResponse.entries:type_name -> declog.v1.EntryRange
+	20, // 20: declog.v1.SyncResponse.blocks:type_name -> declog.v1.Block
+	6,  // 21: declog.v1.SyncResponse.later_snapshot:type_name -> declog.v1.SnapshotOffer
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_peer_proto_init() }
@@ -911,7 +979,7 @@ func file_declog_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_peer_proto_rawDesc), len(file_declog_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

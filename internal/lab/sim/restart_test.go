@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// startWithValidatorInEarlierEpoch leaves node 3 of 4 down and in epoch 1, so that it needs a snapshot to vote again.
+func (s *simulation) startWithValidatorInEarlierEpoch() {
+	s.startGrowingCluster(committee{validatorCount: 4}, 0)
+	s.nodes[3].kill()
+	s.operator.changeMembership(s.nodes[:1], nil)
+	s.runUntilChanged()
+}
+
+// restartWithOneLostDisk makes the quorum depend on a snapshot from nodes 0 and 1, which have just restarted.
+func (s *simulation) restartWithOneLostDisk() {
+	applyFault(s.nodes, (*node).kill, nil)
+	s.nodes[2].eraseDisk()
+	s.network.dropsMessage = nil
+	applyFault(s.nodes, (*node).start, nil)
+}
+
+func TestRestartBeforeTheEpochProofKeepsASnapshotAvailable(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startWithValidatorInEarlierEpoch()
+		droppedCount := 0
+		s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+			header := message.GetConsensus().GetProposal().GetBlock().GetHeader()
+			isDropped := header.GetCheckpoint().GetEpochEnd() != nil && header.GetRound() > 2
+			if isDropped {
+				droppedCount++
+			}
+			return isDropped
+		}
+		s.operator.changeMembership(s.nodes[1:2], nil)
+		if s.runFor(5 * time.Second); droppedCount == 0 {
+			s.failf("no proposal carried the last checkpoint of the epoch")
+		}
+		s.restartWithOneLostDisk()
+		s.runUntilChanged()
+	})
+}
+
+// No block of round 3 is certified, so each term finalizes blocks and takes snapshots that no certificate names.
+func TestRestartAfterUncertifiedSnapshotsKeepsASnapshotAvailable(t *testing.T) {
+	for _, snapshotCount := range []uint64{1, 3} {
+		t.Run(fmt.Sprint(snapshotCount, " snapshots"), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startWithValidatorInEarlierEpoch()
+				s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+					return message.GetConsensus().GetProposal().GetBlock().GetHeader().GetRound() > 2
+				}
+				getHeight := func() uint64 { return s.nodes[0].process.replica.GetStatus().GetHeight() }
+				snapshotHeight := (getHeight()/snapshotIntervalBlocks + snapshotCount) * snapshotIntervalBlocks
+				s.runUntil(10*time.Minute, pollInterval, func() error {
+					if getHeight() <= snapshotHeight+2 {
+						return errors.New("the snapshots are not finalized")
+					}
+					return nil
+				})
+				s.restartWithOneLostDisk()
+				applyFault(s.nodes[2:], func(n *node) { n.process.enterEpoch(s.nodes[0].process.epoch) }, nil)
+				for _, n := range s.nodes { // The checker assumes that the certified checkpoint trails finality by a few blocks.
+					n.process.observation.minHeight = s.checker.checkpoint.GetHeader().GetCheckpoint().GetHeight()
+				}
+			})
+		})
+	}
+}
