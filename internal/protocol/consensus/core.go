@@ -32,7 +32,9 @@ type Core struct {
 	isStarted bool
 	// isResigned is set by Resign.
 	isResigned bool
-	lastToken  uint64
+	// hasDiverged is set with the Halt effect.
+	hasDiverged bool
+	lastToken   uint64
 
 	// term is the highest term that the three certificates below prove.
 	term    uint64
@@ -69,6 +71,9 @@ func New(config Config, base Base) *Core {
 // Tick takes every step that is possible at now, and returns the latest time for the next call.
 // The host also calls it after each other event, once it has applied the pending effects.
 func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
+	if c.hasDiverged {
+		return now + c.timers.idle
+	}
 	c.now, c.demand = now, demand
 	if !c.isStarted {
 		c.isStarted = true
@@ -78,7 +83,9 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 	}
 	c.nextTick = now + c.timers.idle
 
-	c.advanceFetch()
+	if c.advanceFetch(); c.hasDiverged {
+		return c.nextTick
+	}
 	c.advanceRecovery()
 	c.advanceExecutor()
 	c.advanceVoter()
@@ -92,7 +99,7 @@ func (c *Core) Tick(now time.Duration, demand Demand) (next time.Duration) {
 // HandleMessage processes a message from an authenticated peer. Any content is safe.
 func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusMessage) {
 	c.now = now
-	if !c.isPeer(peer) || now < c.peers.states[peer].ignoredUntil {
+	if c.hasDiverged || !c.isPeer(peer) || now < c.peers.states[peer].ignoredUntil {
 		return
 	}
 	c.peers.states[peer].isDisconnected = false
@@ -126,6 +133,9 @@ func (c *Core) HandleMessage(now time.Duration, peer int, message *pb.ConsensusM
 // HandlePersisted releases the vote or timeout that waited for Persist with token or an earlier one.
 // It returns that vote, whose signature also covers ballotDigest, or nil.
 func (c *Core) HandlePersisted(now time.Duration, token uint64, ballotDigest signing.Digest) *pb.BlockVote {
+	if c.hasDiverged {
+		return nil
+	}
 	c.now = now
 	c.releaseAnnouncement(token)
 	return c.releaseVote(token, ballotDigest)
@@ -145,7 +155,7 @@ func (c *Core) GetStatus() Status {
 }
 
 func (c *Core) isCaughtUp() bool {
-	return !c.isBeforeOrigin() && !c.executor.isRollingBack && c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
+	return !c.hasDiverged && !c.isBeforeOrigin() && !c.executor.isRollingBack && c.highest.getHeight() <= c.tree.tip.getHeight()+caughtUpBlocks
 }
 
 func (c *Core) getLeader(term uint64) int {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"iter"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -75,6 +76,13 @@ type PrefetchBlocks struct{ Blocks []*pb.Block }
 // Core.InstallSnapshot. It is repeated while the snapshot is needed. Blocks may be finalized in the meantime.
 type RequestSnapshot struct{ Checkpoint *pb.Checkpoint }
 
+// Halt reports ErrDiverged. The Core signs and finalizes nothing afterwards, and the host must stop serving.
+type Halt struct{ Cause error }
+
+// ErrDiverged means that executing the finalized blocks gave another result than a quorum has certified.
+var ErrDiverged = errors.New("the local checkpoint differs from the certified one")
+
+func (Halt) isEffect()            {}
 func (Send) isEffect()            {}
 func (Broadcast) isEffect()       {}
 func (SendBlocks) isEffect()      {}

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -22,8 +24,6 @@ type executor struct {
 	isRollingBack bool
 	// certifiedHeight is the checkpoint height of the last Certify.
 	certifiedHeight uint64
-	// hasDiverged is set if a quorum certified a checkpoint that differs from the host's.
-	hasDiverged bool
 }
 
 // isBusy reports that the host has yet to complete an Execute or RollBack effect.
@@ -82,7 +82,7 @@ func (c *Core) certifyNode(certified certifiedBlock) {
 
 // advanceFinality has the host execute and finalize the blocks up to tree.final, one at a time.
 func (c *Core) advanceFinality() {
-	for e := &c.executor; !e.isBusy() && !c.hasEpochEnded() && c.tree.tip != c.tree.root; {
+	for e := &c.executor; !c.hasDiverged && !e.isBusy() && !c.hasEpochEnded() && c.tree.tip != c.tree.root; {
 		target := c.tree.final
 		if target == c.tree.root {
 			target = c.tree.tip
@@ -104,6 +104,12 @@ func (c *Core) advanceFinality() {
 
 func (c *Core) finalizeSpeculated() {
 	e := &c.executor
+	// The host stores the entries and the snapshot of a finalized block, so a wrong result must not get that far.
+	for _, node := range c.tree.descendants {
+		if c.haltIfDiverged(e.speculatedCheckpoint, node.certificate) {
+			return
+		}
+	}
 	c.emitEffect(Finalize{e.speculated.id, e.speculated.block})
 	c.tree.setRoot(e.speculated)
 	e.checkpoint, e.speculated, e.speculatedCheckpoint = e.speculatedCheckpoint, nil, nil
@@ -133,17 +139,22 @@ func (c *Core) advanceExecutor() {
 // publishCheckpoint passes a certificate to the host, unless its checkpoint is old or the host's state has diverged.
 func (c *Core) publishCheckpoint(certificate *pb.QuorumCertificate) {
 	own, certified := c.executor.checkpoint, certificate.GetHeader().GetCheckpoint()
-	if c.executor.hasDiverged || certified.GetHeight() < c.executor.certifiedHeight || certified.GetHeight() > own.GetHeight() {
-		return
-	}
-	if certified.GetHeight() == own.GetHeight() && !proto.Equal(certified, own) {
-		c.executor.hasDiverged = true
-		c.config.Logger.Error("local checkpoint differs from the certified one; restart the validator to execute the blocks again",
-			"height", own.GetHeight())
+	if c.haltIfDiverged(own, certificate) || certified.GetHeight() < c.executor.certifiedHeight || certified.GetHeight() > own.GetHeight() {
 		return
 	}
 	c.executor.certifiedHeight = certified.GetHeight()
 	c.emitEffect(Certify{certificate})
+}
+
+// haltIfDiverged halts the Core if certificate, which is verified or nil, has another checkpoint for the height of own.
+// It reports whether the Core has halted.
+func (c *Core) haltIfDiverged(own *pb.Checkpoint, certificate *pb.QuorumCertificate) bool {
+	certified := certificate.GetHeader().GetCheckpoint()
+	if !c.hasDiverged && certificate != nil && certified.GetHeight() == own.GetHeight() && !proto.Equal(certified, own) {
+		c.hasDiverged = true
+		c.emitEffect(Halt{fmt.Errorf("%w at height %d", ErrDiverged, own.GetHeight())})
+	}
+	return c.hasDiverged
 }
 
 // findCheckpoint returns the checkpoint that a block in round with a certified parent must carry. It depends on the

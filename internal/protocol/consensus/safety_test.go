@@ -290,3 +290,22 @@ func TestDivergedReplicaPublishesNoCheckpoint(t *testing.T) {
 		t.Errorf("stored %d blocks and published %d checkpoints, expected 4 and 0", len(r.stored), len(r.certified)-certifiedCount)
 	}
 }
+
+func TestDivergedReplicaFinalizesAndSignsNothing(t *testing.T) {
+	r, chain := newVotingReplica(t, 3)
+	r.checkpoint = &pb.Checkpoint{Height: r.checkpoint.GetHeight(), LogRoot: []byte("corrupt")}
+	block := r.buildBlock(chain[2], 1, "")
+	r.deliver(2, wrapUpdate(&pb.CertificateSet{HighestCertificate: r.certifyBlock(block)}, nil))
+	for peer := range r.core.fetcher.asked.All() {
+		r.deliver(peer, wrapBlockResponse(r.certifyBlock(block), block))
+	}
+	if len(r.finalized) != 2 {
+		t.Errorf("finalized %d blocks, expected only the 2 before the divergence", len(r.finalized))
+	}
+	// Round 1 repeats the parent's checkpoint, so no comparison with the local one prevents this vote.
+	r.requireVote(false, r.buildBlock(block, 2, ""), r.buildTimeoutCertificate(1, getView(block.GetHeader())))
+	r.now += 10 * testLeaderTimeout
+	if r.runTick(); len(r.sent) > 0 {
+		t.Errorf("sent %v after the divergence, expected nothing", r.sent)
+	}
+}

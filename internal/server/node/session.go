@@ -12,6 +12,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/net/blockstream"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
+	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
@@ -30,8 +31,9 @@ func (n *node) superviseSessions(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		isPermanent := errors.Is(err, replica.ErrRolledBack) || errors.Is(err, consensus.ErrDiverged)
 		// Before the first start, any error but a disk failure is a mistake in the configuration.
-		if errors.Is(err, replica.ErrRolledBack) || !hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
+		if isPermanent || !hasStarted && !isDiskFailure(err) && !errors.Is(err, statesync.ErrLaterEpoch) {
 			return err
 		}
 		n.logger.Error("replica stopped", "error", err, "retry_in", reopenInterval)

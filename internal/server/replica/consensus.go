@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
@@ -88,6 +89,10 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.executor.PrefetchBlocks(effect.Blocks)
 		case consensus.RequestSnapshot:
 			r.snapshots.DownloadSnapshot(effect.Checkpoint)
+		case consensus.Halt:
+			r.executor.SetCertificate(nil) // Otherwise the current Tick would publish a view again.
+			r.environment.Fail(fmt.Errorf("%w; restart the validator to execute the blocks again, and if that fails, "+
+				"start the release of its peers with an empty data directory", effect.Cause))
 		}
 	}
 	return hasExecuted
