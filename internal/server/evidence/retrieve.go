@@ -43,7 +43,7 @@ func (s *Service) Retrieve(entry *pb.Entry, done func(*bundle.Bundle, error)) {
 }
 
 // RepairShard obtains and appends this validator's shard of a decision, unless the stored one is valid or the bundle is redacted.
-// It calls done once, in a later turn of the loop.
+// It calls done once, in a later turn of the loop. The shard is durable only after the next sync.
 func (s *Service) RepairShard(entry *pb.Entry, done func(error)) {
 	if s.isRedacted(entry) {
 		s.config.Scheduler.RunAfter(0, func() { done(nil) })
@@ -71,6 +71,16 @@ func (s *Service) RepairShard(entry *pb.Entry, done func(error)) {
 			}
 		})
 	})
+}
+
+// VerifyStoredShard passes done whether RepairShard has nothing to do for a decision, in a later turn of the loop.
+func (s *Service) VerifyStoredShard(entry *pb.Entry, done func(isIntact bool)) {
+	encoding := s.getDecidedEncoding(entry)
+	if s.validateEncoding(encoding.Encoding) != nil {
+		s.config.Scheduler.RunAfter(0, func() { done(s.isRedacted(entry)) })
+		return
+	}
+	s.readOwnShard(encoding, func(ownShard *pb.Shard) { done(ownShard != nil || s.isRedacted(entry)) })
 }
 
 func (s *Service) getDecidedEncoding(entry *pb.Entry) codedBundle {

@@ -205,7 +205,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
-	r.archiver.runMaintenance(r.shardRepair.GetMissingRange())
+	r.archiver.runMaintenance(r.getMissingEntries())
 	r.stopIfRolledBack()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"math"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -8,11 +11,14 @@ import (
 func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	validators := r.config.Log.Validators
 	coreStatus, readinessErr := r.core.GetStatus(), r.checkReadiness()
+	// A replica that is behind does not know what it lacks. A ballot of this run follows all that was finalized before its start.
+	knowsHistory := r.GetView() != nil && (r.IsParticipating() && r.outbox.GetExecutedSequence() > 0 || r.config.IsReadOnly)
+	pendingShardCount := r.voter.CountMissingShards()
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            readinessErr == nil,
-		HistoryComplete:  r.history.IsComplete() && r.shardRepair.IsComplete() && r.archive.IsComplete(),
-		MissingShards:    r.shardRepair.CountQueued(),
+		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && r.archive.IsComplete(),
+		MissingShards:    r.shardRepair.CountQueued() + pendingShardCount,
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),
 		EpochEnding:      r.speculative.IsDraining(),
@@ -38,4 +44,15 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 		}
 	}
 	return status
+}
+
+// getMissingEntries returns a range that contains each entry whose shard the disk lacks, or nil.
+// A pending proposal can get any index from the log size on.
+func (r *Replica) getMissingEntries() *pb.IndexRange {
+	missing := r.shardRepair.GetMissingRange()
+	if r.voter.CountMissingShards() > 0 {
+		missing = cmp.Or(missing, &pb.IndexRange{First: r.finalized.GetCheckpoint().GetLogSize()})
+		missing.End = math.MaxUint64
+	}
+	return missing
 }

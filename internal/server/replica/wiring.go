@@ -30,7 +30,8 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 	syncConfig := statesync.Config{
 		Environment: r.environment, Finalized: r.finalized, Syncer: r.syncer, IsParticipating: r.IsParticipating,
 		RepairShard: r.repairShard, InstallLedger: r.installLedger,
-		GetArchive: r.GetArchive,
+		GetArchive:        r.GetArchive,
+		VerifyStoredShard: func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)
 	r.history = statesync.NewHistoryRepair(syncConfig, r.transfer)

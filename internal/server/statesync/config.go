@@ -19,6 +19,8 @@ type Config struct {
 	IsParticipating func() bool
 	// RepairShard verifies or rebuilds this validator's shard of a decision.
 	RepairShard func(entry *pb.Entry, done func(error))
+	// VerifyStoredShard reports whether RepairShard has nothing to do.
+	VerifyStoredShard func(entry *pb.Entry, done func(isIntact bool))
 	// GetArchive may be called once the ledger is restored.
 	GetArchive func() *archive.Service
 	// InstallLedger receives the ledger of a downloaded snapshot, once that is durable.

@@ -31,12 +31,14 @@ const (
 // errEntryUnread means that an entry is in a gap that HistoryRepair has yet to fill, or beyond the size limit of one read.
 var errEntryUnread = errors.New("entry was not read")
 
+var errShardDamaged = errors.New("stored shard is absent or corrupt")
+
 // ShardRepair rebuilds this validator's shards of decided bundles, until the archive has sealed them.
 // It works through the entries that were decided without a local shard, and otherwise scrubs all others in a cycle.
 type ShardRepair struct {
 	config Config
 	queue  []indexRange
-	// active lists the repair batches in progress, which have outstandingCount unfinished entries.
+	// active lists the repair batches that are in progress or await their sync. They have outstandingCount unfinished entries.
 	active                                []indexRange
 	outstandingCount, maxOutstandingCount int
 	isScrubbing                           bool
@@ -46,6 +48,8 @@ type ShardRepair struct {
 type indexRange struct {
 	first, end uint64
 	queuedAt   time.Duration
+	// isOverdue means that no push of the shards is in transit.
+	isOverdue bool
 }
 
 // NewShardRepair returns a ShardRepair with an empty queue.
@@ -53,7 +57,7 @@ func NewShardRepair(config Config) *ShardRepair {
 	return &ShardRepair{config: config, maxOutstandingCount: maxOutstandingRepairs}
 }
 
-// IsComplete reports whether no entry awaits a repair.
+// IsComplete reports whether no entry awaits a repair, or the sync of one.
 func (s *ShardRepair) IsComplete() bool {
 	return len(s.queue) == 0 && len(s.active) == 0
 }
@@ -69,7 +73,7 @@ func (s *ShardRepair) CountQueued() (count uint64) {
 // GetMissingRange returns a range that contains the entries whose shard is overdue, or nil.
 func (s *ShardRepair) GetMissingRange() (missing *pb.IndexRange) {
 	for _, queued := range slices.Concat(s.active, s.queue) {
-		if s.config.GetElapsed()-queued.queuedAt < shardRepairDelay {
+		if !queued.isOverdue && s.config.GetElapsed()-queued.queuedAt < shardRepairDelay {
 			continue
 		}
 		missing = cmp.Or(missing, &pb.IndexRange{First: queued.first})
@@ -80,6 +84,15 @@ func (s *ShardRepair) GetMissingRange() (missing *pb.IndexRange) {
 
 // AddRange queues the entries with indexes in [first, end).
 func (s *ShardRepair) AddRange(first, end uint64) {
+	s.queueRange(first, end, !s.config.IsParticipating())
+}
+
+func (s *ShardRepair) isQueued(index uint64) bool {
+	containsIndex := func(queued indexRange) bool { return queued.first <= index && index < queued.end }
+	return slices.ContainsFunc(s.active, containsIndex) || slices.ContainsFunc(s.queue, containsIndex)
+}
+
+func (s *ShardRepair) queueRange(first, end uint64, isOverdue bool) {
 	if first >= end {
 		return
 	}
@@ -87,11 +100,11 @@ func (s *ShardRepair) AddRange(first, end uint64) {
 	if count := len(s.queue); count > 0 {
 		last := &s.queue[count-1]
 		if count >= maxRepairRanges || (last.end == first && now-last.queuedAt < shardRepairDelay/2) {
-			last.first, last.end = min(last.first, first), max(last.end, end)
+			last.first, last.end, last.isOverdue = min(last.first, first), max(last.end, end), last.isOverdue || isOverdue
 			return
 		}
 	}
-	s.queue = append(s.queue, indexRange{first: first, end: end, queuedAt: now})
+	s.queue = append(s.queue, indexRange{first: first, end: end, queuedAt: now, isOverdue: isOverdue})
 }
 
 func (s *ShardRepair) encodeQueue() []byte {
@@ -132,12 +145,22 @@ func (s *ShardRepair) RunMaintenance(sealedSize uint64) {
 	}
 	if batch := (indexRange{first: s.scrubIndex, end: min(s.scrubIndex+shardScrubBatch, logSize)}); batch.first < batch.end {
 		s.scrubIndex, s.isScrubbing = batch.end, true
-		s.repairEntries(batch, func(index uint64, err error) {
-			if err != nil && !errors.Is(err, errEntryUnread) && len(s.queue) == 0 {
-				s.AddRange(index, index+1)
+		s.visitEntries(batch, s.verifyShard, func(index uint64, err error) {
+			if errors.Is(err, errShardDamaged) && !s.isQueued(index) {
+				s.queueRange(index, index+1, true)
 			}
 		}, func() { s.isScrubbing = false })
 	}
+}
+
+func (s *ShardRepair) verifyShard(entry *pb.Entry, done func(error)) {
+	s.config.VerifyStoredShard(entry, func(isIntact bool) {
+		if isIntact {
+			done(nil)
+		} else {
+			done(errShardDamaged)
+		}
+	})
 }
 
 // startRepairs starts queued batches up to maxOutstandingRepairs, and queues again the entries that fail.
@@ -146,15 +169,15 @@ func (s *ShardRepair) startRepairs() {
 	for s.outstandingCount+batchSize <= s.maxOutstandingCount && len(s.queue) > 0 &&
 		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
 		next := &s.queue[0]
-		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end)}
+		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end), isOverdue: true}
 		if next.first = batch.end; next.first == next.end {
 			s.queue = slices.Delete(s.queue, 0, 1)
 		}
 		s.active = append(s.active, batch)
 		s.outstandingCount += int(batch.end - batch.first)
-		s.repairEntries(batch, func(index uint64, err error) {
+		s.visitEntries(batch, s.config.RepairShard, func(index uint64, err error) {
 			if s.outstandingCount--; err != nil {
-				s.AddRange(index, index+1)
+				s.queueRange(index, index+1, true)
 				return
 			}
 			if s.config.GetElapsed()-startedAt > maxRepairTime {
@@ -164,14 +187,16 @@ func (s *ShardRepair) startRepairs() {
 			}
 			s.startRepairs()
 		}, func() {
-			position := slices.Index(s.active, batch)
-			s.active = slices.Delete(s.active, position, position+1)
+			s.config.Syncer.RunAfterSync(func() {
+				position := slices.Index(s.active, batch)
+				s.active = slices.Delete(s.active, position, position+1)
+			})
 		})
 	}
 }
 
-// repairEntries verifies or rebuilds the shard of each entry. In later turns of the loop, it calls reportResult for each index, then done.
-func (s *ShardRepair) repairEntries(batch indexRange, reportResult func(index uint64, err error), done func()) {
+// visitEntries passes each decision to visit. In later turns of the loop, it calls reportResult for each index, then done.
+func (s *ShardRepair) visitEntries(batch indexRange, visit func(*pb.Entry, func(error)), reportResult func(index uint64, err error), done func()) {
 	remainingCount := batch.end - batch.first
 	finishEntry := func(index uint64, err error) {
 		reportResult(index, err)
@@ -190,7 +215,7 @@ func (s *ShardRepair) repairEntries(batch indexRange, reportResult func(index ui
 			case entries[offset].GetDecision() == nil:
 				finishEntry(index, nil)
 			default:
-				s.config.RepairShard(entries[offset], func(err error) { finishEntry(index, err) })
+				visit(entries[offset], func(err error) { finishEntry(index, err) })
 			}
 		}
 	})

@@ -59,6 +59,9 @@ type task struct {
 
 	// shardSyncNumber is the sync that makes the shard durable; 0 without a shard.
 	shardSyncNumber uint64
+	// expectsPush is set if the replica was up to date at the admission. pushDueAt is 0 until CountMissingShards sets it.
+	expectsPush bool
+	pushDueAt   time.Duration
 	// header, attestedAtMs and proposalID are set once the bundle has arrived.
 	header       *pb.Attempt
 	attestedAtMs int64
@@ -241,7 +244,7 @@ func (v *Voter) HandleFinalized(blockID signing.Digest, result *ledger.Result) {
 	}
 	storedRoots := make(map[signing.Digest]bool, len(result.Closed))
 	for _, id := range result.Closed {
-		if t := v.tasks[id]; t != nil && t.shardSyncNumber != 0 && t.admitted != nil {
+		if t := v.tasks[id]; t != nil && v.hasDurableShard(t) && t.admitted != nil {
 			storedRoots[signing.Digest(t.admitted.Header.GetEncoding().GetShardRoot())] = true
 		}
 		v.removeTask(id)
@@ -277,7 +280,7 @@ func (v *Voter) AnswerRequests(result *ledger.Result) {
 func (v *Voter) adoptAttempt(attempt *ledger.Attempt) {
 	t := v.ensureTask(attempt.ID)
 	if t.admitted == nil {
-		t.admittedAt = v.config.GetElapsed()
+		t.admittedAt, t.expectsPush = v.config.GetElapsed(), v.config.IsParticipating()
 		v.evidence.Retain(attempt.ID)
 		v.fallbacks.admittedCount++
 	} else if t.admitted != attempt {

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// runUntilComplete stops at the first report of a complete history, whether or not the node is ready.
+func (n *node) runUntilComplete() {
+	n.runUntil(repairTimeout, 100*time.Microsecond, func() error {
+		if status := n.process.replica.GetStatus(); !status.GetHistoryComplete() {
+			return errors.New("history_complete is false")
+		}
+		return nil
+	})
+}
+
+func (n *node) delayEvidence(delay time.Duration) {
+	n.trackFault(applyFault([]*node{n}, func(n *node) { n.evidenceDelay = delay }, func(n *node) { n.evidenceDelay = 0 }))
+}
+
+// captureDurableShards returns a check that the state which a power loss would leave now has the shard of each decision.
+func (n *node) captureDurableShards() (checkShards func()) {
+	store, _ := n.checker.recoverDurableState(n.process)
+	return func() {
+		if len(n.checker.entries) == 0 {
+			n.failf("the log is empty, expected at least one decision")
+		}
+		for _, entry := range n.checker.entries {
+			if !n.process.hasShard(store, entry.Entry.GetEpoch(), entry.Entry.GetDecision().GetEncoding()) {
+				n.failf("%v reported a complete history without a durable shard of entry %d", n, entry.Index)
+			}
+		}
+	}
+}
+
+func TestCompleteHistoryHasDurableShardsOfDecisions(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.submitAtRate(10, time.Second, requestOptions{})
+		s.runUntilAnswered()
+		target := s.getLeader(s.getTerm() + 2)
+		target.eraseDisk()
+		target.delayEvidence(1500 * time.Millisecond) // Otherwise the archive's builder has the shards long before the report.
+		target.start()
+		s.runUntil(repairTimeout, 100*time.Microsecond, target.findStatusError)
+		target.captureDurableShards()()
+	})
+}
+
+func TestEmptyDiskIsIncompleteBeforeItCatchesUp(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.runUntilAnswered()
+		target := s.getLeader(s.getTerm() + 2)
+		target.eraseDisk()
+		target.start()
+		target.runUntilComplete()
+		target.captureDurableShards()()
+	})
+}
+
+func TestCompleteHistoryHasDurableShardsOfStoredProposals(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		// Without a first decision, only pending proposals need a repair.
+		s.createCluster(committee{validatorCount: 4})
+		s.startNodes()
+		s.runFor(2 * time.Second)
+		s.submitPending(5, requestOptions{})
+		target := s.getLeader(s.getTerm() + 2)
+		target.eraseDisk()
+		target.delayEvidence(300 * time.Millisecond)
+		target.start()
+		s.runUntil(repairTimeout, time.Millisecond, target.findStatusError)
+		checkShards := target.captureDurableShards()
+		s.runUntilAnswered()
+		checkShards()
+	})
+}
+
+// The repairs fail and are queued again throughout, so the node never holds the shard.
+func TestRedundancyOmitsShardsWhoseRepairFails(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		target := s.getLeader(s.getTerm() + 2)
+		s.trackFault(applyFault(s.nodes, func(n *node) { n.dropsPullRequests = true }, func(n *node) { n.dropsPullRequests = false }))
+		target.eraseDisk()
+		target.start()
+		target.runUntilRedundancy(1)
+		for range 200 {
+			if redundancy := target.getArchiveStatus().GetLeastRedundancy(); redundancy != 1 {
+				s.failf("least_redundancy is %d, expected 1", redundancy)
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+	})
+}
