@@ -31,6 +31,7 @@ func (r *Replica) restoreState() (*pb.ArchiveProgress, error) {
 		Environment: r.environment, Finalized: r.finalized, Syncer: r.syncer, IsParticipating: r.IsParticipating,
 		RepairShard: r.repairShard, InstallLedger: r.installLedger,
 		GetArchive:        r.GetArchive,
+		AwaitsEvidence:    func() bool { return r.voter.AwaitsEvidence() },
 		VerifyStoredShard: func(entry *pb.Entry, done func(bool)) { r.evidence.VerifyStoredShard(entry, done) },
 	}
 	r.transfer, r.shardRepair = statesync.NewTransfer(syncConfig), statesync.NewShardRepair(syncConfig)

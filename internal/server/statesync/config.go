@@ -21,6 +21,8 @@ type Config struct {
 	RepairShard func(entry *pb.Entry, done func(error))
 	// VerifyStoredShard reports whether RepairShard has nothing to do.
 	VerifyStoredShard func(entry *pb.Entry, done func(isIntact bool))
+	// AwaitsEvidence reports whether the judge waits for the bundle of an available attempt.
+	AwaitsEvidence func() bool
 	// GetArchive may be called once the ledger is restored.
 	GetArchive func() *archive.Service
 	// InstallLedger receives the ledger of a downloaded snapshot, once that is durable.

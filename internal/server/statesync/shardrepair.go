@@ -22,6 +22,8 @@ const (
 	// the push that it replaces, so on a full link it would cause further lost pushes.
 	maxRepairTime         = 2 * time.Second
 	minOutstandingRepairs = 2
+	// congestionPause follows each repair while that bound is below shardRepairBatch and the judge waits for evidence.
+	congestionPause = 2 * maxRepairTime
 	// shardScrubBatch shards are verified per maintenance interval while no repair is queued.
 	shardScrubBatch = 8
 	// maxRepairRanges bounds the queue. Beyond it ranges merge, which only adds reads of intact shards.
@@ -43,6 +45,8 @@ type ShardRepair struct {
 	outstandingCount, maxOutstandingCount int
 	isScrubbing                           bool
 	scrubIndex                            uint64
+	// resumeAt is the earliest start of the next repair.
+	resumeAt time.Duration
 }
 
 type indexRange struct {
@@ -166,7 +170,7 @@ func (s *ShardRepair) verifyShard(entry *pb.Entry, done func(error)) {
 // startRepairs starts queued batches up to maxOutstandingRepairs, and queues again the entries that fail.
 func (s *ShardRepair) startRepairs() {
 	batchSize, startedAt := min(shardRepairBatch, s.maxOutstandingCount/2), s.config.GetElapsed()
-	for s.outstandingCount+batchSize <= s.maxOutstandingCount && len(s.queue) > 0 &&
+	for s.outstandingCount+batchSize <= s.maxOutstandingCount && len(s.queue) > 0 && startedAt >= s.resumeAt &&
 		s.config.IsParticipating() && s.config.GetElapsed()-s.queue[0].queuedAt >= shardRepairDelay {
 		next := &s.queue[0]
 		batch := indexRange{first: next.first, end: min(next.first+uint64(batchSize), next.end), isOverdue: true}
@@ -184,6 +188,9 @@ func (s *ShardRepair) startRepairs() {
 				s.maxOutstandingCount = max(s.maxOutstandingCount*3/4, minOutstandingRepairs)
 			} else {
 				s.maxOutstandingCount = min(s.maxOutstandingCount+1, maxOutstandingRepairs)
+			}
+			if s.maxOutstandingCount < shardRepairBatch && s.config.AwaitsEvidence() {
+				s.resumeAt = s.config.GetElapsed() + congestionPause
 			}
 			s.startRepairs()
 		}, func() {

@@ -26,3 +26,6 @@ func (v *Voter) CountMissingShards() (count uint64) {
 	}
 	return count
 }
+
+// AwaitsEvidence reports whether the latest call of TakeMissingEvidence counted a bundle.
+func (v *Voter) AwaitsEvidence() bool { return len(v.fallbacks.missing) > 0 }
