@@ -45,7 +45,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Lineage {{ $labels.lineage }} has an outage, and automatic waivers last one hour a day"
+          summary: "Lineage {{ $labels.lineage }} has an outage: restore it, or go on without its veto with `declog governance waive {{ $labels.lineage }}`"
           runbook: "docs/operations/monitoring.md#decloglineageoutage"
       - alert: DeclogHotWindowFull
         expr: declog_hot_window_full == 1

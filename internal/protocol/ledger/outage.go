@@ -65,7 +65,7 @@ func (l *Ledger) getUsable() validatorset.Set {
 // checkLineages returns an error if the domain, which may be nil, waits for a lineage.
 func (l *Ledger) checkLineages(d *domain) error {
 	if lineages := l.listAwaitedLineages(d); len(lineages) > 0 {
-		return fmt.Errorf("%w: domain %q waits for the lineages %q, or for a waiver by the operators", ErrLineageUnavailable, d.Name, lineages)
+		return fmt.Errorf("%w: domain %q waits for the lineages %q, or for the operators to sign `declog governance waive`", ErrLineageUnavailable, d.Name, lineages)
 	}
 	return nil
 }
