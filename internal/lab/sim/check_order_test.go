@@ -174,7 +174,7 @@ func (c *checker) checkVoteIsDurable(p *process, block *proposedBlock) {
 		c.failf("%v voted in term %d, round %d before that was durable: the disk has view {%v}", p, header.GetTerm(), header.GetRound(), voted)
 	}
 	// The replica can finalize the block and save a snapshot above it while the vote waits for the disk.
-	isStored := slices.ContainsFunc(recovered.Blocks, func(stored *pb.Block) bool { return signing.HashBlockHeader(stored.GetHeader()) == block.id })
+	isStored := slices.Contains(recovered.BlockIDs, block.id)
 	if !isStored && header.GetHeight() > p.replica.GetStatus().GetHeight() {
 		c.failf("%v voted for the block at height %d before the block was durable", p, header.GetHeight())
 	}

@@ -54,7 +54,8 @@ func (c *Core) isWatermarkReached() bool {
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
-// blocks are in append order and may include orphans, duplicates and holes. state may be old or nil.
+// Each block follows its parent, in this call or an earlier one. Orphans, duplicates and holes are possible.
+// state may be old or nil, and is the same in each call.
 // The signatures were verified before they were stored, and are not verified again.
 // Blocks and state of another epoch are ignored.
 func (c *Core) Restore(blocks []*pb.Block, state *pb.SafetyState) {

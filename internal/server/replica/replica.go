@@ -122,8 +122,7 @@ func Start(config Config) (*Replica, error) {
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
 	}, r.finalized.GetBase())
 	r.loadWatermark()
-	r.executor.PrefetchBlocks(config.Recovered.Blocks)
-	r.core.Restore(config.Recovered.Blocks, config.Recovered.Safety)
+	r.replayBlocks(config.Recovered)
 	r.config.Recovered = nil
 	r.Tick()
 	// The offset keeps validators that share a machine from doing their maintenance at the same moment.

@@ -53,7 +53,8 @@ func (n *testNode) restart() time.Duration {
 	recovered := n.openStore()
 	restored, _, err := ledger.Restore(n.fixture.Log, recovered.SnapshotParts)
 	require.NoError(n.t, err)
-	for _, block := range recovered.Blocks {
+	for _, id := range recovered.BlockIDs {
+		block := require.Value(n.store.GetRecoveredBlock(id))
 		n.finalizeBlock(block, restored.Execute(block.GetHeader(), ledger.DecodeBatch(block.GetPayload())))
 	}
 	n.startService(progress)

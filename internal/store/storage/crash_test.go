@@ -143,8 +143,8 @@ func TestRecordsOfFailedSyncAreNotRecovered(t *testing.T) {
 	model.appendRound(store, 2)
 	require.ErrorIs(t, store.Sync(), syscall.EIO)
 	require.NoError(t, store.Close())
-	if _, recovered := openStore(t, makeOptions(fs, OpenMemoryIndex)); len(recovered.Blocks) != 1 {
-		t.Fatalf("recovered %d blocks, expected 1", len(recovered.Blocks))
+	if _, recovered := openStore(t, makeOptions(fs, OpenMemoryIndex)); len(recovered.BlockIDs) != 1 {
+		t.Fatalf("recovered %d blocks, expected 1", len(recovered.BlockIDs))
 	}
 }
 

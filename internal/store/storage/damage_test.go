@@ -54,9 +54,9 @@ func TestDamagedRecordIsSkippedAndCounted(t *testing.T) {
 	for offset := range int(target.length) {
 		clone := cloneFS(t, fs)
 		flipBit(t, clone, firstSegmentPath, int(target.address.getOffset())+offset)
-		_, recovered := openStore(t, makeOptions(clone, OpenMemoryIndex))
-		if recovered.DamagedRecords != 1 || len(recovered.Blocks) != 2 ||
-			!proto.Equal(recovered.Blocks[1], model.blocks[3]) || !proto.Equal(recovered.Safety, makeSafety(3)) {
+		reopened, recovered := openStore(t, makeOptions(clone, OpenMemoryIndex))
+		if recovered.DamagedRecords != 1 || len(recovered.BlockIDs) != 2 ||
+			!proto.Equal(require.Value(reopened.GetRecoveredBlock(recovered.BlockIDs[1])), model.blocks[3]) || !proto.Equal(recovered.Safety, makeSafety(3)) {
 			t.Fatalf("offset %d: recovered %+v, expected blocks 1 and 3, safety state 3 and 1 damaged record", offset, recovered)
 		}
 	}
@@ -170,8 +170,8 @@ func TestScrubAloneRestoresLostDerivedData(t *testing.T) {
 				require.NoError(t, directory{fs, testDirectory}.sync())
 				resume := func(fs vfs.FS) *Store {
 					store, recovered := openStore(t, makeOptions(fs, openIndex))
-					for _, block := range recovered.Blocks {
-						model.finalizeBlock(store, block.GetHeader().GetHeight())
+					for _, height := range listRecoveredHeights(store, recovered) {
+						model.finalizeBlock(store, height)
 					}
 					return store
 				}

@@ -195,8 +195,8 @@ func (h *history) checkRecovery(t testing.TB, options Options, acknowledged prog
 		t.Fatalf("recovered snapshot height %d and safety height %d, acknowledged %+v", height, safetyHeight, acknowledged)
 	}
 	for position := 0; height < acknowledged.syncedHeight; position++ {
-		if height++; position >= len(recovered.Blocks) || !proto.Equal(recovered.Blocks[position], h.blocks[height]) {
-			t.Fatalf("Blocks = %v, expected height %d at position %d", recovered.Blocks, height, position)
+		if height++; position >= len(recovered.BlockIDs) || !proto.Equal(require.Value(store.GetRecoveredBlock(recovered.BlockIDs[position])), h.blocks[height]) {
+			t.Fatalf("recovered heights %v, expected height %d at position %d", listRecoveredHeights(store, recovered), height, position)
 		}
 		h.finalizeBlock(store, height)
 	}

@@ -48,8 +48,9 @@ type Options struct {
 type Recovered struct {
 	// SnapshotParts is nil at genesis.
 	SnapshotParts [][]byte
-	// Blocks lie above the snapshot, in append order. Orphans and holes are possible.
-	Blocks []*pb.Block
+	// BlockIDs names the blocks above the snapshot, in ascending order of height. Orphans and holes are possible.
+	// The blocks need not fit in memory together, so Store.GetRecoveredBlock reads them one at a time.
+	BlockIDs []signing.Digest
 	// Safety is the latest intact state, or nil.
 	Safety *pb.SafetyState
 	// DamagedRecords counts the unreadable log regions that were skipped before intact records.

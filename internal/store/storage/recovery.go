@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,26 +15,15 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const (
-	// maxMissingSegments is the number of consecutive absent segments that ends the scan. Listing the
-	// directory instead would take time proportional to the hot window.
-	maxMissingSegments = 16
-	// maxRecoveredBytes bounds Recovered.Blocks when the scan is long because every manifest is lost.
-	// The oldest blocks are dropped; peers have them.
-	maxRecoveredBytes = 256 << 20
-)
-
-type recoveredBlock struct {
-	id    signing.Digest
-	block *pb.Block
-}
+// maxMissingSegments is the number of consecutive absent segments that ends the scan. Listing the
+// directory instead would take time proportional to the hot window.
+const maxMissingSegments = 16
 
 // logRecovery accumulates the result of scanning the log's tail.
 type logRecovery struct {
 	store        *Store
 	base         *manifest
-	blocks       []recoveredBlock
-	blockBytes   int
+	blockIDs     []signing.Digest
 	damagedCount int
 }
 
@@ -48,10 +39,9 @@ func (s *Store) recoverLog(base *manifest) (*Recovered, error) {
 	if err := s.writeBuffered(); err != nil {
 		return nil, err
 	}
-	recovered := &Recovered{DamagedRecords: recovery.damagedCount}
-	for _, scanned := range recovery.blocks {
-		recovered.Blocks = append(recovered.Blocks, scanned.block)
-	}
+	// A block that was fetched again after damage follows its descendants in the log.
+	slices.SortStableFunc(recovery.blockIDs, func(a, b signing.Digest) int { return cmp.Compare(s.blocks[a].height, s.blocks[b].height) })
+	recovered := &Recovered{BlockIDs: recovery.blockIDs, DamagedRecords: recovery.damagedCount}
 	if s.safety != nil {
 		recovered.Safety = &pb.SafetyState{}
 		if err := signing.Unmarshal(s.safety, recovered.Safety); err != nil {
@@ -149,10 +139,23 @@ func (r *logRecovery) applyBlock(scanned record) {
 		return
 	}
 	stored[id] = storedBlock{block.GetHeader().GetHeight(), scanned.location}
-	r.blocks = append(r.blocks, recoveredBlock{id, block})
-	for r.blockBytes += int(scanned.length); r.blockBytes > maxRecoveredBytes; r.blocks = r.blocks[1:] {
-		r.blockBytes -= int(stored[r.blocks[0].id].length)
-		delete(stored, r.blocks[0].id)
-		r.blocks[0] = recoveredBlock{}
-	}
+	r.blockIDs = append(r.blockIDs, id)
+}
+
+// GetRecoveredBlock reads a block of Recovered.BlockIDs. It must precede the first AppendBlock and SaveSnapshot.
+func (s *Store) GetRecoveredBlock(id signing.Digest) (*pb.Block, error) {
+	return runRead(s, func() (*pb.Block, error) {
+		s.mutex.Lock()
+		stored, isStored := s.blocks[id]
+		s.mutex.Unlock()
+		if !isStored {
+			return nil, fmt.Errorf("%w: block %s", ErrNotFound, id)
+		}
+		payload, err := s.log.readPayload(stored.location, kindBlock)
+		if err != nil {
+			return nil, fmt.Errorf("read block %d: %w", stored.height, err)
+		}
+		_, block, err := decodeBlock(payload)
+		return block, err
+	})
 }

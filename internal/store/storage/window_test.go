@@ -78,8 +78,8 @@ func TestEvictionBoundsTheDirectory(t *testing.T) {
 			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 			flipBit(t, crashed, testDirectory+"/snapshots/"+formatManifestName(store.snapshots.current.Generation), 9)
 			store, recovered := openWindowStore(t, crashed, openIndex)
-			for _, block := range recovered.Blocks {
-				h.finalizeBlock(store, block.GetHeader().GetHeight())
+			for _, height := range listRecoveredHeights(store, recovered) {
+				h.finalizeBlock(store, height)
 			}
 			treePath, evictedSize := testDirectory+"/tree/"+formatFileNumber(0), store.window.Evicted.End.Index
 			tree := readFile(t, crashed, treePath)
