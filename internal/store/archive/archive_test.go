@@ -176,6 +176,7 @@ func TestKnownMissingObjectRaisesNoAlarm(t *testing.T) {
 		stopped.stop()
 	}
 	require.NoError(t, n.bucket.Delete(n.service.env.formatOwnKey(last)))
+	require.NoError(t, n.files.RemoveAll(n.getPath("data")))
 	n.openStore()
 	missing := numberRange{last.GetNumber(), last.GetNumber() + 1}
 	n.startService(&pb.ArchiveProgress{NextSegment: missing.end, UnverifiedSegments: missing.encode(), NextScrubbedSegment: missing.first})
@@ -211,12 +212,17 @@ func TestRationalesAreFoundWithAndWithoutTheCache(t *testing.T) {
 	for height := uint64(1); height <= 20; height++ {
 		executing.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
 	}
-	var cached, decoded rationaleBuffer
-	for height := uint64(1); height <= 20; height++ {
-		block := require.Value(n.store.GetBlock(height))
-		require.NoError(t, cached.addBlock(executing.rationales, &pb.Block{Header: block.GetHeader()}))
-		require.NoError(t, decoded.addBlock(restarted.rationales, block))
+	// The segment does not end, so the texts stay in the scan.
+	segment := &pb.Segment{FirstHeight: 1, EndHeight: 22}
+	for _, service := range []*Service{executing, restarted} {
+		service.SetCatalog(Catalog{{FirstHeight: 1, EndHeight: 21}})
+		service.rationales.scan.segment = segment
+		require.Value(service.rationales.scanBlocks(service.NewReader()))
 	}
+	if _, isCached := executing.rationales.source.findDigests(20); !isCached {
+		t.Error("block 20 is not cached")
+	}
+	cached, decoded := executing.rationales.scan, restarted.rationales.scan
 	if expectedCount := 19 * n.attemptsPerBlock; len(cached.texts) != expectedCount || !slices.EqualFunc(cached.texts, decoded.texts, bytes.Equal) {
 		t.Errorf("the cache gives %q and decoding gives %q, expected the same %d rationales", cached.texts, decoded.texts, expectedCount)
 	}

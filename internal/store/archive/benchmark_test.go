@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
@@ -94,11 +93,8 @@ func BenchmarkBuild(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		service := NewService(n.service.env.Config, nil)
-		for height := uint64(1); height <= c.generator.height; height++ {
-			service.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
-		}
 		b.StartTimer()
-		builder := newBuilder(service.env, service.rationales, 0, Catalog(nil).GetEnd(), 0)
+		builder := newBuilder(service.env, 0, Catalog(nil).GetEnd(), 0)
 		for require.Value(builder.addItems(n.state.Load().Finalized)) {
 			continue
 		}

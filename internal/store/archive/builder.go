@@ -48,8 +48,13 @@ type queuedEntry struct {
 // builder turns the store's entries, blocks and shards into this validator's object of one segment.
 // The result depends only on the log, not on the calls of addItems. A failed call can be repeated.
 type builder struct {
-	env             *environment
-	rationaleSource *rationaleSource
+	env *environment
+	// sealed, if not nil, is the catalog's record of the segment. It replaces the limits, whose parameters may have changed since.
+	sealed *pb.Segment
+	// omitsRows builds only the header and the filters, which needs no shard.
+	omitsRows bool
+	// lostIndexes are the entries whose evidence is confirmed lost. Their rows hold zeros.
+	lostIndexes map[uint64]bool
 	// segment describes the history added so far.
 	segment *pb.Segment
 	// layout has no Coder until the first item has determined the epoch.
@@ -62,11 +67,11 @@ type builder struct {
 	packer             packer
 
 	// rows are joined only once, in finish, because a growing buffer would copy a segment five times.
-	rows       [][]byte
-	rowBytes   uint64
-	header     pb.SegmentHeader
-	filters    pb.StripeFilters
-	rationales rationaleBuffer
+	rows         [][]byte
+	rowBytes     uint64
+	header       pb.SegmentHeader
+	filters      pb.StripeFilters
+	evidenceRows evidenceRows
 
 	// The remaining fields hold the open stripes.
 	entries       [][]byte
@@ -80,18 +85,25 @@ type builder struct {
 }
 
 // newBuilder starts the segment with the given number at start. endTimeMs is the time of the entry before start.
-func newBuilder(env *environment, rationales *rationaleSource, number uint64, start storage.Position, endTimeMs int64) *builder {
-	return &builder{env: env, rationaleSource: rationales, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
+func newBuilder(env *environment, number uint64, start storage.Position, endTimeMs int64) *builder {
+	return &builder{env: env, lostIndexes: map[uint64]bool{}, evidenceRows: evidenceRows{}, keys: map[string]bool{}, filter: filterPolicy.NewWriter(pebble.TableFilter), segment: &pb.Segment{
 		Version: signing.FormatVersion, Number: number, EndTimeMs: endTimeMs,
 		FirstIndex: start.Index, EndIndex: start.Index, FirstHeight: start.Height, EndHeight: start.Height,
 	}}
+}
+
+// newSealedBuilder starts a segment that the catalog already has.
+func newSealedBuilder(env *environment, sealed *pb.Segment) *builder {
+	b := newBuilder(env, sealed.GetNumber(), storage.Position{Index: sealed.GetFirstIndex(), Height: sealed.GetFirstHeight()}, sealed.GetEndTimeMs())
+	b.sealed, b.segment.Version = sealed, sealed.GetVersion()
+	return b
 }
 
 // addItems adds a bounded number of the entries and blocks in limit, in the order of their execution.
 // It reports whether it stopped for another reason than limit.
 func (b *builder) addItems(limit storage.Position) (hasMore bool, err error) {
 	for range maxStepItems {
-		if b.isComplete || b.rationales.isFull() {
+		if b.isComplete {
 			break
 		}
 		if err := b.fillReadAhead(limit.Index); err != nil {
@@ -115,12 +127,18 @@ func (b *builder) addItems(limit storage.Position) (hasMore bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		log := b.env.Log
-		b.isFull = b.isFull || b.weight >= log.GetArchiveParameters().GetSegmentBytes() ||
-			b.segment.EndIndex-b.segment.FirstIndex >= maxSegmentEntries ||
-			b.segment.EndHeight-b.segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
+		b.isFull = b.isFull || b.hasReachedEnd()
 	}
 	return true, nil
+}
+
+func (b *builder) hasReachedEnd() bool {
+	segment, log := b.segment, b.env.Log
+	if b.sealed != nil {
+		return segment.EndIndex >= b.sealed.GetEndIndex() && segment.EndHeight >= b.sealed.GetEndHeight()
+	}
+	return b.weight >= log.GetArchiveParameters().GetSegmentBytes() || segment.EndIndex-segment.FirstIndex >= maxSegmentEntries ||
+		segment.EndHeight-segment.FirstHeight >= snapshotsPerSegment*log.Parameters.GetSnapshotIntervalBlocks()
 }
 
 func (b *builder) fillReadAhead(endIndex uint64) error {
@@ -142,13 +160,15 @@ func (b *builder) fillReadAhead(endIndex uint64) error {
 			roots, evidenceBytes = append(roots, signing.Digest(summary.encoding.GetShardRoot())), evidenceBytes+summary.encoding.GetPackedSize()
 		}
 	}
+	if b.readAhead = entries; b.omitsRows {
+		return nil
+	}
 	shards := store.GetShards(roots)
 	for offset := range entries {
 		if entries[offset].encoding != nil {
 			entries[offset].shard, shards = shards[0], shards[1:]
 		}
 	}
-	b.readAhead = entries
 	return nil
 }
 
@@ -165,14 +185,14 @@ func (b *builder) enterEpoch(epoch uint64) (err error) {
 }
 
 func (b *builder) lacksShard(entry queuedEntry) bool {
-	return entry.encoding != nil && !b.env.isRedacted(entry.encoded) && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
+	return entry.encoding != nil && !b.omitsRows && !b.env.isRedacted(entry.encoded) && b.layout.VerifyShard(entry.encoding, entry.shard, b.layout.shardIndex) != nil
 }
 
 // listMissingShards drops the entries that were read ahead, so that the next call of addItems reads their shards again.
 func (b *builder) listMissingShards() error {
 	missing := &missingShardsError{}
 	for position, queued := range b.readAhead {
-		if position == 0 || queued.epoch == b.segment.Epoch && b.lacksShard(queued) {
+		if position == 0 || queued.epoch == b.segment.Epoch && !b.lostIndexes[b.segment.EndIndex+uint64(position)] && b.lacksShard(queued) {
 			entry, err := decodeEntry(queued.encoded)
 			if err != nil {
 				return err
@@ -189,7 +209,8 @@ func (b *builder) addEntry() error {
 	if err := b.enterEpoch(entry.epoch); err != nil || b.isFull {
 		return err
 	}
-	if b.lacksShard(entry) {
+	lacksShard := b.lacksShard(entry)
+	if lacksShard && !b.lostIndexes[b.segment.EndIndex] {
 		return b.listMissingShards()
 	}
 	for _, key := range entry.searchKeys {
@@ -198,14 +219,18 @@ func (b *builder) addEntry() error {
 			b.filter.AddKey(key)
 		}
 	}
+	var rowSize uint64
+	if entry.encoding != nil {
+		rowSize = b.layout.GetShardSize(entry.encoding.GetPackedSize())
+	}
 	shard := entry.shard.GetData()
-	if b.env.isRedacted(entry.encoded) {
-		shard = make([]byte, b.layout.GetShardSize(entry.encoding.GetPackedSize()))
+	if lacksShard || b.env.isRedacted(entry.encoded) {
+		shard = make([]byte, rowSize)
 	}
 	b.readAhead, b.entries, b.evidence = b.readAhead[1:], append(b.entries, entry.encoded), append(b.evidence, shard)
 	b.segment.EndIndex, b.segment.EndTimeMs = b.segment.EndIndex+1, entry.timeMs
-	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+uint64(len(shard))
-	b.weight += uint64(len(shard)) + b.layout.GetShardSize(uint64(len(entry.encoded)))
+	b.entryBytes, b.evidenceBytes = b.entryBytes+uint64(len(entry.encoded)), b.evidenceBytes+rowSize
+	b.weight += rowSize + b.layout.GetShardSize(uint64(len(entry.encoded)))
 	return nil
 }
 
@@ -217,10 +242,7 @@ func (b *builder) addBlock() error {
 	if err != nil || b.isFull {
 		return err
 	}
-	if err := b.rationales.addBlock(b.rationaleSource, stored); err != nil {
-		return err
-	}
-	block := &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
+	block := removeParentCertificate(stored)
 	size := uint64(proto.Size(block))
 	b.blocks.Blocks, b.blockBytes = append(b.blocks.Blocks, block), b.blockBytes+size
 	checkpoint := stored.GetHeader().GetCheckpoint()
@@ -231,6 +253,10 @@ func (b *builder) addBlock() error {
 		b.closeBlockStripe()
 	}
 	return nil
+}
+
+func removeParentCertificate(stored *pb.Block) *pb.Block {
+	return &pb.Block{Header: stored.GetHeader(), Payload: stored.GetPayload()}
 }
 
 func (b *builder) exceedsStripe(size, maxSize uint64) bool {
@@ -252,6 +278,7 @@ func (b *builder) closeEntryStripe() error {
 	for position, id := range largeNodes {
 		stripe.Nodes = append(stripe.Nodes, &pb.TreeNode{Level: uint32(id.Level), Index: id.Index, Hash: hashes[position]})
 	}
+	b.evidenceRows.addStripe(b.layout, b.entries, b.rowBytes)
 	b.rows, b.rowBytes = append(b.rows, bytes.Join(b.evidence, nil)), b.rowBytes+b.evidenceBytes
 	stripe.Entries = b.appendUnit(&pb.EntryRange{FirstIndex: first, Entries: b.entries, LeftHashes: hashes[len(largeNodes):]})
 	b.header.EntryStripes, b.filters.Filters = append(b.header.EntryStripes, stripe), append(b.filters.Filters, b.filter.Finish(nil))
@@ -277,6 +304,13 @@ func (b *builder) appendUnit(message proto.Message) *pb.Extent {
 
 // finish makes b.segment the parent of children and returns the object. It must be called once, when b.isComplete.
 func (b *builder) finish(children []*pb.Segment) []byte {
+	b.finishHeader(children)
+	object := b.layout.finishObject(b.rows, b.env.Log.ID, b.segment)
+	b.rows, b.packer = nil, packer{}
+	return object
+}
+
+func (b *builder) finishHeader(children []*pb.Segment) {
 	segment := b.segment
 	segment.SubtreeFirstNumber, segment.SubtreeFirstIndex = segment.Number, segment.FirstIndex
 	if len(children) > 0 {
@@ -292,7 +326,4 @@ func (b *builder) finish(children []*pb.Segment) []byte {
 
 	b.header.Children, b.header.Filters = children, b.appendUnit(&b.filters)
 	segment.Header = b.appendUnit(&b.header)
-	object := b.layout.finishObject(b.rows, b.env.Log.ID, segment)
-	b.rows, b.packer = nil, packer{}
-	return object
 }

@@ -38,6 +38,8 @@ type clusterOptions struct {
 	runningCount           int
 	segmentBytes, hotBytes uint64
 	snapshotInterval       uint64
+	// lacksShard, if not nil, selects the shards that validators do not store.
+	lacksShard func(validator int, index uint64) bool
 	// directory, if not empty, is on the real disk and uses Pebble.
 	directory string
 }
@@ -233,8 +235,10 @@ func (n *testNode) finalizeBlock(block *pb.Block, result *ledger.Result) {
 }
 
 func (n *testNode) storeBlock(executed executedBlock) {
-	for _, shards := range executed.shards {
-		n.store.AppendShard(shards[n.index])
+	for offset, shards := range executed.shards {
+		if index := (executed.height-1)*uint64(n.attemptsPerBlock) + uint64(offset); n.lacksShard == nil || !n.lacksShard(n.index, index) {
+			n.store.AppendShard(shards[n.index])
+		}
 	}
 	for _, text := range executed.rationales {
 		n.store.AppendRationale(sha256.Sum256(text), text)

@@ -35,12 +35,12 @@ var ErrUnavailable = errors.New("archived data is unavailable")
 
 // fetcher restores runs from the objects of any t+1 validators.
 type fetcher struct {
-	env           *environment
-	ownServer     readServer
-	peerCount     int
-	lastRequestID uint64
-	active        *hedge.Table[*pb.SegmentReadResponse]
-	waiting       []*fetch
+	env             *environment
+	ownServer       readServer
+	peerCount       int
+	lastRequestID   uint64
+	active, queries *hedge.Table[*pb.SegmentReadResponse]
+	waiting         []*fetch
 	// suspects sent a wrong row or none, and no correct one since. They are asked last.
 	suspects validatorset.Set
 }
@@ -51,7 +51,10 @@ type readServer interface {
 }
 
 func newFetcher(env *environment, ownServer readServer) *fetcher {
-	return &fetcher{env: env, ownServer: ownServer, peerCount: len(env.Log.ListPeers()), active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler)}
+	return &fetcher{
+		env: env, ownServer: ownServer, peerCount: len(env.Log.ListPeers()),
+		active: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler), queries: hedge.NewTable[*pb.SegmentReadResponse](env.Scheduler),
+	}
 }
 
 type fetch struct {
@@ -86,16 +89,27 @@ func (f *fetcher) fetchRun(requested run, done func(*decodedRun, error)) {
 		f.env.Scheduler.RunAfter(0, func() { done(nil, err) })
 		return
 	}
-	f.lastRequestID++
-	request := &pb.SegmentReadRequest{
-		RequestId: f.lastRequestID, Number: requested.segment.GetNumber(), HeaderRoot: getHeaderRoot(requested.segment),
-		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset, Length: layout.getRunSize(requested),
-	}
-	// The nonce keeps a response to an earlier process from matching.
-	seed := binary.BigEndian.Uint64(f.env.Nonce[:])
-	request.RequestId += seed
+	request, seed := f.newRequest(requested, layout), binary.BigEndian.Uint64(f.env.Nonce[:])
 	f.waiting = append(f.waiting, &fetch{run: requested, layout: layout, request: request, done: done, random: rand.New(rand.NewPCG(seed, f.lastRequestID))})
 	f.startWaiting()
+}
+
+func (f *fetcher) newRequest(requested run, layout layout) *pb.SegmentReadRequest {
+	f.lastRequestID++
+	return &pb.SegmentReadRequest{
+		// The nonce keeps a response to an earlier process from matching.
+		RequestId: f.lastRequestID + binary.BigEndian.Uint64(f.env.Nonce[:]),
+		Number:    requested.segment.GetNumber(), HeaderRoot: getHeaderRoot(requested.segment),
+		ShardCount: requested.segment.GetShardCount(), Offset: requested.offset, Length: layout.getRunSize(requested),
+	}
+}
+
+// startQuery sends request, which is not a read of an object, to the sources of query.
+func (f *fetcher) startQuery(request *pb.SegmentReadRequest, query *hedge.Request[*pb.SegmentReadResponse]) {
+	query.HedgeDelay, query.Timeout = retryDelay, fetchTimeout
+	query.Send = func(peer int) { f.sendRequest(peer, request) }
+	query.OnOverdue = func(overdue validatorset.Set) { query.SpareCount += overdue.Count() }
+	f.queries.StartRequest(request.GetRequestId(), query)
 }
 
 func (f *fetcher) startWaiting() {
@@ -160,6 +174,7 @@ func countSubsets(setSize, subsetSize int) float64 {
 
 func (f *fetcher) handleResponse(peer int, response *pb.SegmentReadResponse) {
 	f.active.HandleResponse(response.GetRequestId(), peer, response)
+	f.queries.HandleResponse(response.GetRequestId(), peer, response)
 }
 
 // addRow accepts all but the last needed row unverified, because only a decoding shows whether rows are correct.

@@ -35,6 +35,7 @@ const (
 
 var (
 	errCorruptObject = errors.New("object is corrupt")
+	errOversizedUnit = errors.New("unit is too large")
 
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	rangeFactory    = &compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
@@ -53,7 +54,7 @@ func (p *packer) packMessage(message proto.Message) []byte {
 
 func unpackMessage(packed []byte, message proto.Message) error {
 	if size, err := snappy.DecodedLen(packed); err == nil && size > maxUnitBytes {
-		return fmt.Errorf("a compressed %s has %d bytes, limit is %d", proto.MessageName(message).Name(), size, maxUnitBytes)
+		return fmt.Errorf("%w: a compressed %s has %d bytes, limit is %d", errOversizedUnit, proto.MessageName(message).Name(), size, maxUnitBytes)
 	}
 	encoded, err := snappy.Decode(nil, packed)
 	if err != nil {
@@ -92,9 +93,13 @@ func (l layout) encodeTrailer(logID signing.Digest, segment *pb.Segment) []byte 
 
 func (l layout) finishObject(rows [][]byte, logID signing.Digest, segment *pb.Segment) []byte {
 	object := bytes.Join(append(rows, l.encodeTrailer(logID, segment), make([]byte, checksumBytes)), nil)
+	writeChecksum(object)
+	return object
+}
+
+func writeChecksum(object []byte) {
 	end := len(object) - checksumBytes
 	binary.BigEndian.PutUint32(object[end:], crc32.Checksum(object[:end], castagnoliTable))
-	return object
 }
 
 func (l layout) verifyObject(object []byte, logID signing.Digest, segment *pb.Segment) error {

@@ -50,14 +50,13 @@ func TestGoldenSegment(t *testing.T) {
 	actual := storage.NewObjectDirectory(vfs.NewMem(), "/")
 	service := NewService(Config{Log: log, Self: 3, Store: store, Bucket: actual}, nil)
 	child := &pb.Segment{Version: 1, Number: 30, SubtreeFirstNumber: 30, SealedAtMs: startTimeMs}
-	builder := newBuilder(service.env, service.rationales, 31, storage.Position{Index: 3, Height: 4}, 0)
+	builder := newBuilder(service.env, 31, storage.Position{Index: 3, Height: 4}, 0)
 	for !builder.isComplete {
 		require.Value(builder.addItems(storage.Position{Index: 20, Height: 21}))
 	}
 	object := builder.finish([]*pb.Segment{child})
 	require.NoError(t, actual.Put(service.env.formatOwnKey(builder.segment), object))
-	builder.rationales.texts = [][]byte{makeRationale(3)}
-	require.NoError(t, builder.rationales.upload(service.env, 31))
+	require.Value(service.env.putRationales(31, 0, packRationales([][]byte{makeRationale(3)})))
 
 	golden, directoryKey := storage.NewObjectDirectory(vfs.Default, goldenDirectory), formatDirectoryKey(log.ID, 31)
 	if *updatesGoldenFiles {

@@ -35,8 +35,8 @@ type logSizeSample struct {
 	logSize       uint64
 }
 
-// releaseHistory releases the sealed blocks, and the sealed entries whose idempotency keys are no longer needed.
-func (w *lowWatermark) releaseHistory(state State, archived storage.Position) {
+// releaseHistory releases the sealed blocks below rationaleHeight, and the sealed entries whose idempotency keys are no longer needed.
+func (w *lowWatermark) releaseHistory(state State, archived storage.Position, rationaleHeight uint64) {
 	sealed, windowMs := w.env.getCatalog().GetEnd(), w.env.Log.GetIdempotencyWindowMs()
 	windowStartMs := state.SteadyClockMs - windowMs
 	if count := len(w.samples); count == 0 || state.SteadyClockMs-w.samples[count-1].steadyClockMs > windowMs/samplesPerWindow {
@@ -48,7 +48,8 @@ func (w *lowWatermark) releaseHistory(state State, archived storage.Position) {
 	if oldest := w.samples[0]; oldest.steadyClockMs < windowStartMs {
 		w.index = max(w.index, min(oldest.logSize, sealed.Index))
 	}
-	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: sealed.Height}, archived)
+	archived.Height = min(archived.Height, rationaleHeight)
+	w.env.Store.SetLowWatermark(storage.Position{Index: w.index, Height: min(sealed.Height, rationaleHeight)}, archived)
 	w.isColdTierReadable = w.areReadable(w.env.getCatalog().getSegmentsFrom(w.env.Store.GetWindowUsage().FirstIndex))
 	w.env.Store.SuspendEviction(!w.isColdTierReadable)
 	if w.isReading || w.index >= sealed.Index {

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -15,40 +17,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const (
-	maxRationalePartBytes    = 4 << 20
-	maxCachedRationaleBlocks = 1024
-)
-
-// rationaleBuffer collects the texts behind this validator's votes in the blocks of one segment.
-// No other validator has them, so they go to the object store without erasure coding.
-type rationaleBuffer struct {
-	texts      [][]byte
-	size       int
-	partNumber int
-}
-
-func (r *rationaleBuffer) isFull() bool { return r.size >= maxRationalePartBytes }
-
-func (r *rationaleBuffer) addBlock(source *rationaleSource, block *pb.Block) error {
-	var texts [][]byte
-	digests, isCached := source.findDigests(block.GetHeader().GetHeight())
-	if !isCached {
-		digests = decodeRationaleDigests(source.env, block)
-	}
-	for _, digest := range digests {
-		text, err := source.env.Store.GetRationale(digest)
-		if err == nil {
-			texts = append(texts, text)
-		} else if !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrCorrupt) {
-			return err
-		}
-	}
-	for _, text := range texts {
-		r.texts, r.size = append(r.texts, text), r.size+len(text)
-	}
-	return nil
-}
+// maxCachedDigests exceeds the votes of one validator in a few segments.
+const maxCachedDigests = 4 * maxSegmentEntries
 
 // decodeRationaleDigests skips what is malformed, as the ledger does.
 func decodeRationaleDigests(env *environment, block *pb.Block) (digests []signing.Digest) {
@@ -79,15 +49,16 @@ func appendRationaleDigests(digests []signing.Digest, reader *ballot.Reader, bod
 	return digests
 }
 
-// rationaleSource holds the digests in this validator's ballots of the latest executed blocks, so that the builder need
-// not decompress those blocks again. It is safe for concurrent use.
+// rationaleSource holds the digests in this validator's ballots of the latest executed blocks, so that the rationaleArchiver
+// need not decompress those blocks again. It is safe for concurrent use.
 type rationaleSource struct {
 	env     *environment
 	mutex   sync.Mutex
 	reader  ballot.Reader
 	heights numberRange
 	// blocks has the blocks in heights that have a digest, in ascending order.
-	blocks []blockRationales
+	blocks      []blockRationales
+	digestCount int
 }
 
 type blockRationales struct {
@@ -98,8 +69,8 @@ type blockRationales struct {
 func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if height != c.heights.end || len(c.blocks) >= maxCachedRationaleBlocks {
-		c.heights.first, c.blocks = height, nil
+	if height != c.heights.end || c.digestCount >= maxCachedDigests {
+		c.heights.first, c.blocks, c.digestCount = height, nil, 0
 	}
 	var digests []signing.Digest
 	for _, included := range batch.Ballots {
@@ -108,7 +79,7 @@ func (c *rationaleSource) cacheDigests(height uint64, batch *ledger.Batch) {
 		}
 	}
 	if c.heights.end = height + 1; len(digests) > 0 {
-		c.blocks = append(c.blocks, blockRationales{height, digests})
+		c.blocks, c.digestCount = append(c.blocks, blockRationales{height, digests}), c.digestCount+len(digests)
 	}
 }
 
@@ -120,7 +91,7 @@ func (c *rationaleSource) findDigests(height uint64) (digests []signing.Digest, 
 		return nil, false
 	}
 	for c.heights.first = height; len(c.blocks) > 0 && c.blocks[0].height < height; {
-		c.blocks = c.blocks[1:]
+		c.blocks, c.digestCount = c.blocks[1:], c.digestCount-len(c.blocks[0].digests)
 	}
 	if len(c.blocks) > 0 && c.blocks[0].height == height {
 		return c.blocks[0].digests, true
@@ -128,25 +99,21 @@ func (c *rationaleSource) findDigests(height uint64) (digests []signing.Digest, 
 	return nil, true
 }
 
-// upload stores the buffered texts, if there are any, as the next part of the segment.
-func (r *rationaleBuffer) upload(env *environment, segmentNumber uint64) error {
-	if len(r.texts) == 0 {
-		return nil
-	}
-	packed := new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: r.texts})
-	for ; ; r.partNumber++ {
-		key := formatRationaleKey(env.Log.ID, segmentNumber, r.partNumber)
-		stored, err := env.Bucket.Get(key)
+func packRationales(texts [][]byte) []byte {
+	return new(packer).packMessage(&pb.RationaleList{Version: signing.FormatVersion, Texts: texts})
+}
+
+// putRationales stores packed as the first part of a segment, from partNumber on, that is absent or equal. It returns that number.
+func (e *environment) putRationales(segmentNumber uint64, partNumber int, packed []byte) (int, error) {
+	for ; ; partNumber++ {
+		key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber)
+		stored, err := e.Bucket.Get(key)
 		if errors.Is(err, fs.ErrNotExist) {
-			stored, err = packed, env.Bucket.Put(key, packed)
+			stored, err = packed, e.Bucket.Put(key, packed)
 		}
-		if err != nil {
-			return err
-		}
-		// A part of an earlier build stays, because it may hold texts that the disk has since lost.
-		if bytes.Equal(stored, packed) {
-			*r = rationaleBuffer{partNumber: r.partNumber + 1}
-			return nil
+		// An earlier part stays, because it may hold texts that the disk has since lost.
+		if err != nil || bytes.Equal(stored, packed) {
+			return partNumber, err
 		}
 	}
 }
@@ -168,27 +135,38 @@ func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err erro
 	return numbers, nil
 }
 
-// FindRationale searches this validator's object store. It blocks, and is safe for concurrent use.
+// FindRationale searches this validator's spool and object store, in the order in which a text moves.
+// It blocks, and is safe for concurrent use.
 func (s *Service) FindRationale(segmentNumbers []uint64, digest signing.Digest) ([]byte, error) {
-	for _, number := range segmentNumbers {
-		for partNumber := 0; ; partNumber++ {
-			packed, err := s.env.Bucket.Get(formatRationaleKey(s.env.Log.ID, number, partNumber))
-			if errors.Is(err, fs.ErrNotExist) {
-				break
+	spool := s.env.Store.GetRationaleSpool()
+	spooled, firstErr := listSpooledParts(spool)
+	searchPart := func(bucket Bucket, key string) (text []byte, isStored bool) {
+		packed, readErr := bucket.Get(key)
+		var part pb.RationaleList
+		if err := cmp.Or(readErr, unpackMessage(packed, &part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("read the rationales in %s: %w", key, err))
+		}
+		for _, text := range part.GetTexts() {
+			if sha256.Sum256(text) == digest {
+				return text, true
 			}
-			var part pb.RationaleList
-			if err == nil {
-				err = unpackMessage(packed, &part)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("read part %d of the rationales of segment %d: %w", partNumber, number, err)
-			}
-			for _, text := range part.GetTexts() {
-				if sha256.Sum256(text) == digest {
-					return text, nil
-				}
+		}
+		return nil, readErr == nil
+	}
+	for _, part := range spooled {
+		if slices.Contains(segmentNumbers, part.segmentNumber) {
+			if text, _ := searchPart(spool, part.key); text != nil {
+				return text, nil
 			}
 		}
 	}
-	return nil, storage.ErrNotFound
+	for _, number := range segmentNumbers {
+		for partNumber, isStored := 0, true; isStored; partNumber++ {
+			var text []byte
+			if text, isStored = searchPart(s.env.Bucket, formatRationaleKey(s.env.Log.ID, number, partNumber)); text != nil {
+				return text, nil
+			}
+		}
+	}
+	return nil, cmp.Or(firstErr, storage.ErrNotFound)
 }

@@ -38,6 +38,8 @@ type reconciler struct {
 	restorer *restorer
 	// getBuiltCount returns the number of segments that the sealer has finished or skipped.
 	getBuiltCount func() uint64
+	// onLoss is called when the object store has lost an object, and so may have lost others.
+	onLoss func()
 
 	isBusy bool
 	// unverified is the rest of the current sweep for missing objects. deferred holds those that the sweep failed on,
@@ -62,9 +64,9 @@ type reconciler struct {
 	pruneAt             time.Duration
 }
 
-func newReconciler(env *environment, readers *readerFactory, writer *bucketWriter, progress *pb.ArchiveProgress, getBuiltCount func() uint64) *reconciler {
+func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
 	return &reconciler{
-		env: env, readers: readers, writer: writer, restorer: &restorer{env: env, readers: readers, writer: writer},
+		env: restorer.env, readers: restorer.repairReaders, writer: restorer.writer, restorer: restorer, onLoss: onLoss,
 		getBuiltCount: getBuiltCount, unverified: decodeRange(progress.GetUnverifiedSegments()),
 		scrubNumber: progress.GetNextScrubbedSegment(), firstUnprunedNumber: progress.GetFirstUnprunedSegment(),
 		corrupt: slices.Clone(progress.GetCorruptSegments()), unreadable: numberRange{progress.GetFirstUnprunedSegment(), progress.GetNextSegment()},
@@ -208,6 +210,7 @@ func (r *reconciler) probeBucket(stored numberRange) {
 			if isLoss(err) {
 				r.env.Logger.Error("the object store has lost data; checking all objects", "error", err)
 				r.addUnverified(stored)
+				r.onLoss()
 			}
 			// A probe that outlasts its interval must leave the other work a turn.
 			r.probeAt = max(r.probeAt, r.env.Scheduler.GetElapsed()+retryDelay)
@@ -275,6 +278,7 @@ func (r *reconciler) verifySegment(number uint64, stored numberRange, done func(
 			r.env.Logger.Error("an archived object is lost or corrupt and awaits repair", "segment", number, "error", err)
 			if isAbsent {
 				r.addUnverified(numberRange{number, stored.end})
+				r.onLoss()
 			} else {
 				r.corrupt = append(r.corrupt, number)
 			}

@@ -179,3 +179,33 @@ func (e *environment) isRedacted(entry []byte) bool {
 	redactions := e.Store.GetRedactions()
 	return len(redactions.ListBundles()) > 0 && redactions.FindBundle(findManifestDigest(entry)) != nil
 }
+
+// evidenceRows holds the rows of the bundles in a new object, by offset.
+type evidenceRows map[uint64]evidenceRow
+
+type evidenceRow struct {
+	manifestDigest string
+	size           uint64
+}
+
+func (e evidenceRows) addStripe(l layout, entries [][]byte, offset uint64) {
+	for _, entry := range entries {
+		if encoding := findEncoding(entry); encoding != nil {
+			e[offset] = evidenceRow{string(findManifestDigest(entry)), l.GetShardSize(encoding.GetPackedSize())}
+			offset += e[offset].size
+		}
+	}
+}
+
+// putObject overwrites with zeros the bundles that were redacted during the build of object, and uploads it.
+func (e *environment) putObject(segment *pb.Segment, object []byte, rows evidenceRows) error {
+	if redactions := e.Store.GetRedactions(); len(redactions.ListBundles()) > 0 {
+		for offset, row := range rows {
+			if redactions.FindBundle([]byte(row.manifestDigest)) != nil {
+				clear(object[offset:][:row.size])
+			}
+		}
+		writeChecksum(object)
+	}
+	return putReadable(e.Bucket, e.formatOwnKey(segment), object)
+}

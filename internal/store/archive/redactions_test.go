@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +38,30 @@ func TestRedactionInManyStripesWithholdsOnlyItsBundles(t *testing.T) {
 		if err := v.checkEvidence(0, entry.GetIndex()); !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("reading the redacted bundle of entry %d gives %v, expected ErrUnavailable", entry.GetIndex(), err)
 		}
+	}
+}
+
+// TestBundleThatIsRedactedBeforeTheUploadBecomesZeros redacts an entry that the builder has already added.
+func TestBundleThatIsRedactedBeforeTheUploadBecomesZeros(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 20))
+	_, entries := v.cluster.getModel()
+	n, refusesWrites := v.cluster.nodes[1], true
+	n.eraseBucket()
+	v.services[1].env.Bucket = writeRefusingBucket{n.bucket, &refusesWrites}
+	v.restartServices(discardProgress)
+	v.advanceFor(10 * time.Second)
+	v.redactEntries(entries[3])
+	refusesWrites = false
+	v.advanceFor(10 * time.Second)
+	object := n.readBucket("shard")[v.services[1].env.formatOwnKey(v.cluster.ledger.GetCatalog()[0])]
+	for index := range uint64(6) {
+		_, shard := v.cluster.generator.coder.EncodeShard(v.cluster.makeEvidence(index), 1)
+		if hasShard := strings.Contains(object, string(shard.GetData())); hasShard != (index != 3) {
+			t.Errorf("the object has the shard of entry %d: %t", index, hasShard)
+		}
+	}
+	if DecodeTrailer([]byte(object)) == nil {
+		t.Error("the object is corrupt")
 	}
 }

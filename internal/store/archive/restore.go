@@ -19,23 +19,24 @@ var errUploadsFail = errors.New("the latest upload has failed")
 
 // restorer starts restorations, unless their upload would probably fail.
 type restorer struct {
-	env     *environment
-	readers *readerFactory
-	writer  *bucketWriter
+	env *environment
+	// readers use only objects, and repairReaders also the hot tiers.
+	readers, repairReaders *readerFactory
+	areReadable            func(segments numberRange) bool
+	writer                 *bucketWriter
 	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
 	restoreAt, restoreBackoff time.Duration
 }
 
-// restoration rebuilds this validator's object of one segment from the objects of the others.
+// restoration rebuilds this validator's object of one segment from the objects of the others, or from the hot tiers.
 // Every row is derived from content that was verified against a root in the sealed header or in an entry.
 type restoration struct {
-	env     *environment
-	readers *readerFactory
-	upload  func(getObject func() []byte)
-	segment *pb.Segment
-	layout  layout
-	rows    []byte
-	done    func(error)
+	*restorer
+	evidenceRows evidenceRows
+	segment      *pb.Segment
+	layout       layout
+	rows         []byte
+	done         func(error)
 }
 
 // restoreStep copies some rows into the object, and returns their total size.
@@ -46,9 +47,8 @@ func (s *restorer) restoreObject(segment *pb.Segment, done func(error)) {
 		done(errUploadsFail)
 		return
 	}
-	runRead(s.readers, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
-		r := &restoration{env: s.env, readers: s.readers, segment: segment, done: done}
-		r.upload = func(getObject func() []byte) { s.uploadObject(segment, getObject, done) }
+	runRead(s.repairReaders, func(r *Reader) (*pb.SegmentHeader, error) { return r.loadHeader(segment) }, func(header *pb.SegmentHeader, err error) {
+		r := &restoration{restorer: s, segment: segment, evidenceRows: evidenceRows{}, done: done}
 		if err == nil {
 			r.layout, err = s.env.getLayout(segment)
 		}
@@ -93,6 +93,7 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 		if err := decodeEntryStripe(decoded.contents[0], &content); err != nil {
 			return 0, err
 		}
+		r.evidenceRows.addStripe(r.layout, content.entries, stripe.GetEvidenceOffset())
 		first := content.firstIndex
 		for end := first; end <= stripe.GetEndIndex(); end++ {
 			if end < stripe.GetEndIndex() && !r.env.isRedacted(content.entries[end-content.firstIndex]) {
@@ -111,11 +112,15 @@ func (r *restoration) makeEntryStep(stripe *pb.EntryStripe) restoreStep {
 // runSteps runs batchSize steps and then the others in batches, at the repair rate, and uploads the object.
 func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	if len(steps) == 0 {
-		r.upload(func() []byte { return r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment) })
+		r.uploadObject()
 		return
 	}
 	batch, startedAt := steps[:min(len(steps), batchSize)], r.env.Scheduler.GetElapsed()
-	runRead(r.readers, func(reader *Reader) (totalSize uint64, firstErr error) {
+	readers, number := r.readers, r.segment.GetNumber()
+	if batchSize == 1 || !r.areReadable(numberRange{number, number + 1}) {
+		readers = r.repairReaders
+	}
+	runRead(readers, func(reader *Reader) (totalSize uint64, firstErr error) {
 		for _, step := range batch {
 			size, err := step(reader)
 			totalSize, firstErr = totalSize+size, cmp.Or(firstErr, err)
@@ -136,15 +141,16 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 	})
 }
 
-// uploadObject calls getObject in a job.
-func (s *restorer) uploadObject(segment *pb.Segment, getObject func() []byte, done func(error)) {
-	s.writer.runWrite(func() error { return putReadable(s.env.Bucket, s.env.formatOwnKey(segment), getObject()) }, func(err error) {
+func (r *restoration) uploadObject() {
+	r.writer.runWrite(func() error {
+		return r.env.putObject(r.segment, r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows)
+	}, func(err error) {
 		if err == nil {
-			s.restoreBackoff = 0
+			r.restoreBackoff = 0
 		} else {
-			s.restoreBackoff = min(max(2*s.restoreBackoff, retryDelay), maxRestoreBackoff)
+			r.restoreBackoff = min(max(2*r.restoreBackoff, retryDelay), maxRestoreBackoff)
 		}
-		s.restoreAt = s.env.Scheduler.GetElapsed() + s.restoreBackoff
-		done(err)
+		r.restoreAt = r.env.Scheduler.GetElapsed() + r.restoreBackoff
+		r.done(err)
 	})
 }

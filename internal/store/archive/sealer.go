@@ -30,10 +30,10 @@ const (
 // sealer builds one segment after another from local data, uploads this validator's object and offers the
 // acknowledgement. A segment that a quorum has sealed first is built all the same, or left to the reconciler.
 type sealer struct {
-	env        *environment
-	readers    *readerFactory
-	writer     *bucketWriter
-	rationales *rationaleSource
+	env     *environment
+	readers *readerFactory
+	writer  *bucketWriter
+	losses  *lossDetector
 	// requestRestore takes the sealed segments that local data does not suffice for.
 	requestRestore func(numberRange)
 	onUpload       func()
@@ -95,10 +95,8 @@ func (s *sealer) runStep() {
 		s.awaitSeal()
 	case s.object != nil:
 		s.uploadObject()
-	case s.builder.rationales.isFull():
-		s.uploadRationales(func() { s.resumeAfter(0) })
 	case s.builder.isComplete:
-		s.uploadRationales(s.finishSegment)
+		s.finishSegment()
 	default:
 		s.extendSegment()
 	}
@@ -112,19 +110,17 @@ func (s *sealer) resumeAfter(delay time.Duration) {
 }
 
 func (s *sealer) startSegment() {
-	start := func(position storage.Position, endTimeMs int64) {
-		s.builder, s.archived, s.repairCount = newBuilder(s.env, s.rationales, s.nextNumber, position, endTimeMs), position, 0
+	start := func(b *builder) {
+		s.builder, s.archived, s.repairCount = b, storage.Position{Index: b.segment.GetFirstIndex(), Height: b.segment.GetFirstHeight()}, 0
 		s.resumeAfter(0)
 	}
 	catalog := s.env.getCatalog()
 	firstNumber, _ := catalog.getFirstRetained()
 	if s.nextNumber = max(s.nextNumber, firstNumber); !s.isSealed() {
-		start(catalog.GetEnd(), catalog.getLast().GetEndTimeMs())
+		start(newBuilder(s.env, s.nextNumber, catalog.GetEnd(), catalog.getLast().GetEndTimeMs()))
 		return
 	}
-	s.readSealedRecord(func(sealed *pb.Segment) {
-		start(storage.Position{Index: sealed.GetFirstIndex(), Height: sealed.GetFirstHeight()}, sealed.GetEndTimeMs())
-	})
+	s.readSealedRecord(func(sealed *pb.Segment) { start(newSealedBuilder(s.env, sealed)) })
 }
 
 func (s *sealer) readSealedRecord(next func(*pb.Segment)) {
@@ -170,7 +166,7 @@ func (s *sealer) repairShards(entries []*pb.Entry) {
 	outstandingCount := len(entries)
 	var lastErr error
 	for _, entry := range entries {
-		s.env.RepairShard(entry, func(err error) {
+		s.repairShard(entry, func(err error) {
 			if err != nil {
 				lastErr = err
 			}
@@ -186,6 +182,23 @@ func (s *sealer) repairShards(entries []*pb.Entry) {
 	}
 }
 
+// repairShard gives up a bundle whose loss is confirmed, because it would otherwise stop sealing for good.
+func (s *sealer) repairShard(entry *pb.Entry, done func(error)) {
+	s.env.RepairShard(entry, func(err error) {
+		if err == nil || s.isSealed() {
+			done(err)
+			return
+		}
+		row := run{segment: s.builder.segment, encodings: []*pb.Encoding{entry.GetDecision().GetEncoding()}}
+		s.losses.confirmLoss(entry.GetIndex(), row, func(isLost bool) {
+			if isLost {
+				s.builder.lostIndexes[entry.GetIndex()], err = true, nil
+			}
+			done(err)
+		})
+	})
+}
+
 // handleBuildFailure waits for the repair of local data, unless the segment can be rebuilt from other validators' objects.
 func (s *sealer) handleBuildFailure(cause error) {
 	if !s.isSealed() {
@@ -193,10 +206,8 @@ func (s *sealer) handleBuildFailure(cause error) {
 		return
 	}
 	s.env.Logger.Debug("local data does not suffice for a sealed segment", "segment", s.nextNumber, "error", cause)
-	s.uploadRationales(func() {
-		s.leaveSegments(min(s.skipCount, s.env.getCatalog().getSealedCount()-s.nextNumber))
-		s.skipCount = min(2*s.skipCount, s.nextNumber)
-	})
+	s.leaveSegments(min(s.skipCount, s.env.getCatalog().getSealedCount()-s.nextNumber))
+	s.skipCount = min(2*s.skipCount, s.nextNumber)
 }
 
 // leaveSegments hands count segments to the reconciler and goes on after them.
@@ -208,21 +219,6 @@ func (s *sealer) leaveSegments(count uint64) {
 func (s *sealer) moveTo(number uint64) {
 	s.nextNumber, s.builder, s.object, s.isUploaded = number, nil, nil, false
 	s.resumeAfter(0)
-}
-
-func (s *sealer) uploadRationales(next func()) {
-	builder := s.builder
-	if len(builder.rationales.texts) == 0 {
-		next()
-		return
-	}
-	s.writer.runWrite(func() error { return builder.rationales.upload(s.env, builder.segment.GetNumber()) }, func(err error) {
-		if err != nil {
-			s.resumeAfter(s.writer.backoff)
-		} else {
-			next()
-		}
-	})
 }
 
 func (s *sealer) finishSegment() {
@@ -240,7 +236,10 @@ func (s *sealer) finishSegment() {
 	}, func(children []*pb.Segment) {
 		var object []byte
 		s.env.Scheduler.RunAfter(s.getUploadDelay(), func() {
-			s.env.Scheduler.RunJob(runloop.PoolDisk, func() { object = builder.finish(children) }, func() {
+			s.env.Scheduler.RunJob(runloop.PoolDisk, func() {
+				object = builder.finish(children)
+				s.env.storeChildren(builder.segment, children)
+			}, func() {
 				s.object = object
 				s.resumeAfter(0)
 			})
@@ -259,7 +258,7 @@ func (s *sealer) getUploadDelay() time.Duration {
 }
 
 func (s *sealer) uploadObject() {
-	segment, object, certificate := s.builder.segment, s.object, s.certificate
+	segment, object, rows, certificate := s.builder.segment, s.object, s.builder.evidenceRows, s.certificate
 	catalog := s.env.getCatalog()
 	needsAnchor := catalog.getSealedCount() == segment.GetNumber()
 	if needsAnchor && getCertifiedSize(certificate) < segment.GetEndIndex() {
@@ -272,7 +271,7 @@ func (s *sealer) uploadObject() {
 				return err
 			}
 		}
-		return putReadable(s.env.Bucket, s.env.formatOwnKey(segment), object)
+		return s.env.putObject(segment, object, rows)
 	}, func(err error) {
 		if err != nil {
 			s.resumeAfter(s.writer.backoff)

@@ -104,11 +104,24 @@ func (s *searcher) isAfterRange(timeMs int64) bool {
 	return timeMs >= cmp.Or(s.query.GetEndTimeMs(), math.MaxInt64)
 }
 
+// loadFilters returns nil if the filters exceed the limits of a unit. The search then scans every stripe.
+func (s *searcher) loadFilters(unit run) (*pb.StripeFilters, error) {
+	layout, err := s.env.getLayout(unit.segment)
+	if err != nil || layout.getRunSize(unit) > s.env.getMaxReadLength() || unit.encodings[0].GetPackedSize() > maxUnitBytes {
+		return nil, err
+	}
+	filters, err := loadUnit(s.Reader, s.factory.caches.filters, unit, unpackInto)
+	if errors.Is(err, errOversizedUnit) {
+		err = nil
+	}
+	return filters, err
+}
+
 func (s *searcher) searchSegment(segment *pb.Segment, stripeBudget *int) (firstErr error) {
 	header, err := s.loadHeader(segment)
 	var filters *pb.StripeFilters
 	if err == nil {
-		filters, err = loadUnit(s.Reader, s.factory.caches.filters, makeUnitRun(segment, header.GetFilters()), unpackInto)
+		filters, err = s.loadFilters(makeUnitRun(segment, header.GetFilters()))
 	}
 	if err != nil {
 		s.NextIndex = segment.GetEndIndex()
@@ -121,7 +134,7 @@ func (s *searcher) searchSegment(segment *pb.Segment, stripeBudget *int) (firstE
 			continue
 		}
 		lacksKey := func(key []byte) bool {
-			return !filterPolicy.MayContain(pebble.TableFilter, filters.GetFilters()[position], key)
+			return filters != nil && !filterPolicy.MayContain(pebble.TableFilter, filters.GetFilters()[position], key)
 		}
 		if s.mayReachRange(stripe.GetEndIndex(), stripe.GetEndTimeMs()) && !slices.ContainsFunc(s.keys, lacksKey) {
 			*stripeBudget--

@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 type server struct {
 	env    *environment
 	quotas []readQuota
+	// readHotUnit answers a request with from_hot_tier. It passes done the content, or nil.
+	readHotUnit func(request *pb.SegmentReadRequest, done func([]byte))
 	// ownIndexes holds the indexes that this validator has had in any epoch, the latest first.
 	ownIndexes []int
 }
@@ -50,11 +53,7 @@ type readQuota struct {
 func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond func(*pb.SegmentReadResponse)) {
 	scheduler, quota := s.env.Scheduler, &s.quotas[peer]
 	response, now := &pb.SegmentReadResponse{RequestId: request.GetRequestId()}, scheduler.GetElapsed()
-	maxLength := max(2*s.env.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
-	isValid := request.GetLength() > 0 && request.GetLength() <= maxLength && request.GetOffset() <= math.MaxInt32 && request.GetShardCount() > 0
-	// A member without a catalog has lost its disk, and with it the redactions.
-	lacksState := s.env.Self < s.env.Log.Committee.GetSize() && len(s.env.getCatalog()) == 0
-	if !isValid || lacksState || s.env.isWithheld(request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
+	if !s.mayServe(request) || quota.queuedCount >= maxQueuedReads || quota.GetDelay(now) > 0 {
 		if peer == s.env.Self {
 			scheduler.RunAfter(0, func() { respond(response) })
 		} else {
@@ -64,18 +63,63 @@ func (s *server) serveRead(peer int, request *pb.SegmentReadRequest, respond fun
 	}
 	quota.queuedCount++
 	quota.ChargeBytes(now, int(request.GetLength()))
-	scheduler.RunJob(runloop.PoolArchive, func() {
-		for _, index := range s.ownIndexes {
-			shardIndex := getShardIndex(index, request.GetShardCount())
-			key := formatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
-			// The requester treats every cause of an empty response alike.
-			if data, err := s.env.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
-				response.Data, response.ShardIndex = data, uint32(shardIndex)
-				break
-			}
-		}
-	}, func() {
+	finish := func() {
 		quota.queuedCount--
 		respond(response)
-	})
+	}
+	switch {
+	case request.GetFromHotTier():
+		s.readHotUnit(request, func(content []byte) {
+			quota.ChargeBytes(scheduler.GetElapsed(), len(content))
+			response.Data = content
+			finish()
+		})
+	case len(request.GetAbsentShardRoot()) > 0:
+		scheduler.RunJob(runloop.PoolArchive, func() { response.IsShardAbsent = s.isShardAbsent(request) }, finish)
+	default: // The requester treats every cause of an empty response alike.
+		scheduler.RunJob(runloop.PoolArchive, func() { response.Data, response.ShardIndex, _ = s.readRange(request) }, finish)
+	}
+}
+
+func (e *environment) getMaxReadLength() uint64 {
+	return max(2*e.Log.Parameters.GetMaxBundleBytes(), minReadLimit)
+}
+
+func (s *server) mayServe(request *pb.SegmentReadRequest) bool {
+	switch {
+	case request.GetLength() == 0 || request.GetLength() > s.env.getMaxReadLength() || request.GetOffset() > math.MaxInt32 || request.GetShardCount() == 0:
+		return false
+	case request.GetFromHotTier() || len(request.GetAbsentShardRoot()) > 0 && len(request.GetHeaderRoot()) == 0: // It reads no object.
+		return true
+	}
+	// A member without a catalog has lost its disk, and with it the redactions.
+	lacksState := s.env.Self < s.env.Log.Committee.GetSize() && len(s.env.getCatalog()) == 0
+	return !lacksState && !s.env.isWithheld(request)
+}
+
+func (s *server) readRange(request *pb.SegmentReadRequest) (data []byte, shardIndex uint32, err error) {
+	for _, index := range s.ownIndexes {
+		shardIndex := getShardIndex(index, request.GetShardCount())
+		key := formatObjectKey(s.env.Log.ID, request.GetNumber(), request.GetHeaderRoot(), shardIndex)
+		if data, err := s.env.Bucket.GetRange(key, request.GetOffset(), request.GetLength()); !errors.Is(err, fs.ErrNotExist) {
+			return data, uint32(shardIndex), err
+		}
+	}
+	return nil, 0, fs.ErrNotExist
+}
+
+// isShardAbsent examines the tiers in the order in which a shard moves. A read error proves nothing.
+func (s *server) isShardAbsent(request *pb.SegmentReadRequest) bool {
+	root, err := signing.DecodeDigest(request.GetAbsentShardRoot())
+	if err != nil || s.env.Store.IsReindexing() {
+		return false
+	}
+	if _, err := s.env.Store.GetShard(root); !isAbsentFromStore(err) {
+		return false
+	}
+	if len(request.GetHeaderRoot()) == 0 {
+		return request.GetNumber() >= s.env.getCatalog().getSealedCount()
+	}
+	row, _, err := s.readRange(request)
+	return isLoss(err) || err == nil && !slices.ContainsFunc(row, func(value byte) bool { return value != 0 })
 }

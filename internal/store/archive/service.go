@@ -62,7 +62,8 @@ type Service struct {
 	env          *environment
 	readers      *readerFactory
 	writer       *bucketWriter
-	rationales   *rationaleSource
+	rationales   *rationaleArchiver
+	losses       *lossDetector
 	fetcher      *fetcher
 	server       *server
 	sealer       *sealer
@@ -77,15 +78,18 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 24*time.Hour)
 	config.RepairRate = cmp.Or(config.RepairRate, 64<<20)
 	env := &environment{Config: config}
-	s := &Service{env: env, writer: &bucketWriter{env: env}, rationales: &rationaleSource{env: env}, server: newServer(env)}
+	s := &Service{env: env, writer: &bucketWriter{env: env}, server: newServer(env)}
 	s.fetcher = newFetcher(env, s.server)
 	s.readers = &readerFactory{env: env, fetcher: s.fetcher, caches: newUnitCaches()}
-	s.reconciler = newReconciler(env, s.readers, s.writer, progress, func() uint64 { return s.sealer.nextNumber })
+	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
+	s.losses = &lossDetector{env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence())}
+	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
+	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer}
+	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, s.rationales.requestRescan)
 	s.sealer = &sealer{
-		env: env, readers: s.readers, writer: s.writer, rationales: s.rationales, requestRestore: s.reconciler.addUnverified,
+		env: env, readers: restorer.repairReaders, writer: s.writer, losses: s.losses, requestRestore: s.reconciler.addUnverified,
 		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
 	}
-	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
 	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
 	s.locator = &locator{env: env, readers: s.readers}
 	s.SetCatalog(nil)
@@ -94,12 +98,22 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	return s
 }
 
+// connectHotTier lets peers read units from the store, and returns the readers that fall back to the hot tiers.
+func (s *Service) connectHotTier() *readerFactory {
+	readers := &readerFactory{env: s.env, caches: s.readers.caches}
+	units := &unitBuilder{
+		env: s.env, readers: readers, areReadable: s.holdings.areReadable, built: newCache[[]byte](cachedStripeCount), waiting: map[uint64][]func(){},
+	}
+	readers.fetcher, s.server.readHotUnit = &repairFetcher{env: s.env, objects: s.fetcher, units: units, losses: s.losses}, units.serveUnit
+	return readers
+}
+
 // GetProgress returns the argument for the next NewService.
 func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
-		CorruptSegments: slices.Clone(s.reconciler.corrupt),
+		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 }
 
@@ -126,12 +140,13 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
 	s.reconciler.reconcileObjects()
+	s.rationales.archiveSealed()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
 	archived := s.sealer.archived
 	if !s.reconciler.unreadable.isEmpty() {
 		archived = storage.Position{}
 	}
-	s.lowWatermark.releaseHistory(state, archived)
+	s.lowWatermark.releaseHistory(state, archived, s.rationales.savedHeight)
 }
 
 // SuspendEviction keeps all local history until a call of Advance finds that enough validators hold it.
@@ -143,7 +158,7 @@ func (s *Service) GetAcknowledgement() *pb.Segment { return s.sealer.getAcknowle
 
 // HandleExecuted notes this validator's rationales in the block that the ledger has executed.
 func (s *Service) HandleExecuted(height uint64, batch *ledger.Batch) {
-	s.rationales.cacheDigests(height, batch)
+	s.rationales.source.cacheDigests(height, batch)
 }
 
 // HandleDisconnect discards a peer's report, because the peer may return without its data.
@@ -169,7 +184,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 	status := &pb.ArchiveStatus{
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
-		FirstHotIndex: usage.FirstIndex,
+		FirstHotIndex: usage.FirstIndex, LostEvidence: s.losses.getLostEvidence(),
 	}
 	_, status.FirstRetainedIndex = catalog.getFirstRetained()
 	for _, missing := range s.listMissingSegments() {
@@ -190,9 +205,9 @@ func (s *Service) NeedsSeal() bool {
 	return s.env.Store.GetWindowUsage().NeedsSeal && s.getBucketError() == nil && !s.sealer.isUploaded && s.lowWatermark.isColdTierReadable
 }
 
-// IsComplete reports whether no object of a sealed segment is known to be missing.
+// IsComplete reports whether no object of a sealed segment is known to be missing, and all their rationales are uploaded.
 func (s *Service) IsComplete() bool {
-	return !slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
+	return s.rationales.isComplete() && !slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
 
 // listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.

@@ -11,6 +11,7 @@ import (
 
 // Field numbers of pb.Entry and its submessages.
 const (
+	entryIndexField                                                       = 2
 	entryEpochField, entryHeightField, entryTimeField, entryDecisionField = 3, 4, 5, 6
 	decisionProposalField, decisionOutcomeField, decisionEncodingField    = 1, 2, 9
 	decisionWaivedLineageField                                            = 14
@@ -60,6 +61,8 @@ func findEncoding(entry wire.View) *pb.Encoding {
 	}
 	return &pb.Encoding{ShardRoot: encoding.GetBytes(encodingRootField), PackedSize: encoding.GetVarint(encodingSizeField)}
 }
+
+func findEntryIndex(entry wire.View) uint64 { return entry.GetVarint(entryIndexField) }
 
 func findManifestDigest(entry wire.View) []byte {
 	return entry.GetBytes(entryDecisionField).GetBytes(decisionProposalField).GetBytes(signedProposalField).GetBytes(proposalManifestField)

@@ -27,6 +27,8 @@ type run struct {
 	offset    uint64
 	encodings []*pb.Encoding
 	isUnit    bool
+	// entries holds the encoded entry of each bundle.
+	entries [][]byte
 }
 
 type runKey struct {
@@ -152,7 +154,7 @@ func (l layout) makeEvidenceRun(segment *pb.Segment, stripe *pb.EntryStripe, con
 		case content.firstIndex+uint64(offset) < first:
 			evidence.offset += l.GetShardSize(encoding.GetPackedSize())
 		default:
-			evidence.encodings = append(evidence.encodings, encoding)
+			evidence.encodings, evidence.entries = append(evidence.encodings, encoding), append(evidence.entries, encoded)
 		}
 	}
 	return evidence

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
@@ -56,9 +58,41 @@ func (v *virtualCluster) restartServices(getProgress func(*Service) *pb.ArchiveP
 	for index, stopped := range v.services {
 		config := stopped.env.Config
 		config.Scheduler, config.Network = v, virtualNetwork{v, index}
+		config.RepairShard = func(entry *pb.Entry, done func(error)) { v.RunAfter(0, func() { done(v.repairShard(index, entry)) }) }
 		v.services[index] = NewService(config, getProgress(stopped))
 		v.services[index].SetCatalog(v.cluster.ledger.GetCatalog())
 	}
+}
+
+// repairShard rebuilds a validator's shard from the stores of the peers that are not silent.
+func (v *virtualCluster) repairShard(validator int, entry *pb.Entry) error {
+	var shards []*pb.Shard
+	encoding := entry.GetDecision().GetEncoding()
+	for peer, n := range v.cluster.nodes {
+		if shard, err := n.store.GetShard(signing.Digest(encoding.GetShardRoot())); err == nil && !v.silentPeers.Contains(peer) {
+			shards = append(shards, shard)
+		}
+	}
+	_, shard, err := v.cluster.generator.coder.Decode(encoding, shards, validator)
+	if err == nil {
+		v.cluster.nodes[validator].store.AppendShard(shard)
+	}
+	return err
+}
+
+func discardProgress(*Service) *pb.ArchiveProgress { return nil }
+
+func (n *testNode) eraseBucket() { require.NoError(n.t, n.files.RemoveAll(n.getPath("bucket"))) }
+
+// readBucket returns the objects of sealed segments in the first directory whose key contains infix.
+func (n *testNode) readBucket(infix string) map[string]string {
+	objects := map[string]string{}
+	for _, key := range require.Value(n.bucket.List(formatDirectoryKey(n.fixture.Log.ID, 0))) {
+		if strings.Contains(key, infix) && key < formatSegmentPrefix(n.fixture.Log.ID, Catalog(n.ledger.GetCatalog()).getSealedCount()) {
+			objects[key] = string(require.Value(n.bucket.Get(key)))
+		}
+	}
+	return objects
 }
 
 // advanceFor makes the periodic calls of a replica.

@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+const (
+	maxRationalePartBytes = 4 << 20
+	// lateBallotBlocks follow the last block that a validator has stored, and may have ballots that it sent before it stopped.
+	lateBallotBlocks = 1024
+)
+
+// rationaleArchiver moves the texts behind this validator's votes in sealed blocks to its object store, without erasure coding.
+// No peer can restore them, so this does not depend on the build of the segment. They pass through a spool in the
+// data directory, so an outage of the object store neither loses them nor stops eviction.
+type rationaleArchiver struct {
+	env     *environment
+	readers *readerFactory
+	writer  *bucketWriter
+	source  *rationaleSource
+
+	// savedHeight is the end of the blocks whose rationales are in the spool or in the object store.
+	savedHeight             uint64
+	scan                    rationaleScan
+	isScanning, needsRescan bool
+
+	isSpoolEmpty, isUploading bool
+	// nextPartNumber follows the part of segment uploadedNumber that was uploaded last.
+	uploadedNumber uint64
+	nextPartNumber int
+}
+
+// rationaleScan belongs to a job while isScanning is set.
+type rationaleScan struct {
+	nextHeight uint64
+	// The blocks below remoteEndHeight that the store lacks are read from the archive.
+	remoteEndHeight uint64
+	// texts are of blocks of segment.
+	segment   *pb.Segment
+	texts     [][]byte
+	textBytes int
+}
+
+func newRationaleArchiver(env *environment, readers *readerFactory, writer *bucketWriter, savedHeight uint64) *rationaleArchiver {
+	a := &rationaleArchiver{env: env, readers: readers, writer: writer, source: &rationaleSource{env: env}, savedHeight: max(savedHeight, 1)}
+	if a.scan.nextHeight = a.savedHeight; savedHeight > 1 {
+		a.scan.remoteEndHeight = savedHeight + lateBallotBlocks
+	}
+	return a
+}
+
+// requestRescan archives again the rationales that are still in the hot window.
+func (a *rationaleArchiver) requestRescan() { a.savedHeight, a.needsRescan = 1, true }
+
+func (a *rationaleArchiver) isComplete() bool {
+	return a.savedHeight >= a.env.getCatalog().GetEnd().Height && (a.isSpoolEmpty && !a.isUploading || len(a.env.getCatalog()) == 0)
+}
+
+func (a *rationaleArchiver) archiveSealed() {
+	a.uploadSpool()
+	if a.isScanning || a.savedHeight >= a.env.getCatalog().GetEnd().Height {
+		return
+	}
+	if a.needsRescan {
+		a.scan, a.needsRescan, a.nextPartNumber = rationaleScan{nextHeight: 1}, false, 0
+	}
+	a.isScanning = true
+	runRead(a.readers, a.scanBlocks, func(hasSpooled bool, err error) {
+		if a.isSpoolEmpty = a.isSpoolEmpty && !hasSpooled; len(a.scan.texts) == 0 && !a.needsRescan {
+			a.savedHeight = a.scan.nextHeight
+		}
+		delay := stepPause
+		if err != nil {
+			delay = retryDelay
+		}
+		a.env.Scheduler.RunAfter(delay, func() {
+			a.isScanning = false
+			a.archiveSealed()
+		})
+	})
+}
+
+// scanBlocks examines a bounded number of sealed blocks, and ends after it has written a part to the spool.
+// A failed call can be repeated.
+func (a *rationaleArchiver) scanBlocks(r *Reader) (hasSpooled bool, err error) {
+	scan, endHeight := &a.scan, r.catalog.GetEnd().Height
+	for range maxStepItems {
+		if len(scan.texts) > 0 && (scan.textBytes >= maxRationalePartBytes || scan.nextHeight >= scan.segment.GetEndHeight()) {
+			return true, a.spoolTexts()
+		}
+		if scan.nextHeight >= endHeight {
+			break
+		}
+		digests, nextHeight, err := a.readDigests(r)
+		if err == nil {
+			err = a.addTexts(r, digests)
+		}
+		if err != nil && !errors.Is(err, ErrPruned) {
+			return false, err
+		}
+		scan.nextHeight = min(nextHeight, endHeight)
+	}
+	return false, nil
+}
+
+// readDigests returns the digests in the next block, and the height of the following block that may have some.
+func (a *rationaleArchiver) readDigests(r *Reader) (digests []signing.Digest, nextHeight uint64, err error) {
+	height := a.scan.nextHeight
+	digests, isCached := a.source.findDigests(height)
+	var block *pb.Block
+	if !isCached {
+		block, err = a.env.Store.GetBlock(height)
+	}
+	switch {
+	case err == nil:
+		a.scan.remoteEndHeight = height + lateBallotBlocks
+	case !isAbsentFromStore(err):
+	case height < a.scan.remoteEndHeight:
+		block, err = r.GetBlock(height)
+	default:
+		nextHeight, err = a.env.Store.SkipMissingBlocks(height + 1)
+		return nil, nextHeight, err
+	}
+	if block != nil {
+		digests = decodeRationaleDigests(a.env, block)
+	}
+	return digests, height + 1, err
+}
+
+func isAbsentFromStore(err error) bool {
+	return errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)
+}
+
+// addTexts adds all texts of the next block that the store has, or none.
+func (a *rationaleArchiver) addTexts(r *Reader, digests []signing.Digest) (err error) {
+	var texts [][]byte
+	scan, isReindexing := &a.scan, a.env.Store.IsReindexing()
+	for _, digest := range digests {
+		if text, err := a.env.Store.GetRationale(digest); err == nil {
+			texts = append(texts, text)
+		} else if isReindexing || !isAbsentFromStore(err) {
+			return err
+		}
+	}
+	if len(texts) > 0 && scan.nextHeight >= scan.segment.GetEndHeight() {
+		if scan.segment, err = r.findSegmentByHeight(scan.nextHeight); err != nil {
+			return err
+		}
+	}
+	for _, text := range texts {
+		scan.texts, scan.textBytes = append(scan.texts, text), scan.textBytes+len(text)
+	}
+	return nil
+}
+
+// spoolTexts names the part by its content, so that a rescan never replaces one with more texts.
+func (a *rationaleArchiver) spoolTexts() error {
+	scan, packed := &a.scan, packRationales(a.scan.texts)
+	key := fmt.Sprintf("%012d-%020d-%.16x", scan.segment.GetNumber(), scan.nextHeight, sha256.Sum256(packed))
+	if err := a.env.Store.GetRationaleSpool().Put(key, packed); err != nil {
+		return err
+	}
+	scan.texts, scan.textBytes = nil, 0
+	return nil
+}
+
+type spooledPart struct {
+	key           string
+	segmentNumber uint64
+}
+
+// listSpooledParts leaves out temporary files.
+func listSpooledParts(spool Bucket) (parts []spooledPart, err error) {
+	keys, err := spool.List("")
+	for _, key := range keys {
+		part := spooledPart{key: key}
+		if _, scanErr := fmt.Sscanf(key, "%12d-", &part.segmentNumber); scanErr == nil && path.Ext(key) == "" {
+			parts = append(parts, part)
+		}
+	}
+	return parts, err
+}
+
+func (a *rationaleArchiver) uploadSpool() {
+	if a.isUploading || a.isSpoolEmpty {
+		return
+	}
+	a.isUploading, a.isSpoolEmpty = true, true
+	var parts []spooledPart
+	var err error
+	a.env.Scheduler.RunJob(runloop.PoolDisk, func() { parts, err = listSpooledParts(a.env.Store.GetRationaleSpool()) }, func() { a.uploadParts(parts, err) })
+}
+
+// uploadParts moves parts to the object store, unless the previous step has failed with previousErr.
+func (a *rationaleArchiver) uploadParts(parts []spooledPart, previousErr error) {
+	if previousErr != nil {
+		a.env.Scheduler.RunAfter(max(a.writer.backoff, retryDelay), func() { a.isUploading, a.isSpoolEmpty, a.nextPartNumber = false, false, 0 })
+		return
+	}
+	if len(parts) == 0 {
+		a.isUploading = false
+		return
+	}
+	part, partNumber, spool := parts[0], 0, a.env.Store.GetRationaleSpool()
+	if part.segmentNumber == a.uploadedNumber {
+		partNumber = a.nextPartNumber
+	}
+	a.writer.runWrite(func() error {
+		packed, err := spool.Get(part.key)
+		if err == nil {
+			partNumber, err = a.env.putRationales(part.segmentNumber, partNumber, packed)
+		}
+		if err != nil {
+			return err
+		}
+		return spool.Delete(part.key)
+	}, func(err error) {
+		a.uploadedNumber, a.nextPartNumber = part.segmentNumber, partNumber+1
+		a.uploadParts(parts[1:], err)
+	})
+}
