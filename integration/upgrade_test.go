@@ -5,6 +5,7 @@ package integration
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,8 +43,9 @@ func TestUpgrade(t *testing.T) {
 	lockClusterAddresses(t)
 
 	t.Run("dev upgrades after SIGTERM", func(t *testing.T) {
-		c := unpackCluster(t, executable, "sigterm")
+		c := unpackCluster(t, executable, "version1", "sigterm")
 		stopDev := c.startDev()
+		c.checkStoredProposalsEscalate()
 		c.checkHistory()
 		c.requireCommit("after-upgrade")
 		if output := c.runCommand("verify observed/certificates/genesis-commit-receipt.json --genesis cluster/genesis.json"); strings.Contains(output, "retired") {
@@ -72,10 +74,11 @@ func TestUpgrade(t *testing.T) {
 	})
 
 	t.Run("operators upgrade after SIGKILL", func(t *testing.T) {
-		c := unpackCluster(t, executable, "sigkill")
+		c := unpackCluster(t, executable, "version1", "sigkill")
 		// This quorum needs validator-03 and validator-05, which were killed before the others.
 		stopNodes := c.startNodes("validator-00", "validator-01")
 		c.startNodes("validator-02", "validator-03", "validator-05")
+		c.checkStoredProposalsEscalate()
 		c.checkHistory()
 		c.attestEvidence()
 		c.requireFailure("submit cluster/examples/commit.json --idempotency-key before-upgrade --config cluster/client.toml --timeout 3s", "no decision within")
@@ -108,6 +111,40 @@ func TestUpgrade(t *testing.T) {
 	})
 }
 
+// TestUpgradeFromVersion2 continues the cluster of testdata/version2/save-cluster.sh with the current source, without a signed step.
+func TestUpgradeFromVersion2(t *testing.T) {
+	executable := buildExecutable(t)
+	lockClusterAddresses(t)
+	// The fourth proposal of the refused change exceeds the attempt limit.
+	for stop, expected := range map[string][]string{
+		"sigterm": {"committed", "refused"},
+		"sigkill": {"committed", "refused", "committed", "refused", "committed", "attempt_limit"},
+	} {
+		t.Run(stop, func(t *testing.T) {
+			c := unpackCluster(t, executable, "version2", stop)
+			for index := range 8 {
+				c.startNodes("validator-0" + strconv.Itoa(index))
+			}
+			var actual []string
+			for _, entry := range c.waitForStoredProposals() {
+				actual = append(actual, cmp.Or(entry.EscalationReason, entry.Outcome))
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("stored proposals have the results %q, expected %q", actual, expected)
+			}
+			c.checkHistory()
+			c.attestEvidence()
+			c.requireCommit("after-upgrade")
+			c.runCommand("audit --receipt observed/last-receipt.json" + clientFlags)
+			if stop == "sigkill" { // The release's own verifier refused these entries.
+				if output := c.runCommand("search --waived --json" + clientFlags); !strings.Contains(output, "quarantine-stored-commit") {
+					t.Errorf("search prints\n%s\nexpected the commit that waives the quarantined lineage", output)
+				}
+			}
+		})
+	}
+}
+
 // lockClusterAddresses waits for any other run of the test on this machine.
 func lockClusterAddresses(t *testing.T) {
 	t.Helper()
@@ -128,10 +165,10 @@ type savedCluster struct {
 	executable, directory string
 }
 
-func unpackCluster(t *testing.T, executable, stop string) *savedCluster {
+func unpackCluster(t *testing.T, executable, version, stop string) *savedCluster {
 	t.Helper()
 	root := t.TempDir()
-	decompressed := require.Value(zstd.NewReader(bytes.NewReader(require.Value(os.ReadFile("testdata/version1/cluster.tar.zst")))))
+	decompressed := require.Value(zstd.NewReader(bytes.NewReader(require.Value(os.ReadFile(filepath.Join("testdata", version, "cluster.tar.zst"))))))
 	defer decompressed.Close()
 	for files := tar.NewReader(decompressed); ; {
 		header, err := files.Next()
@@ -246,23 +283,32 @@ func (c *savedCluster) readFile(path string) string {
 	return string(require.Value(os.ReadFile(filepath.Join(c.directory, path))))
 }
 
-// checkHistory compares the log with everything that clients of the release had verified.
-func (c *savedCluster) checkHistory() {
+// waitForStoredProposals returns the entries of the proposals in observed/stored.txt.
+func (c *savedCluster) waitForStoredProposals() (stored []entrySummary) {
 	c.t.Helper()
-	var stored []entrySummary
 	for _, proposalID := range strings.Fields(c.readFile("observed/stored.txt")) {
 		stored = append(stored, c.parseEntries(c.runCommand("get --wait --full --json "+proposalID+clientFlags))...)
 	}
-	if !slices.ContainsFunc(stored, func(entry entrySummary) bool { return entry.EscalationReason == "epoch_ended" }) {
+	return stored
+}
+
+func (c *savedCluster) checkStoredProposalsEscalate() {
+	c.t.Helper()
+	if stored := c.waitForStoredProposals(); !slices.ContainsFunc(stored, func(entry entrySummary) bool { return entry.EscalationReason == "epoch_ended" }) {
 		c.t.Errorf("stored proposals have the entries %v, expected one that the upgrade escalated", stored)
 	}
+}
+
+// checkHistory compares the log with everything that clients of the release had verified.
+func (c *savedCluster) checkHistory() {
+	c.t.Helper()
 	expected := c.parseEntries(c.readFile("observed/log.jsonl"))
 	if actual := c.parseEntries(c.runCommand("log --json --count " + strconv.Itoa(len(expected)) + clientFlags)); !slices.Equal(actual, expected) {
 		c.t.Errorf("log begins with\n%v\nexpected\n%v", actual, expected)
 	}
 	scanned := c.runCommand("escalations list --json --from 0" + clientFlags)
 	if indexed := c.runCommand("escalations list --json" + clientFlags); indexed != scanned || c.parseEntries(scanned)[0].Index >= len(expected) {
-		c.t.Errorf("the index lists\n%s\nexpected those of the log, with one of version 1:\n%s", indexed, scanned)
+		c.t.Errorf("the index lists\n%s\nexpected those of the log, with one of the release:\n%s", indexed, scanned)
 	}
 	for _, file := range require.Value(os.ReadDir(filepath.Join(c.directory, "observed/certificates"))) {
 		path := "observed/certificates/" + file.Name()
