@@ -54,3 +54,8 @@ func (r *Rule) ListMissedMinimums(validators validatorset.Set, waivedLineage str
 func (r *Rule) missesMinimum(stage *Stage, lineage int, endorsers *validatorset.Set, waivedLineage string) bool {
 	return r.sumCommonWeight(&stage.Lineages[lineage].Members, endorsers) < r.GetMinimum(lineage) && r.Lineages[lineage].Name != waivedLineage
 }
+
+// HasLineage reports whether the profile has the lineage. It lacks one whose members are all quarantined.
+func (r *Rule) HasLineage(name string) bool {
+	return r.containsLineage(func(lineage int) bool { return r.Lineages[lineage].Name == name })
+}

@@ -68,7 +68,7 @@ function verifyOutcome(configuration, certificate) {
   const voters = findValidVoters(decision.votes, configuration, policy?.obligations.length ?? 0);
   const {outcome, escalation_reason: reason, lineages} = decision;
   requireCondition(decision.canary_outcome === 'OUTCOME_UNSPECIFIED', 'canary_outcome is set for a client that is no canary');
-  const isAdministrative = profile !== null && administrativeReasons.includes(reason);
+  const isAdministrative = profile !== null && (administrativeReasons.includes(reason) || reason === 'ESCALATION_REASON_UNCALIBRATED' && !decision.votes);
   requireCondition(profile?.version === 2n || decision.panel === 0n && decision.waived_lineage === '', 'panel or waived_lineage is set without a profile of version 2');
   const proposalId = hashMessage('proposal', 'Proposal', decision.signed_proposal.proposal);
   const panelNumber = profile?.version === 1n && profile.panels ? 1 + proposalId.readUInt32BE() % profile.panels.members.length : Number(decision.panel);

@@ -103,7 +103,6 @@ function listPanelStages({panels}, panelNumber, validatorCount) {
 export function applyCommitRule(validators, profile, {endorsers, rejecters, panelNumber, waivedLineage}) {
   /** @type {Message[]} */
   const budgets = profile.lineages;
-  requireCondition(waivedLineage === '' || budgets.some(({lineage}) => lineage === waivedLineage), 'the waived lineage is no lineage of the profile');
   const isVersion1 = profile.version === 1n;
   const configured = validators.map((validator) => validator.quarantined ? 0n : validator.weight);
   const lineages = budgets.map(({lineage}) => [...validators.keys()].filter((index) => validators[index].lineage === lineage && !validators[index].quarantined));

@@ -70,6 +70,9 @@ func (d *Decision) IsDecidedByVotes() bool {
 	case pb.EscalationReason_ESCALATION_REASON_ATTEMPT_LIMIT, pb.EscalationReason_ESCALATION_REASON_SUSPENDED,
 		pb.EscalationReason_ESCALATION_REASON_REVOKED, pb.EscalationReason_ESCALATION_REASON_EPOCH_ENDED:
 		return false
+	case pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED:
+		// A proposal that was admitted after its profile's expiry takes no votes, even if a correction of ledger time undoes the expiry.
+		return d.Rule != nil && d.Entry.GetDecision().GetVotes() != nil
 	default:
 		return d.Rule != nil
 	}
@@ -124,7 +127,7 @@ func (d *Decision) Describe() string {
 	case pb.Outcome_OUTCOME_CANARY:
 		return d.describeCanary(endorsements)
 	case pb.Outcome_OUTCOME_COMMITTED:
-		if waived := record.GetWaivedLineage(); waived != "" {
+		if waived := record.GetWaivedLineage(); d.Rule.HasLineage(waived) {
 			endorsements += fmt.Sprintf("; the minimum of lineage %s is waived", waived)
 		}
 		return endorsements + "; no lineage exceeds its budget"
@@ -161,6 +164,8 @@ func (d *Decision) describeMissingRule() string {
 		return d.Configuration.DescribeMismatch(d.change)
 	case d.domain.Rule == nil:
 		return fmt.Sprintf("domain %q has no profile in force for the current policy and validators", d.domain.Name)
+	case d.Rule != nil:
+		return fmt.Sprintf("the profile of domain %q had expired at the admission, before a correction of ledger time", d.domain.Name)
 	default:
 		return fmt.Sprintf("the profile of domain %q has expired", d.domain.Name)
 	}

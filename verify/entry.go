@@ -110,14 +110,12 @@ func bindDomain(decision *Decision) error {
 	return nil
 }
 
-// bindPanelAndWaiver sets the pinned panel, and checks that the rule has the panel and the lineage that the entry names.
+// bindPanelAndWaiver sets the pinned panel, and checks that the rule has it. Blocks of version 2 also record a waived
+// lineage that the rule lacks, which waives no minimum.
 func bindPanelAndWaiver(decision *Decision) (err error) {
 	record, rule := decision.Entry.GetDecision(), decision.Rule
 	waived := record.GetWaivedLineage()
 	if rule != nil && decision.Entry.GetVersion() != policy.Version1 {
-		if waived != "" && !slices.ContainsFunc(rule.Lineages, func(lineage policy.Lineage) bool { return lineage.Name == waived }) {
-			return fmt.Errorf("waived_lineage is %.64q, which is no lineage of the profile", waived)
-		}
 		decision.PinnedPanel, err = rule.GetPanel(record.GetPanel())
 		return err
 	}

@@ -58,7 +58,6 @@ func TestEntryMustNameItsPanelAndMeetEveryMinimum(t *testing.T) {
 	for expectedText, edit := range map[string]func(*pb.Entry){
 		"the commit rule gives OUTCOME_ESCALATED": func(entry *pb.Entry) { entry.Decision.Panel = 1 },
 		"the profile has 16 panels":               func(entry *pb.Entry) { entry.Decision.Panel = 17 },
-		"waived_lineage":                          func(entry *pb.Entry) { entry.Decision.WaivedLineage = "unknown" },
 		"the profile in force":                    func(entry *pb.Entry) { entry.Version = policy.Version1 },
 	} {
 		entry := b.buildEntry()
@@ -69,6 +68,9 @@ func TestEntryMustNameItsPanelAndMeetEveryMinimum(t *testing.T) {
 	b = newBuilder(t, b.Fixture, workload.Valid)
 	b.setVotes(b.Log.FindDomain(b.labelled.Domain).Rule.Lineages[7].Members.Subtract(validatorset.New(7)), nil)
 	b.requireInvalid(b.buildReceipt(), "ESCALATION_REASON_LINEAGE_MINIMUM")
+	entry := b.buildEntry()
+	entry.Decision.WaivedLineage = "unknown"
+	b.requireInvalid(b.certifyEntry(entry), "ESCALATION_REASON_LINEAGE_MINIMUM")
 	b.setEscalation(pb.EscalationReason_ESCALATION_REASON_LINEAGE_MINIMUM, "lineage-7")
 	const expected = "lineage lineage-7 endorses with weight 1, below its minimum of 2"
 	if description := b.requireValid(b.buildReceipt()).Describe(); !strings.Contains(description, expected) {

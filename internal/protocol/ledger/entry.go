@@ -93,7 +93,11 @@ func (l *Ledger) buildDecision(p *proposal, result policy.Result) *pb.Entry {
 	}
 	decision.ProfileDigest = p.domain.Rule.Digest[:]
 	if p.needsVotes() {
-		decision.Votes, decision.Panel, decision.WaivedLineage = &messages.votes, p.panel.GetNumber(), l.findWaivedLineage(p.domain)
+		decision.Votes, decision.Panel = &messages.votes, p.panel.GetNumber()
+		// A waiver can name a lineage that the proposal's configuration has quarantined or removed.
+		if waived := l.findWaivedLineage(p.domain); p.domain.Rule.HasLineage(waived) || !l.hasVersion3Rules() {
+			decision.WaivedLineage = waived
+		}
 		decision.Votes.EndorsedBy, decision.Votes.RejectedBy = encodeSet(&p.votes.endorsedBy), encodeSet(&p.votes.rejectedBy)
 		for _, row := range p.votes.abstentions {
 			decision.Votes.Abstentions = append(decision.Votes.Abstentions,

@@ -11,6 +11,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // draftReplacement returns a change that replaces validator 0.
@@ -28,15 +29,37 @@ func (h *harness) orderReplacement() {
 	require.ErrorIs(h.t, h.rejectAction(h.draftReplacement()), ErrEpochEnding)
 }
 
-// restoreNextEpoch returns the ledger of epoch 2, given the result of the last block of epoch 1.
+// openNextEpoch requires that the last block has ended the epoch.
+func (h *harness) openNextEpoch() *genesis.Log {
+	header := &pb.BlockHeader{Version: h.blockVersion, Epoch: h.Log.GetEpoch(), Checkpoint: h.ledger.GetCheckpoint()}
+	return require.Value(h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)}))
+}
+
+// restoreNextEpoch returns the ledger of the next epoch, given the result of the last block of the current one.
 func (h *harness) restoreNextEpoch(result *Result) *Ledger {
 	h.t.Helper()
-	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: result.Checkpoint}
-	second, err := h.Log.OpenEpochs(&pb.EpochProof{Membership: h.ledger.GetNextMembership(), Certificate: h.CertifyHeader(header)})
-	require.ErrorIs(h.t, err, nil)
-	next, _, err := Restore(second, result.Snapshot.Parts)
+	next, _, err := Restore(h.openNextEpoch(), result.Snapshot.Parts)
 	require.ErrorIs(h.t, err, nil)
 	return next
+}
+
+// enterNextEpoch continues the chain with the next committee, whose keys must be those of genesistest.DeriveKey.
+func (h *harness) enterNextEpoch(result *Result) {
+	h.t.Helper()
+	fixture := *h.Fixture
+	fixture.Log, fixture.Validators = h.openNextEpoch(), nil
+	for _, validator := range fixture.Log.Validators {
+		var signer signing.Signer = genesistest.DeriveKey(validator.GetName())
+		if index, isFound := h.Log.FindValidatorByName(validator.GetName()); isFound {
+			signer = h.Validators[index]
+		}
+		fixture.Validators = append(fixture.Validators, signer)
+	}
+	h.ledger, h.restored = h.restoreNextEpoch(result), h.restoreNextEpoch(result)
+	next := newChain(&fixture)
+	next.height, next.nowMs, next.ledgerTimeMs, next.blockVersion = h.height, h.nowMs, h.ledgerTimeMs, h.blockVersion
+	h.chain, h.verifier = next, verify.New(fixture.Log)
+	h.executeBlock(0)
 }
 
 func TestDrainDecidesPendingProposalsAndAdmitsOnlySuspensions(t *testing.T) {

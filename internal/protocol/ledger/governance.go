@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -106,6 +107,9 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	}
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
+	}
+	if err := version1.CheckReceipt(signed.GetReceipt()); err != nil && !l.hasVersion3Rules() {
+		return err
 	}
 	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs)
 	if err != nil {

@@ -57,8 +57,8 @@ func (h *harness) draftSuspension(domain string) *pb.SignedAction {
 	return h.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Suspension{Suspension: suspension}}, "operator-2")
 }
 
-// draftResolution certifies the entry at index, whatever its outcome.
-func (h *harness) draftResolution(index uint64, isApproved bool) *pb.SignedAction {
+// buildReceipt returns a receipt without epoch proofs.
+func (h *harness) buildReceipt(index uint64) *pb.Certificate {
 	h.t.Helper()
 	tree, entry := testonly.New(rfc6962.DefaultHasher), h.entries[index].Entry
 	for _, appended := range h.entries {
@@ -66,15 +66,22 @@ func (h *harness) draftResolution(index uint64, isApproved bool) *pb.SignedActio
 	}
 	proof, err := tree.InclusionProof(index, tree.Size())
 	require.ErrorIs(h.t, err, nil)
-	header := &pb.BlockHeader{Version: signing.FormatVersion, Epoch: 1, Checkpoint: h.ledger.GetCheckpoint()}
+	header := &pb.BlockHeader{Version: h.blockVersion, Epoch: h.Log.GetEpoch(), Checkpoint: h.ledger.GetCheckpoint()}
 	receipt := &pb.Certificate{Version: signing.FormatVersion, LogId: h.Log.ID[:], Entry: entry, InclusionProof: proof, Checkpoint: h.CertifyHeader(header)}
-	log := h.Log
+	log := h.Log.GetRoot()
 	if reference := entry.GetConfiguration(); reference != nil {
 		log, err = h.Log.OpenVersion(h.entries[reference.GetEntryIndex()].Entry.GetGovernance().GetInstalled())
 		require.ErrorIs(h.t, err, nil)
 	}
 	log.AttachExcerpt(receipt)
-	resolution := &pb.Resolution{EscalationIndex: index, Proposal: entry.GetDecision().GetSignedProposal().GetProposal(), Approved: isApproved}
+	return receipt
+}
+
+// draftResolution certifies the entry at index, whatever its outcome.
+func (h *harness) draftResolution(index uint64, isApproved bool) *pb.SignedAction {
+	h.t.Helper()
+	receipt := h.buildReceipt(index)
+	resolution := &pb.Resolution{EscalationIndex: index, Proposal: receipt.GetEntry().GetDecision().GetSignedProposal().GetProposal(), Approved: isApproved}
 	signed := h.SignAction(&pb.Action{Version: signing.FormatVersion, Body: &pb.Action_Resolution{Resolution: resolution}}, "operator-0", "operator-2")
 	signed.Receipt = receipt
 	return signed

@@ -49,6 +49,8 @@ type chain struct {
 	current *genesis.Log
 	height  uint64
 	nowMs   int64
+	// blockVersion selects the rules for the next blocks.
+	blockVersion uint32
 	// panelNumber is the panel that newAttempt chooses, if the profile has it.
 	panelNumber uint32
 	// ledgerTimeMs is what the validators have seen when they sign.
@@ -67,7 +69,8 @@ type chain struct {
 func newChain(fixture *genesistest.Fixture) *chain {
 	size := len(fixture.Validators)
 	return &chain{
-		Fixture: fixture, current: fixture.Log, panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
+		Fixture: fixture, current: fixture.Log, blockVersion: signing.ProtocolVersion,
+		panelNumber: 1, nowMs: startTimeMs, online: validatorset.NewRange(size), positions: map[signing.Digest]ballot.Position{},
 		attempts: make([][]*pb.Attempt, size), statements: make([][]ballot.Statement, size),
 	}
 }
@@ -135,7 +138,7 @@ func (c *chain) buildBlock(stepMs int64) (*pb.BlockHeader, []byte) {
 	for offset, attempt := range DecodeBatch(payload).Attempts {
 		c.positions[attempt.ID] = ballot.Position{Height: c.height, Offset: uint32(offset)}
 	}
-	return &pb.BlockHeader{Version: signing.ProtocolVersion, Epoch: genesis.Epoch, Height: c.height}, payload
+	return &pb.BlockHeader{Version: c.blockVersion, Epoch: c.Log.GetEpoch(), Height: c.height}, payload
 }
 
 func newEndorsement(location string) *pb.Vote {

@@ -82,7 +82,7 @@ func (l *Ledger) applyActions(batch *decodedPayload) {
 
 func (l *Ledger) applyAction(signed *pb.SignedAction) {
 	keyID := signing.HashActionKey(signed.GetAction())
-	if l.resolutions.getCount(keyID) > 0 {
+	if l.resolutions.getCount(keyID) > 0 || CheckReceipt(signed.GetReceipt()) != nil {
 		return
 	}
 	if signed.GetAction().GetChange() != nil && l.isEpochEnding() {

@@ -63,6 +63,20 @@ func TestScenarioWaiverOfQuarantinedLineage(t *testing.T) {
 	h.requireRejected(h.draftLabel(2), "no lineage of the profile")
 }
 
+func TestScenarioUncalibratedBeforeCorrection(t *testing.T) {
+	h := startHarness(t, newFixture(4))
+	profile := proto.CloneOf(h.Log.FindDomain("firewall").Rule.Profile)
+	profile.ExpiresAtMs = h.nowMs + dayMs
+	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
+	h.executeBlock(2 * dayMs)
+	id := h.admitProposal("key", "a")
+	h.executeBlock(-2 * dayMs)
+	h.queueEvidence(id)
+	decision := h.requireDecision(h.executeBlock(0), escalated, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED)
+	requireEqual(t, "length of profile_digest", len(decision.GetProfileDigest()), 32)
+	h.requireRejected(h.draftResolution(1, true), "the commit rule gives")
+}
+
 func TestScenarioUnconfirmedDissent(t *testing.T) {
 	h := newHarness(t)
 	id, rejecters := h.startVoting("key", "a"), firstLineage.Subtract(validatorset.New(0, 8))

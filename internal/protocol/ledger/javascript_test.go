@@ -1,0 +1,46 @@
+//go:build integration
+
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+// printOutcomesScript reads a genesis and then one receipt per line.
+const printOutcomesScript = `
+	import {text} from 'node:stream/consumers';
+	import {verifyReceipt} from '../../../verifier-js/receipt.js';
+	const [genesis, ...receipts] = (await text(process.stdin)).trim().split('\n').map((line) => JSON.parse(line));
+	for (const receipt of receipts) console.log('OUTCOME_' + verifyReceipt(genesis, receipt).outcome.toUpperCase());`
+
+func TestJavaScriptVerifiesEveryDecisionOfRandomOperations(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			h := runRandomOperations(t, seed, []uint32{version2, version3}[seed%2])
+			lines := [][]byte{require.Value(protojson.Marshal(h.Log.Genesis))}
+			var expected strings.Builder
+			for index, entry := range h.entries {
+				if decision := entry.Entry.GetDecision(); decision != nil {
+					receipt := h.buildReceipt(uint64(index))
+					receipt.Epochs = h.Log.ListEpochProofs()
+					lines = append(lines, require.Value(protojson.Marshal(receipt)))
+					fmt.Fprintln(&expected, decision.GetOutcome())
+				}
+			}
+			command := exec.Command("node", "--input-type=module", "--eval", printOutcomesScript)
+			command.Stdin = bytes.NewReader(bytes.Join(lines, []byte("\n")))
+			if output, err := command.CombinedOutput(); err != nil || len(lines) == 1 || string(output) != expected.String() {
+				t.Errorf("error is %v and output is\n%s\nexpected\n%s", err, output, expected.String())
+			}
+		})
+	}
+}
