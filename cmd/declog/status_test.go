@@ -30,11 +30,14 @@ type statusCluster struct {
 	directory string
 }
 
-func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archive) *statusCluster {
+func startStatusCluster(t *testing.T, validatorCount int, archive scenario.Archive, edits ...func(*scenario.Scenario)) *statusCluster {
 	t.Helper()
 	t.Parallel()
 	judges := require.Value(scenario.Load("testdata/error-free-judges.toml"))
 	judges.Archive = archive
+	for _, edit := range edits {
+		edit(judges)
+	}
 	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: validatorCount, LoadClientCount: 1, Scenario: judges}))
 	cluster := require.Value(devnet.Start(t.Context(), deployment, require.Value(exec.LookPath("declog"))))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -157,12 +160,12 @@ func TestStatusReportsTheEffectsOfLostObjectStores(t *testing.T) {
 }
 
 func TestStatusReportsALineageThatRejectsOrIsDown(t *testing.T) {
-	c := startStatusCluster(t, 16, scenario.Archive{})
+	c := startStatusCluster(t, 16, scenario.Archive{}, func(s *scenario.Scenario) { s.Cluster.HasAutomaticWaivers = true })
 	c.setFaults("lineage-3", &pb.Faults{Behaviors: []string{"reject-all"}})
 	c.startCommand("bench --rate 5 --duration 3m --workload small")
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(blocked\): too few endorsements come from lineage-3`)
 	c.setFaults("lineage-3", &pb.Faults{JudgeDown: true})
-	c.waitForStatus(console.ExitFailure, `(?s)lineage-3 has an outage.*firewall commits without the veto of lineage-3.*deletion cannot commit \(blocked\)`)
+	c.waitForStatus(console.ExitFailure, `(?s)lineage-3 has an outage.*declog governance waive lineage-3.*firewall commits without the veto of lineage-3.*deletion cannot commit \(blocked\)`)
 	c.runCommand(0, "governance waive lineage-3"+operatorKeyFlags)
 	c.waitForStatus(0, "operators have waived lineage lineage-3")
 }

@@ -76,6 +76,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 	}
 	generator, err := workload.New(workload.Config{
 		Seed: load.Seed, LogID: log.ID, Signers: signers, Shape: load.Shape, NowMs: time.Now().UnixMilli(),
+		InstalledPolicies: log.Configuration.GetPolicies(),
 	})
 	if err != nil {
 		return nil, err

@@ -76,7 +76,9 @@ func (r *recorder) driveLoad(ctx context.Context, start time.Time, shouldExtend 
 	}
 	l := &load{recorder: r, start: start, callers: &bench.Callers{Template: r.client, JudgeTime: r.JudgeTime}}
 	defer l.callers.Close()
-	l.generator, err = workload.New(workload.Config{Seed: ^r.Seed, LogID: r.log.ID, Signers: signers, Shape: r.Shape, NowMs: start.UnixMilli()})
+	l.generator, err = workload.New(workload.Config{
+		Seed: ^r.Seed, LogID: r.log.ID, Signers: signers, Shape: r.Shape, NowMs: start.UnixMilli(), InstalledPolicies: r.log.Configuration.GetPolicies(),
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -28,7 +28,9 @@ func (d *Deployment) NewGenerator() (*workload.Generator, error) {
 	for name, key := range keys {
 		signers[name] = key
 	}
-	return workload.New(workload.Config{LogID: d.Log.ID, Signers: signers, Shape: workload.Small, NowMs: time.Now().UnixMilli()})
+	return workload.New(workload.Config{
+		LogID: d.Log.ID, Signers: signers, Shape: workload.Small, NowMs: time.Now().UnixMilli(), InstalledPolicies: d.Log.Configuration.GetPolicies(),
+	})
 }
 
 // RefreshExamples writes each example that is missing or older than maxExampleAge.

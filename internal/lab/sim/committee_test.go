@@ -2,11 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
@@ -39,6 +43,8 @@ type committee struct {
 	hasLongIdempotency bool
 	// window, if not 0, replaces the cooldown, the maximum proposal lifetime and the execution window.
 	window time.Duration
+	// hasShippedPolicies replaces the policies of testdata, which have automatic waivers.
+	hasShippedPolicies bool
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -56,6 +62,16 @@ func loadOrBuild[T any](cache *sync.Map, key any, build func() T) T {
 	return value.(func() T)()
 }
 
+func (c committee) listPolicies() []*pb.Policy {
+	policies := domains.ListPolicies()
+	for _, policy := range policies {
+		if !c.hasShippedPolicies && policy.GetDomain() != domains.Deletion {
+			requireNoError(prototext.Unmarshal(require.Value(os.ReadFile("testdata/policies/"+policy.GetDomain()+".txtpb")), policy))
+		}
+	}
+	return policies
+}
+
 func (c committee) getFixture() *genesistest.Fixture {
 	return loadOrBuild(&fixtures, c, func() *genesistest.Fixture {
 		newFixture := genesistest.New
@@ -66,6 +82,7 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration := source.GetConfiguration()
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
+			configuration.Policies = c.listPolicies()
 			if c.window > 0 {
 				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
 				configuration.Parameters.ExecutionWindowMs = c.window.Milliseconds()
@@ -93,7 +110,9 @@ func (c committee) getFixture() *genesistest.Fixture {
 
 func (s *simulation) getGenerator(shape workload.Shape, issuedAtMs int64) *workload.Generator {
 	return loadOrBuild(&s.generators, generatorKey{shape, issuedAtMs}, func() *workload.Generator {
-		return require.Value(workload.New(workload.Config{LogID: s.log.ID, Signers: s.fixture.Attestors, Shape: shape, NowMs: issuedAtMs}))
+		return require.Value(workload.New(workload.Config{
+			LogID: s.log.ID, Signers: s.fixture.Attestors, Shape: shape, NowMs: issuedAtMs, Policies: s.log.Configuration.GetPolicies(),
+		}))
 	})
 }
 

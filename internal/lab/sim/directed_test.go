@@ -35,7 +35,11 @@ func loadShippedCommittee(scenarioName string) committee {
 }
 
 func loadShippedCommitteeOfSize(validatorCount int, scenarioName string) committee {
-	members := committee{validatorCount: validatorCount, scenarioName: scenarioName}
+	return loadCommittee(committee{validatorCount: validatorCount, scenarioName: scenarioName})
+}
+
+func loadCommittee(members committee) committee {
+	validatorCount, scenarioName := members.validatorCount, members.scenarioName
 	loadOrBuild(&fixtures, members, func() *genesistest.Fixture {
 		directory := require.Value(os.MkdirTemp("", "declog-sim"))
 		defer os.RemoveAll(directory)
@@ -47,7 +51,10 @@ func loadShippedCommitteeOfSize(validatorCount int, scenarioName string) committ
 		for index, validator := range shipped.GetValidators() {
 			validator.PublicKey = source.Configuration.Validators[index].GetPublicKey()
 		}
-		for _, profile := range shipped.GetProfiles() {
+		source.Configuration.Policies = members.listPolicies()
+		for index, profile := range shipped.GetProfiles() {
+			digest := signing.HashPolicy(source.Configuration.Policies[index])
+			profile.PolicyDigest = digest[:]
 			profile.JudgedAtMs, profile.ExpiresAtMs = source.GetCreatedAtMs(), math.MaxInt64 // The host's clock must not reach the log ID.
 		}
 		source.Configuration.Validators, source.Configuration.Profiles, source.Configuration.Parameters = shipped.Validators, shipped.Profiles, shipped.Parameters

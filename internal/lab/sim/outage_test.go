@@ -33,9 +33,13 @@ type lineageScenario struct {
 }
 
 func runLineageScenario(t *testing.T, script func(*lineageScenario)) {
+	runLineageScenarioOf(t, committee{validatorCount: 64, scenarioName: "healthy"}, script)
+}
+
+func runLineageScenarioOf(t *testing.T, members committee, script func(*lineageScenario)) {
 	runWithoutHeal(t, func(base *simulation) {
 		s := &lineageScenario{simulation: base, drawJudgeError: func(*node, bool) error { return nil }}
-		s.startClusterWithConfig(loadShippedCommittee("healthy"), func(p *process, config *replica.Config) {
+		s.startClusterWithConfig(loadCommittee(members), func(p *process, config *replica.Config) {
 			config.Judge = s.wrapJudge(p, false, config.Judge)
 			config.ProbeJudge = s.wrapJudge(p, true, func(_ *justification.Case, done func(judge.Judgment, error)) {
 				p.RunAfter(p.judgeLatency, func() { done(judge.Judgment{}, nil) })

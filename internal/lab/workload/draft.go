@@ -3,12 +3,14 @@ package workload
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // recordsPerItem gives judges a choice of valid locations for each obligation.
@@ -125,10 +127,23 @@ func (d *draft) buildCase() *Case {
 	return c
 }
 
-func (g *Generator) formatPolicyHashes(registry string) string {
+func (g *Generator) listPolicyRecords() []string {
+	return slices.Compact([]string{
+		g.formatPolicyHashes(regions[0]), g.formatPolicyHashes(regions[1]), g.formatPolicyHashes(regions[1], g.config.InstalledPolicies...),
+	})
+}
+
+// formatPolicyHashes lists the digest of each shipped policy, or of its domain's replacement.
+func (g *Generator) formatPolicyHashes(registry string, replacements ...*pb.Policy) string {
 	record := fmt.Sprintf(`{"registry":"%s"`, registry)
 	for _, policy := range g.policies {
-		record += fmt.Sprintf(`,"%s":"sha256:%s"`, policy.Source.GetDomain(), policy.Digest)
+		digest := policy.Digest
+		for _, replacement := range replacements {
+			if replacement.GetDomain() == policy.Source.GetDomain() {
+				digest = signing.HashPolicy(replacement)
+			}
+		}
+		record += fmt.Sprintf(`,"%s":"sha256:%s"`, policy.Source.GetDomain(), digest)
 	}
 	return record + "}"
 }

@@ -38,6 +38,10 @@ type Config struct {
 	Shape   Shape
 	// NowMs is the Unix time at which the evidence is issued. The evidence stays fresh for 24 hours.
 	NowMs int64
+	// Policies, if not nil, are another revision of the shipped policies.
+	Policies []*pb.Policy
+	// InstalledPolicies are those of the log. If they differ from Policies, the policy-hash item lists both.
+	InstalledPolicies []*pb.Policy
 }
 
 // Options select the case to generate.
@@ -77,7 +81,10 @@ func New(config Config) (*Generator, error) {
 		return nil, fmt.Errorf("workload shape %d is not defined", config.Shape)
 	}
 	g := &Generator{config: config, attestors: map[string]string{}}
-	for _, source := range domains.ListPolicies() {
+	if config.Policies == nil {
+		config.Policies = domains.ListPolicies()
+	}
+	for _, source := range config.Policies {
 		policy, err := justification.CompilePolicy(source)
 		if err != nil {
 			return nil, err
@@ -94,7 +101,7 @@ func New(config Config) (*Generator, error) {
 			g.attestors[obligation.GetItemKind()] = attestor
 		}
 	}
-	g.policyHash = g.attestRecords(domains.KindPolicyHash, "", config.NowMs, []string{g.formatPolicyHashes(regions[0]), g.formatPolicyHashes(regions[1])})
+	g.policyHash = g.attestRecords(domains.KindPolicyHash, "", config.NowMs, g.listPolicyRecords())
 	if config.Shape == Typical {
 		g.sharedItems = buildSharedItems(config)
 	}

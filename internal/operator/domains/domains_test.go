@@ -1,12 +1,14 @@
 package domains_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 func TestObligationsRequireFreshAttestations(t *testing.T) {
@@ -27,5 +29,25 @@ func TestObligationsRequireFreshAttestations(t *testing.T) {
 	expected := []string{"approval-service", "backup-service", "identity-provider", "network-analyzer", "policy-registry"}
 	if actual := domains.ListAttestors(); !slices.Equal(actual, expected) {
 		t.Errorf("attestors are %q, expected %q", actual, expected)
+	}
+}
+
+// A forbidden grant that the policy did not match would escalate, and an approval could then override the rule.
+func TestAccessPolicyMatchesWhatLeastPrivilegeForbids(t *testing.T) {
+	policy := domains.ListPolicies()[0]
+	if rule := policy.GetObligations()[3]; rule.GetName() != "least_privilege" || !strings.Contains(policy.GetMatch(), "|| !"+rule.GetPredicate()+" ||") {
+		t.Errorf("the match of policy %s does not negate the predicate of %s", policy.GetDomain(), rule.GetName())
+	}
+}
+
+func TestIncompleteARNIsAWildcard(t *testing.T) {
+	for resource, isForbidden := range map[string]bool{
+		"arn": true, "arn:aws:sqs": true, "ARN:aws:sqs": true, "arn:aws:sqs:eu-west-1:111122223333": true, "arn:aws:sqs:eu-west-1:111122223333:": true, "arn:aws:s3:::": true,
+		"arn:aws:sqs:eu-west-1:111122223333:orders": false, "arn:aws:s3:::logs": false, "arnhem/orders": false,
+	} {
+		content := fmt.Sprintf(`{"actions":["sqs:ReceiveMessage"],"duration_hours":8,"principal":"user/bob","reason":"","resources":[%q]}`, resource)
+		if err := domains.CheckChangeRules(&pb.Change{Action: "access.grant", Resource: resource, Content: content}); (err != nil) != isForbidden {
+			t.Errorf("a grant on %s has the error %v, expected forbidden = %t", resource, err, isForbidden)
+		}
 	}
 }

@@ -7,18 +7,18 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// releasedDigests holds, by domain, the digest of the policy that commit f8f4870 shipped.
-var releasedDigests = map[string]string{
-	Access:   "f95649951fcc99651572958b02936acb26f1d3c711c540f93787e26670961343",
-	Firewall: "fe960b3b5fb415b1e2bc3e43bd65afd036c26752cc3fe6a97f7d283bd86efe66",
-	Deletion: "6396e67786f949ef6443e3f6945ee1ffd950648ee340d18567b16ba00027f455",
+// releasedDigests holds, by domain, the digests of the superseded policies that commits f8f4870 and d22e779 shipped.
+var releasedDigests = map[string][]string{
+	Access:   {"f95649951fcc99651572958b02936acb26f1d3c711c540f93787e26670961343", "28db51872fa6c7c128060711e20ed03030fe7cd1234cbd7b2f1c0f82185b9b7e"},
+	Firewall: {"fe960b3b5fb415b1e2bc3e43bd65afd036c26752cc3fe6a97f7d283bd86efe66", "3136fdb14387be699289cb9132bef227fc9e4fe26dd824365b54a656a04df477"},
+	Deletion: {"6396e67786f949ef6443e3f6945ee1ffd950648ee340d18567b16ba00027f455"},
 }
 
 // ListRevisedPolicies returns the current revision of each of the given policies that an earlier release shipped.
 // A policy that operators wrote or edited has none, because the shipped one would drop their rules.
 func ListRevisedPolicies(installed []*pb.Policy) []*pb.Policy {
 	isReleased := func(source *pb.Policy) bool {
-		return signing.HashPolicy(source).String() == releasedDigests[source.GetDomain()]
+		return slices.Contains(releasedDigests[source.GetDomain()], signing.HashPolicy(source).String())
 	}
 	return slices.DeleteFunc(ListPolicies(), func(shipped *pb.Policy) bool {
 		return isReleased(shipped) || !slices.ContainsFunc(installed, func(source *pb.Policy) bool {

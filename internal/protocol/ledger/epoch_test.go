@@ -198,7 +198,7 @@ func TestDrainWaitsForSlowJudges(t *testing.T) {
 }
 
 func TestDomainInAnOutageDoesNotCloseAdmissionForTheOthers(t *testing.T) {
-	h := newHarness(t, useDefaultTimeouts)
+	h := newHarness(t, useDefaultTimeouts, continueAccessAndFirewall)
 	deletion := newProposal("waiting", "a")
 	deletion.Change = &pb.Change{Action: "data.delete", Resource: "dataset/a", Content: `{"created_before":"2020-01-01T00:00:00Z","reason":"expired"}`}
 	waiting := h.admitAttempt(0, h.newAttempt(deletion, 60_000))

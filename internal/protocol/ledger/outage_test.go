@@ -7,6 +7,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -14,6 +15,10 @@ import (
 )
 
 var lastLineage = validatorset.New(7, 15, 23, 31, 39, 47, 55, 63)
+
+func continueAccessAndFirewall(source *pb.Genesis) {
+	domains.EnableAutomaticWaivers(source.GetConfiguration().GetPolicies())
+}
 
 // setReports makes the later ballots of reporters name unusable, and those of the others nobody.
 func (c *chain) setReports(reporters, unusable validatorset.Set) {
@@ -54,7 +59,7 @@ func (h *harness) signWaiver(lineage string, durationMs int64, domains ...string
 }
 
 func TestOutageCommitsThePendingProposalAndEndsWithItsReports(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	id := h.startVoting("key", "network")
 	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
 	h.setReports(newSpan(0, 42), firstLineage)
@@ -77,7 +82,7 @@ func TestOutageCommitsThePendingProposalAndEndsWithItsReports(t *testing.T) {
 }
 
 func TestOutageBeginsWhenNoMoreThanTheMinimumIsUsable(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32)))
 	h.requireOutageEntries(h.reportUnusable(validatorset.New(0, 8, 16, 24, 32, 40)), "lineage-0 3 true")
 	h.requireWaitingDomains()
@@ -88,7 +93,7 @@ func TestOutageBeginsWhenNoMoreThanTheMinimumIsUsable(t *testing.T) {
 }
 
 func TestWithheldReportsCauseNoOutage(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.setReports(everyone, firstLineage)
 	var withheld []*pb.SignedBallot
 	for validator := range newSpan(22, validatorCount).All() {
@@ -102,7 +107,7 @@ func TestWithheldReportsCauseNoOutage(t *testing.T) {
 }
 
 func TestOmittedBallotsProlongNoOutage(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.setReports(newSpan(0, 43), firstLineage)
 	h.executeBlock(10)
 	h.online = newSpan(1, validatorCount)
@@ -110,12 +115,12 @@ func TestOmittedBallotsProlongNoOutage(t *testing.T) {
 }
 
 func TestMalformedReportNamesNobody(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.requireOutageEntries(h.reportUnusable(firstLineage.Union(validatorset.New(validatorCount))))
 }
 
 func TestAutomaticWaiversLastOneHourPerDay(t *testing.T) {
-	h := newHarness(t, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 100 }))
+	h := newHarness(t, continueAccessAndFirewall, editParameters(func(p *pb.Parameters) { p.SnapshotIntervalBlocks = 100 }))
 	h.online = newSpan(0, 43)
 	h.reportUnusable(firstLineage)
 	for range waiverLimitMs/3_000 - 1 {
@@ -137,7 +142,7 @@ func TestAutomaticWaiversLastOneHourPerDay(t *testing.T) {
 }
 
 func TestOperatorsWaiverExpires(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.queueVote(everyone.Subtract(firstLineage), h.startVoting("key", "network"), newEndorsement(""))
 	h.applyAction(h.signWaiver("lineage-0", 1_000, "access"))
 	requireEqual(t, "entry count under another domain's waiver", len(h.entries), 1)
@@ -150,7 +155,7 @@ func TestOperatorsWaiverExpires(t *testing.T) {
 }
 
 func TestOperatorsWaiverExcludesAnyOtherAndIsNotReplayed(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	h.reportUnusable(firstLineage)
 	waiver := h.signWaiver("lineage-0", 60_000)
 	h.applyAction(waiver)
@@ -163,7 +168,7 @@ func TestOperatorsWaiverExcludesAnyOtherAndIsNotReplayed(t *testing.T) {
 }
 
 func TestInvalidWaiversAreRefused(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("other", 1_000)), "no lineage is named")
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 1_000, "other")), "has no policy")
 	require.ErrorContains(t, h.rejectAction(h.signWaiver("lineage-0", 0)), "within 7 days")
@@ -174,7 +179,7 @@ func TestInvalidWaiversAreRefused(t *testing.T) {
 }
 
 func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, continueAccessAndFirewall)
 	for index := range 3 {
 		requireEqual(t, "count of blocking lineages", len(h.ledger.GetOutageStatus().GetBlockingLineages()), 0)
 		id := h.startVoting(fmt.Sprint("key-", index), fmt.Sprint("network-", index))
@@ -188,7 +193,7 @@ func TestPersistentlyMissedMinimumIsReported(t *testing.T) {
 }
 
 func TestSilentLiarsCannotWaiveARaisedMinimum(t *testing.T) {
-	fixture := newFixture(validatorCount)
+	fixture := newFixture(validatorCount, continueAccessAndFirewall)
 	for _, profile := range fixture.Log.Genesis.GetConfiguration().GetProfiles() {
 		profile.Lineages[0].Minimum = 6
 	}
