@@ -58,9 +58,17 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			response.FirstRetainedIndex = index
 		}
 	}
-	for _, index := range result.Indexes {
+	deadline := time.Now().Add(searchTime)
+	for position, index := range result.Indexes {
+		if position > 0 && time.Now().After(deadline) { // Each receipt can take several reads of the object stores.
+			response.NextIndex = index
+			break
+		}
 		certificate, err := s.buildReceipt(ctx, backend, view, index)
-		if err != nil {
+		if errors.Is(err, archive.ErrPruned) { // Retention has just deleted the entry or its configuration.
+			response.FirstRetainedIndex = max(response.FirstRetainedIndex, index+1)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		response.Certificates = append(response.Certificates, certificate)

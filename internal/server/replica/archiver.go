@@ -50,6 +50,7 @@ func (a *archiver) publishCatalog() {
 	a.service.CheckSeal()
 	if a.config.Store.AdoptRedactions(a.config.Finalized.GetGovernance()) || catalog.GetEnd().Index != a.sealedSize {
 		a.service.LocateRedactions()
+		a.service.ScanRetention()
 	}
 	a.service.SetCorrectionIndexes(a.config.Speculative.ListCorrectionIndexes())
 	a.sealedSize, a.steadyClockMs = catalog.GetEnd().Index, a.config.Speculative.GetSteadyClockMs()
@@ -59,6 +60,7 @@ func (a *archiver) getSealedSize() uint64 { return a.sealedSize }
 
 func (a *archiver) runMaintenance(missingEntries *pb.IndexRange) {
 	a.service.LocateRedactions()
+	a.service.ScanRetention()
 	if !a.config.IsParticipating() {
 		a.service.SuspendEviction()
 		return

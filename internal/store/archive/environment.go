@@ -14,7 +14,9 @@ import (
 type environment struct {
 	Config
 	catalog atomic.Pointer[Catalog]
-	coders  sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
+	// firstCompleteIndex is the end of the expired entries that lack their configuration or their blocks.
+	firstCompleteIndex atomic.Uint64
+	coders             sync.Map // from [2]uint32{shard count, data shard count} to *erasure.Coder
 }
 
 // getShardIndex returns the shard that a current validator keeps of data with shardCount shards.

@@ -73,10 +73,10 @@ func (r *Reader) Search(query *pb.SearchQuery, firstIndex, endIndex uint64, maxC
 	return s.SearchResult, firstErr
 }
 
-// GetFirstRetainedIndex returns the lowest index that retention has kept.
+// GetFirstRetainedIndex returns the index from which retention has kept all entries and what they depend on.
 func (r *Reader) GetFirstRetainedIndex() uint64 {
 	_, index := r.catalog.getFirstRetained()
-	return index
+	return max(index, r.env.firstCompleteIndex.Load())
 }
 
 // newSearcher ends the search at the next correction of ledger time, so that the times of its entries do not decrease.

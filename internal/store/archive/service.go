@@ -71,6 +71,7 @@ type Service struct {
 	holdings     *holdings
 	lowWatermark *lowWatermark
 	locator      *locator
+	retention    *retentionScanner
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -92,6 +93,8 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	}
 	s.lowWatermark = &lowWatermark{env: env, readers: s.readers, areReadable: s.holdings.areReadable}
 	s.locator = &locator{env: env, readers: s.readers}
+	s.retention = &retentionScanner{env: env, readers: s.readers}
+	s.retention.publishScan(progress.GetRetentionScan())
 	s.SetCatalog(nil)
 	s.SetCorrectionIndexes(nil)
 	s.SuspendEviction()
@@ -113,6 +116,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
+		RetentionScan:   s.retention.scan,
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 }
@@ -129,6 +133,9 @@ func (s *Service) CheckSeal() {
 
 // LocateRedactions narrows the ranges that the store's redactions withhold. The replica calls it several times a second.
 func (s *Service) LocateRedactions() { s.locator.locateRows() }
+
+// ScanRetention advances the first retained index after a deletion. The replica calls it several times a second.
+func (s *Service) ScanRetention() { s.retention.continueScan() }
 
 // SetUploadHandler makes the service call onUpload whenever GetAcknowledgement may have a new result.
 func (s *Service) SetUploadHandler(onUpload func()) { s.sealer.onUpload = onUpload }
@@ -186,7 +193,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
 		FirstHotIndex: usage.FirstIndex, LostEvidence: s.losses.getLostEvidence(),
 	}
-	_, status.FirstRetainedIndex = catalog.getFirstRetained()
+	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
 	for _, missing := range s.listMissingSegments() {
 		status.MissingSegments += missing.end - missing.first
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
@@ -11,15 +12,16 @@ import (
 
 // Field numbers of pb.Entry and its submessages.
 const (
-	entryIndexField                                                       = 2
-	entryEpochField, entryHeightField, entryTimeField, entryDecisionField = 3, 4, 5, 6
-	decisionProposalField, decisionOutcomeField, decisionEncodingField    = 1, 2, 9
-	decisionWaivedLineageField                                            = 14
-	encodingRootField, encodingSizeField                                  = 1, 2
-	signedProposalField                                                   = 1
-	proposalClientField, proposalChangeField                              = 2, 4
-	proposalManifestField                                                 = 5
-	changeResourceField                                                   = 2
+	entryIndexField                                                        = 2
+	entryEpochField, entryHeightField, entryTimeField, entryDecisionField  = 3, 4, 5, 6
+	decisionProposalField, decisionOutcomeField, decisionEncodingField     = 1, 2, 9
+	decisionWaivedLineageField                                             = 14
+	entryConfigurationField, referenceIndexField, decisionFirstHeightField = 8, 2, 8
+	encodingRootField, encodingSizeField                                   = 1, 2
+	signedProposalField                                                    = 1
+	proposalClientField, proposalChangeField                               = 2, 4
+	proposalManifestField                                                  = 5
+	changeResourceField                                                    = 2
 )
 
 // entrySummary is what the builder needs of an entry. Decoding a whole decision would cost it ten times as much.
@@ -35,7 +37,7 @@ type entrySummary struct {
 func summarizeEntry(encoded wire.View) (entrySummary, error) {
 	summary := entrySummary{
 		encoded: encoded, epoch: encoded.GetVarint(entryEpochField), height: encoded.GetVarint(entryHeightField),
-		timeMs: int64(encoded.GetVarint(entryTimeField)), encoding: findEncoding(encoded),
+		timeMs: findTimeMs(encoded), encoding: findEncoding(encoded),
 	}
 	decision := encoded.GetBytes(entryDecisionField)
 	if decision == nil {
@@ -63,6 +65,20 @@ func findEncoding(entry wire.View) *pb.Encoding {
 }
 
 func findEntryIndex(entry wire.View) uint64 { return entry.GetVarint(entryIndexField) }
+
+func findTimeMs(entry wire.View) int64 { return int64(entry.GetVarint(entryTimeField)) }
+
+// findDependencies returns the earlier entry and the first block that the full certificate of entry needs, or math.MaxUint64.
+func findDependencies(entry wire.View) (configurationIndex, firstHeight uint64) {
+	configurationIndex, firstHeight = math.MaxUint64, math.MaxUint64
+	if reference := entry.GetBytes(entryConfigurationField); reference != nil {
+		configurationIndex = reference.GetVarint(referenceIndexField)
+	}
+	if decision := entry.GetBytes(entryDecisionField); decision != nil {
+		firstHeight = decision.GetVarint(decisionFirstHeightField)
+	}
+	return configurationIndex, firstHeight
+}
 
 func findManifestDigest(entry wire.View) []byte {
 	return entry.GetBytes(entryDecisionField).GetBytes(decisionProposalField).GetBytes(signedProposalField).GetBytes(proposalManifestField)

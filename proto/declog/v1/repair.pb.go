@@ -254,15 +254,13 @@ func (x *ArchiveProgress) GetRetentionScan() *RetentionScan {
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first index of the catalog that is searched.
-	CatalogFirstIndex uint64 `protobuf:"varint,1,opt,name=catalog_first_index,json=catalogFirstIndex,proto3" json:"catalog_first_index,omitempty"`
+	// The first segment of the catalog that is searched.
+	CatalogFirstNumber uint64 `protobuf:"varint,1,opt,name=catalog_first_number,json=catalogFirstNumber,proto3" json:"catalog_first_number,omitempty"`
 	// The end of the entries that were found.
 	FirstRetainedIndex uint64 `protobuf:"varint,2,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
 	NextIndex          uint64 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// The ledger time that has passed between those two entries.
-	ElapsedMs     int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetentionScan) Reset() {
@@ -295,9 +293,9 @@ func (*RetentionScan) Descriptor() ([]byte, []int) {
 	return file_declog_v1_repair_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *RetentionScan) GetCatalogFirstIndex() uint64 {
+func (x *RetentionScan) GetCatalogFirstNumber() uint64 {
 	if x != nil {
-		return x.CatalogFirstIndex
+		return x.CatalogFirstNumber
 	}
 	return 0
 }
@@ -312,13 +310,6 @@ func (x *RetentionScan) GetFirstRetainedIndex() uint64 {
 func (x *RetentionScan) GetNextIndex() uint64 {
 	if x != nil {
 		return x.NextIndex
-	}
-	return 0
-}
-
-func (x *RetentionScan) GetElapsedMs() int64 {
-	if x != nil {
-		return x.ElapsedMs
 	}
 	return 0
 }
@@ -345,14 +336,12 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10corrupt_segments\x18\x05 \x03(\x04R\x0fcorruptSegments\x12)\n" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
 	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
-	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\"\xaf\x01\n" +
-	"\rRetentionScan\x12.\n" +
-	"\x13catalog_first_index\x18\x01 \x01(\x04R\x11catalogFirstIndex\x120\n" +
+	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\"\x92\x01\n" +
+	"\rRetentionScan\x120\n" +
+	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x1d\n" +
-	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMsB\x9b\x01\n" +
+	"next_index\x18\x03 \x01(\x04R\tnextIndexB\x9b\x01\n" +
 	"\rcom.declog.v1B\vRepairProtoP\x01Z8github.com/pilgrim-cloud/declog/proto/declog/v1;declogv1\xa2\x02\x03DXX\xaa\x02\tDeclog.V1\xca\x02\tDeclog\\V1\xe2\x02\x15Declog\\V1\\GPBMetadata\xea\x02\n" +
 	"Declog::V1b\x06proto3"
 
