@@ -93,8 +93,9 @@ func (a *archiveState) addAcknowledgement(validator int, digest signing.Digest) 
 	a.acknowledgements[validator] = digest
 }
 
-// isDurable reports whether a quorum has acknowledged the record, and its shards survive t losses.
-// The first implies the second unless the segment was coded for a committee of another size.
+// isDurable reports whether a quorum has acknowledged the record, and its shards restore the segment. They then survive
+// t losses, unless the segment was coded for a committee of another size. Version 2 also required that of such a segment,
+// which stopped sealing with t object stores down.
 func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 	var holders []int
 	for validator, other := range l.archive.acknowledgements {
@@ -103,8 +104,12 @@ func (l *Ledger) isDurable(segment *pb.Segment, digest signing.Digest) bool {
 		}
 	}
 	committee, shardCount := l.log.Committee, segment.GetShardCount()
+	minLossCount := committee.GetFaultTolerance()
+	if l.hasVersion3Rules() {
+		minLossCount = 0
+	}
 	return len(holders) >= committee.GetQuorumSize() && shardCount >= 1 && shardCount <= validatorset.MaxValidators &&
-		genesis.NewShardLayout(int(shardCount)).CountTolerableLosses(holders) >= committee.GetFaultTolerance()
+		genesis.NewShardLayout(int(shardCount)).CountTolerableLosses(holders) >= minLossCount
 }
 
 // pruneCatalog drops the oldest subtrees on which no entry that must be retained depends.

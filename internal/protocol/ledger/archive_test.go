@@ -37,12 +37,21 @@ func TestSealingNeedsAQuorumOfEqualAcknowledgements(t *testing.T) {
 		{newSpan(42, 64), other, 0},
 		{newSpan(63, 64), newSegment(0, validatorCount), 1},
 		{everyone, other, 1},
-		// Of a committee of 100, any 34 shards are needed, so 55 must be stored to survive 21 losses.
-		{newSpan(0, 54), newSegment(1, 100), 1},
-		{newSpan(54, 55), newSegment(1, 100), 2},
 	} {
 		if count := h.acknowledgeSegment(test.validators, test.segment, 20); count != test.expectedCount {
 			t.Fatalf("%d segments are sealed after step %d, expected %d", count, step, test.expectedCount)
+		}
+	}
+}
+
+// Of a committee of 100, any 34 shards are needed. Version 2 waits for 55, which survive 21 losses.
+func TestSealingOfASegmentOfALargerCommittee(t *testing.T) {
+	for version, neededCount := range map[uint32]int{version2: 55, version3: 43} {
+		h := newHarness(t)
+		h.blockVersion = version
+		before := h.acknowledgeSegment(newSpan(0, neededCount-1), newSegment(0, 100), 20)
+		if after := h.acknowledgeSegment(newSpan(neededCount-1, neededCount), newSegment(0, 100), 20); before != 0 || after != 1 {
+			t.Errorf("version %d has sealed %d segments before acknowledgement %d and %d after it, expected 0 and 1", version, before, neededCount, after)
 		}
 	}
 }

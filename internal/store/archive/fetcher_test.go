@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/net/readquota"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/erasure"
@@ -101,4 +102,29 @@ func TestScrubReplacesAnObjectWithABadSector(t *testing.T) {
 	if object, err := bucket.Get(key); !bytes.Equal(object, original) {
 		t.Errorf("after the scrub the object has %d bytes and error %v, expected the original %d bytes", len(object), err, len(original))
 	}
+}
+
+// readWithFiveLiars reads one bundle from the first holderCount of 64 validators. The liars alter only evidence rows,
+// so no proof exposes them.
+func readWithFiveLiars(t *testing.T, holderCount int) error {
+	v := newVirtualCluster(newSealedCluster(t, 64, 12))
+	require.NoError(t, v.checkEvidence(0, 0))
+	for _, n := range v.cluster.nodes[1:6] {
+		n.bucket.isLying.Store(true)
+	}
+	for _, n := range v.cluster.nodes[holderCount:] {
+		n.eraseBucket()
+	}
+	v.decodeTime = maxDecodeAttempts * time.Millisecond
+	return v.checkEvidence(0, 1)
+}
+
+func TestReadFetchesMoreRowsAfterAFailedDecoding(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, readWithFiveLiars(t, 48))
+}
+
+func TestReadFindsTheOnlyCorrectSubsetOfRows(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "P20", readWithFiveLiars(t, 27))
 }

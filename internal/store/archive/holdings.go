@@ -65,7 +65,7 @@ func (h *holdings) getLeastRedundancy() *int32 {
 		return nil
 	}
 	catalog := h.env.getCatalog()
-	redundancy := h.getSegmentRedundancy(allNumbers)
+	redundancy := h.getSegmentRedundancy(allNumbers, func(r report, _ genesis.ShardLayout) []numberRange { return r.missingSegments })
 	for _, shards := range h.listLayouts(catalog.getLast().GetEpoch(), h.env.Log.GetEpoch()) {
 		redundancy = min(redundancy, h.countTolerableLosses(shards, allNumbers, func(r report) []numberRange { return r.missingEntries }))
 	}
@@ -74,16 +74,22 @@ func (h *holdings) getLeastRedundancy() *int32 {
 
 // areReadable reports whether enough validators hold each of the segments for a read to succeed although f of them lie.
 func (h *holdings) areReadable(segments numberRange) bool {
-	return h.getSegmentRedundancy(segments) >= h.env.Log.ByzantineCount
+	return h.env.Log.ByzantineCount <= h.getSegmentRedundancy(segments, func(r report, shards genesis.ShardLayout) []numberRange {
+		if shards.Count == len(h.reports) || len(r.missingSegments) < maxReportedRanges {
+			return r.missingSegments
+		}
+		// The seal does not imply enough holders of a segment with another code, so a report from before the upload does not count.
+		return []numberRange{r.missingSegments[0], {r.missingSegments[1].first, math.MaxUint64}}
+	})
 }
 
 // getSegmentRedundancy returns how many holders any of the segments can lose, and at most what a new one could.
-func (h *holdings) getSegmentRedundancy(segments numberRange) int {
+func (h *holdings) getSegmentRedundancy(segments numberRange, listMissing func(report, genesis.ShardLayout) []numberRange) int {
 	current := genesis.NewShardLayout(len(h.reports))
 	redundancy := h.countTolerableLosses(current, allNumbers, func(report) []numberRange { return nil })
 	for shards, numbers := range h.groupByLayout() {
 		if numbers = numbers.intersect(segments); !numbers.isEmpty() {
-			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) []numberRange { return r.missingSegments }))
+			redundancy = min(redundancy, h.countTolerableLosses(shards, numbers, func(r report) []numberRange { return listMissing(r, shards) }))
 		}
 	}
 	return redundancy

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -113,4 +114,20 @@ func TestRationalesInBlocksThatASnapshotSkippedAreArchived(t *testing.T) {
 	v := newVirtualCluster(c)
 	v.advanceFor(20 * time.Second)
 	v.checkRationales()
+}
+
+func TestRationaleSurvivesItsAuthorsDiskAndObjectStore(t *testing.T) {
+	t.Parallel()
+	c := newSealedCluster(t, 4, 20)
+	c.destroyNodes(c.nodes[:1])
+	v := newVirtualCluster(c)
+	v.advanceFor(20 * time.Second)
+	numbers := require.Value(readInVirtualTime(v, 0, func(r *Reader) ([]uint64, error) { return r.ListRationaleSegments(0) }))
+	var err error
+	for _, service := range v.services {
+		if _, err = service.FindRationale(numbers, sha256.Sum256(makeRationale(0))); err == nil {
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "P1", err)
 }

@@ -24,8 +24,10 @@ type virtualCluster struct {
 	services []*Service
 	// silentPeers receive no messages.
 	silentPeers validatorset.Set
-	now         time.Duration
-	timers      []virtualTimer
+	// decodeTime is the duration of each job in runloop.PoolEvidence.
+	decodeTime time.Duration
+	now        time.Duration
+	timers     []virtualTimer
 }
 
 type virtualTimer struct {
@@ -133,8 +135,12 @@ func (v *virtualCluster) RunAfter(delay time.Duration, callback func()) {
 	v.timers = slices.Insert(v.timers, position, virtualTimer{v.now + delay, callback})
 }
 
-func (v *virtualCluster) RunJob(_ runloop.Pool, work, done func()) {
-	v.RunAfter(0, func() {
+func (v *virtualCluster) RunJob(pool runloop.Pool, work, done func()) {
+	var duration time.Duration
+	if pool == runloop.PoolEvidence {
+		duration = v.decodeTime
+	}
+	v.RunAfter(duration, func() {
 		work()
 		done()
 	})
