@@ -84,8 +84,12 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 	}
 	archivedFirst, archivedEnd := offline.GetIndexRange()
 	first := max(archivedFirst, r.firstIndex)
+	var endErr error
+	if r.lastIndex >= archivedEnd {
+		endErr = offline.CheckEnd()
+	}
 	if first >= archivedEnd || first > r.lastIndex {
-		return fmt.Errorf("no entry is selected: the archive has %d entries from index %d", archivedEnd-archivedFirst, archivedFirst)
+		return errors.Join(fmt.Errorf("no entry is selected: the archive has %d entries from index %d", archivedEnd-archivedFirst, archivedFirst), endErr)
 	}
 	end, bar := min(archivedEnd-1, r.lastIndex)+1, r.NewProgressBar("entries")
 	source := &recovery.Source{Archive: offline, Verifier: verifier}
@@ -96,7 +100,7 @@ func (r *recoverCommand) recoverEntries(ctx context.Context, verifier *verify.Ve
 	if err == nil && len(report.Failures) > 0 {
 		err = fmt.Errorf("%d entries have no full certificate", len(report.Failures))
 	}
-	return err
+	return errors.Join(err, endErr)
 }
 
 func (r *recoverCommand) printReport(report *recovery.Report) error {
@@ -104,9 +108,12 @@ func (r *recoverCommand) printReport(report *recovery.Report) error {
 		return console.WriteJSON(r.Stdout, report)
 	}
 	count := report.EndIndex - report.FirstIndex
-	r.PrintText("%d of %d entries from index %d recovered and verified in full", count-uint64(len(report.Redacted)+len(report.Failures)), count, report.FirstIndex)
+	r.PrintText("%d of %d entries from index %d recovered and verified in full", count-uint64(len(report.Redacted)+len(report.Expired)+len(report.Failures)), count, report.FirstIndex)
 	for _, index := range report.Redacted {
 		r.PrintText("entry %d is redacted: its file is a receipt", index)
+	}
+	for _, index := range report.Expired {
+		r.PrintText("entry %d has expired: retention has deleted its configuration or ballots", index)
 	}
 	for _, index := range slices.Sorted(maps.Keys(report.Failures)) {
 		r.PrintText("entry %d failed: %s", index, console.EscapeText(report.Failures[index]))

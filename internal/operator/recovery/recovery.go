@@ -42,6 +42,8 @@ type Report struct {
 	EndIndex   uint64 `json:"end_index"`
 	// Redacted lists the entries that have only a receipt because of a redaction.
 	Redacted []uint64 `json:"redacted"`
+	// Expired lists the entries whose configuration or ballots retention has deleted. They have a receipt at most.
+	Expired []uint64 `json:"expired,omitempty"`
 	// Failures maps the index of each other entry without a full certificate to the cause.
 	Failures map[uint64]string `json:"failures"`
 }
@@ -118,12 +120,23 @@ func (s *Source) loadConfiguration(reference *pb.ConfigurationReference) (*genes
 	return log, err
 }
 
+// hasFullCertificate reports whether the file at path is a valid full certificate of the entry at index.
+func (s *Source) hasFullCertificate(path string, index uint64) bool {
+	certificate, err := verify.ReadCertificateFile(path)
+	if err != nil {
+		return false
+	}
+	decision, err := s.Verifier.VerifyCertificate(certificate)
+	return err == nil && decision.IsFull && decision.Entry.GetIndex() == index
+}
+
 // GetCertificatePath returns the file of the entry at index.
 func GetCertificatePath(outputDirectory string, index uint64) string {
 	return filepath.Join(outputDirectory, fmt.Sprint(index-index%entriesPerDirectory), fmt.Sprint(index, ".json"))
 }
 
 // WriteCertificates writes what RecoverEntry returns for each index from firstIndex to endIndex, and calls reportProgress with each.
+// If an entry fails, it keeps and counts the full certificate of an earlier run.
 func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, firstIndex, endIndex uint64, reportProgress func(index uint64)) (*Report, error) {
 	report := &Report{FirstIndex: firstIndex, EndIndex: endIndex, Redacted: []uint64{}, Failures: map[uint64]string{}}
 	var mutex sync.Mutex
@@ -133,17 +146,23 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 		reportProgress(index)
 		group.Go(func() error {
 			certificate, err := s.RecoverEntry(index)
+			path := GetCertificatePath(outputDirectory, index)
+			if err != nil && !errors.Is(err, client.ErrRedacted) && s.hasFullCertificate(path, index) {
+				return nil
+			}
 			mutex.Lock()
-			if errors.Is(err, client.ErrRedacted) {
+			switch {
+			case errors.Is(err, client.ErrRedacted):
 				report.Redacted = append(report.Redacted, index)
-			} else if err != nil {
+			case errors.Is(err, archive.ErrPruned):
+				report.Expired = append(report.Expired, index)
+			case err != nil:
 				report.Failures[index] = err.Error()
 			}
 			mutex.Unlock()
 			if certificate == nil {
 				return nil
 			}
-			path := GetCertificatePath(outputDirectory, index)
 			if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 				return err
 			}
@@ -152,5 +171,6 @@ func (s *Source) WriteCertificates(ctx context.Context, outputDirectory string, 
 	}
 	err := group.Wait()
 	slices.Sort(report.Redacted)
+	slices.Sort(report.Expired)
 	return report, cmp.Or(err, ctx.Err())
 }

@@ -13,11 +13,12 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	coreStatus, readinessErr := r.core.GetStatus(), r.checkReadiness()
 	// A replica that is behind does not know what it lacks. A ballot of this run follows all that was finalized before its start.
 	knowsHistory := r.GetView() != nil && (r.IsParticipating() && r.outbox.GetExecutedSequence() > 0 || r.config.IsReadOnly)
+	hasArchive := r.archive.IsComplete() && (r.archive.HasCurrentAnchor() || r.config.IsReadOnly)
 	pendingShardCount := r.voter.CountMissingShards()
 	status := &pb.GetStatusResponse{
 		Validator:        validators[r.config.Self].GetName(),
 		Ready:            readinessErr == nil,
-		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && r.archive.IsComplete(),
+		HistoryComplete:  knowsHistory && pendingShardCount == 0 && r.history.IsComplete() && r.shardRepair.IsComplete() && hasArchive,
 		MissingShards:    r.shardRepair.CountQueued() + pendingShardCount,
 		Outage:           r.speculative.GetOutageStatus(),
 		Drift:            r.speculative.ListDriftStatuses(),

@@ -1,18 +1,14 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -20,77 +16,42 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// maxOfflineAttempts bounds the search for correct rows of one run.
-const maxOfflineAttempts = 100_000
-
 // Offline reads the archive straight from object stores, without a validator or a data directory. It is safe for concurrent use.
 type Offline struct {
 	readers *readerFactory
-	buckets []Bucket
+	stores  []*offlineStore
 	anchor  *pb.ArchiveAnchor
-	// redactions holds those of each object store that has an anchor of the catalog. More than byzantineCount must agree.
-	redactions     []*storage.Redactions
-	byzantineCount int
-	listings       sync.Map // from listingKey to []string
-}
-
-type listingKey struct {
-	bucketIndex  int
-	directoryKey string
+	votes   anchorVotes
 }
 
 // OpenOffline selects the longest catalog that more than f of buckets have, that a quorum's certificate covers, and whose end
 // is readable. It adds the epochs of the anchors to verifier, and passes reportError each failed read of an anchor.
 func OpenOffline(verifier *verify.Verifier, buckets []Bucket, reportError func(bucketIndex int, err error)) (*Offline, error) {
-	log := verifier.GetLatestEpoch()
-	var anchors []*pb.ArchiveAnchor
-	for bucketIndex, bucket := range buckets {
-		for number := range uint64(anchorCount) {
-			anchor, err := readAnchor(verifier, bucket, number)
-			if err == nil {
-				anchors = append(anchors, anchor)
-			} else if number == 0 || !errors.Is(err, fs.ErrNotExist) {
-				reportError(bucketIndex, err)
-			}
+	stores, sets, errs := make([]*offlineStore, len(buckets)), make([]anchorSet, len(buckets)), make([][]error, len(buckets))
+	var group sync.WaitGroup
+	for index, bucket := range buckets {
+		stores[index] = &offlineStore{bucket: bucket, index: index}
+		group.Go(func() { sets[index], errs[index] = readAnchors(verifier, stores[index]) })
+	}
+	group.Wait()
+	for index, store := range stores {
+		store.isSuspect.Store(len(sets[index].anchors) == 0)
+		for _, err := range errs[index] {
+			reportError(index, err)
 		}
 	}
-	slices.SortStableFunc(anchors, func(a, b *pb.ArchiveAnchor) int {
-		return cmp.Compare(Catalog(b.GetCatalog()).getSealedCount(), Catalog(a.GetCatalog()).getSealedCount())
-	})
-	byzantineCount := verifier.GetLatestEpoch().ByzantineCount
-	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", byzantineCount+1, log.ID)
-	for _, anchor := range anchors {
+	log := verifier.GetLatestEpoch()
+	votes := anchorVotes{sets, log.ByzantineCount}
+	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", log.ByzantineCount+1, log.ID)
+	for _, anchor := range votes.listCandidates() {
 		env := &environment{Config: Config{Log: log}}
 		env.catalog.Store(new(Catalog(anchor.GetCatalog())))
-		o := &Offline{readers: &readerFactory{env: env, caches: newUnitCaches()}, buckets: buckets, anchor: anchor, byzantineCount: byzantineCount}
-		for _, other := range anchors {
-			if slices.EqualFunc(anchor.GetCatalog(), other.GetCatalog(), func(a, b *pb.Segment) bool { return proto.Equal(a, b) }) {
-				o.redactions = append(o.redactions, storage.NewRedactions(other.GetRedactions()))
-			}
-		}
-		if len(o.redactions) > byzantineCount {
-			if err = o.verifyAnchor(verifier); err == nil {
-				return o, nil
-			}
+		o := &Offline{readers: &readerFactory{env: env, caches: newUnitCaches()}, stores: stores, anchor: anchor, votes: votes}
+		if err = o.verifyAnchor(verifier); err == nil {
+			return o, nil
 		}
 	}
 	return nil, err
-}
-
-// readAnchor refuses an anchor under the wrong key, with which one object store would count twice.
-func readAnchor(verifier *verify.Verifier, bucket Bucket, number uint64) (*pb.ArchiveAnchor, error) {
-	key, anchor := formatAnchorKey(verifier.GetLatestEpoch().ID, number), &pb.ArchiveAnchor{}
-	encoded, err := bucket.Get(key)
-	if err == nil {
-		err = cmp.Or(signing.Unmarshal(encoded, anchor), verifier.AddEpochs(anchor.GetEpochs()...))
-	}
-	if err == nil && Catalog(anchor.GetCatalog()).getLast().GetNumber()%anchorCount != number {
-		err = errCorruptObject
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", key, err)
-	}
-	return anchor, nil
 }
 
 // verifyAnchor proves the last entry, which takes all right hashes.
@@ -116,7 +77,7 @@ func (o *Offline) GetIndexRange() (first, end uint64) {
 
 // IsRedacted reports whether hasRedaction holds for the redactions of more than f object stores.
 func (o *Offline) IsRedacted(hasRedaction func(*storage.Redactions) bool) bool {
-	return len(o.redactions)-len(slices.DeleteFunc(slices.Clone(o.redactions), hasRedaction)) > o.byzantineCount
+	return o.votes.isConfirmed(func(set anchorSet) bool { return slices.ContainsFunc(set.redactions, hasRedaction) })
 }
 
 // GetReceipt is Reader.GetReceipt under the anchor's checkpoint.
@@ -140,54 +101,6 @@ func ReadOffline[T any](o *Offline, operation func(*Reader) (T, error)) (T, erro
 			}
 		}
 	}
-}
-
-// restoreRun reads t+1 object stores, and all others if that does not suffice.
-func (o *Offline) restoreRun(requested run) (*decodedRun, error) {
-	layout, err := o.readers.env.getLayout(requested.segment)
-	if err != nil {
-		return nil, err
-	}
-	current := &fetch{run: requested, layout: layout, random: rand.New(rand.NewPCG(0, requested.offset))}
-	rows, neededCount, readCount := make([]receivedRow, len(o.buckets)), layout.GetDataShardCount(), 0
-	for _, bucketCount := range []int{min(neededCount, len(rows)), len(rows)} {
-		var group sync.WaitGroup
-		for index := readCount; index < bucketCount; index++ {
-			group.Go(func() { rows[index] = o.readRow(index, current) })
-		}
-		group.Wait()
-		readCount = bucketCount
-		present := slices.DeleteFunc(slices.Clone(rows), func(row receivedRow) bool { return row.data == nil })
-		for float64(current.attemptCount) < min(maxOfflineAttempts, attemptsPerSubset*attemptsPerSubset*countSubsets(len(present), neededCount)) {
-			if decoded, _ := current.decodeRows(present); decoded != nil {
-				return decoded, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("%w: fewer than %d object stores returned correct shards of segment %d", ErrUnavailable, neededCount, requested.segment.GetNumber())
-}
-
-// readRow returns a row without data if the object store lacks it or fails. Only the key says which shard a store holds.
-func (o *Offline) readRow(bucketIndex int, current *fetch) receivedRow {
-	bucket, logID, segment := o.buckets[bucketIndex], o.readers.env.Log.ID, current.segment
-	listing := listingKey{bucketIndex, formatDirectoryKey(logID, segment.GetNumber())}
-	keys, isCached := o.listings.Load(listing)
-	if !isCached {
-		var err error
-		if keys, err = bucket.List(listing.directoryKey); err != nil {
-			return receivedRow{}
-		}
-		o.listings.Store(listing, keys)
-	}
-	for shardIndex := range current.layout.GetShardCount() {
-		key := formatObjectKey(logID, segment.GetNumber(), getHeaderRoot(segment), shardIndex)
-		if _, isListed := slices.BinarySearch(keys.([]string), key); isListed {
-			if data, err := bucket.GetRange(key, current.offset, current.layout.getRunSize(current.run)); err == nil {
-				return receivedRow{peer: shardIndex, shardIndex: shardIndex, data: data}
-			}
-		}
-	}
-	return receivedRow{}
 }
 
 // anchorStore is a hotStore that has only the right hashes of an anchor.

@@ -38,6 +38,8 @@ type reconciler struct {
 	restorer *restorer
 	// getBuiltCount returns the number of segments that the sealer has finished or skipped.
 	getBuiltCount func() uint64
+	// mayPrune reports whether the objects below a segment number may be deleted now.
+	mayPrune func(endNumber uint64) bool
 	// onLoss is called when the object store has lost an object, and so may have lost others.
 	onLoss func()
 
@@ -102,7 +104,7 @@ func (r *reconciler) reconcileObjects() {
 	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
 	r.isBusy = true
 	switch {
-	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt:
+	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
 		r.pruneDirectory(firstNumber)
 	case !stored.isEmpty() && now >= r.probeAt:
 		r.probeBucket(stored)

@@ -72,6 +72,7 @@ type Service struct {
 	lowWatermark *lowWatermark
 	locator      *locator
 	retention    *retentionScanner
+	anchor       *anchorWriter
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -87,6 +88,8 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
 	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer}
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, s.rationales.requestRescan)
+	s.anchor = &anchorWriter{env: env}
+	s.reconciler.mayPrune = s.anchor.allowsPruning
 	s.sealer = &sealer{
 		env: env, readers: restorer.repairReaders, writer: s.writer, losses: s.losses, requestRestore: s.reconciler.addUnverified,
 		nextNumber: progress.GetNextSegment(), skipCount: 1, onUpload: func() {},
@@ -146,6 +149,7 @@ func (s *Service) SetCorrectionIndexes(indexes []uint64) { s.readers.correctionI
 // Advance starts the background work that is due. The replica calls it several times a second while it is caught up.
 func (s *Service) Advance(state State) {
 	s.sealer.sealFinalized(state)
+	s.anchor.updateAnchor(state.Certificate, !s.IsComplete())
 	s.reconciler.reconcileObjects()
 	s.rationales.archiveSealed()
 	s.holdings.publishReport(s.listMissingSegments(), state.MissingEntries)
@@ -216,6 +220,9 @@ func (s *Service) NeedsSeal() bool {
 func (s *Service) IsComplete() bool {
 	return s.rationales.isComplete() && !slices.ContainsFunc(s.listMissingSegments(), func(missing numberRange) bool { return !missing.isEmpty() })
 }
+
+// HasCurrentAnchor reports whether a recovery from the bucket would see every seal, deletion and redaction.
+func (s *Service) HasCurrentAnchor() bool { return s.anchor.isCurrent() }
 
 // listMissingSegments returns the sealed segments of which the bucket may lack this validator's object.
 func (s *Service) listMissingSegments() []numberRange {

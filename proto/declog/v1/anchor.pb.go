@@ -21,11 +21,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ArchiveAnchor makes the segments verifiable without any data directory. A validator uploads one before each acknowledgement.
+// ArchiveAnchor makes the segments verifiable without any data directory. A validator uploads one before each acknowledgement,
+// and another after each seal and redaction.
 type ArchiveAnchor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The ledger's catalog, followed by the acknowledged segment.
+	// The ledger's catalog, followed by the acknowledged segment if there is one.
 	Catalog []*Segment `protobuf:"bytes,2,rep,name=catalog,proto3" json:"catalog,omitempty"`
 	// Its checkpoint covers all entries of the catalog.
 	Certificate *QuorumCertificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`

@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/operator/recovery"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func listBuckets(nodes []*node) (buckets []archive.Bucket) {
+	for _, n := range nodes {
+		buckets = append(buckets, n.getObjectDirectory())
+	}
+	return buckets
+}
+
+func (s *simulation) openArchive(buckets []archive.Bucket) *recovery.Source {
+	verifier := verify.New(s.log)
+	offline, err := archive.OpenOffline(verifier, buckets, func(int, error) {})
+	if err != nil {
+		s.failf("OpenOffline failed: %v", err)
+	}
+	return &recovery.Source{Verifier: verifier, Archive: offline}
+}
+
+func (s *simulation) recoverArchive(t *testing.T, buckets []archive.Bucket, outputDirectory string) *recovery.Report {
+	source := s.openArchive(buckets)
+	first, end := source.Archive.GetIndexRange()
+	return require.Value(source.WriteCertificates(t.Context(), outputDirectory, first, end, func(uint64) {}))
+}
+
+// checkRecovery requires that buckets give the entries up to sealedSize without a failure.
+func (s *simulation) checkRecovery(t *testing.T, buckets []archive.Bucket, sealedSize uint64) *recovery.Report {
+	report := s.recoverArchive(t, buckets, t.TempDir())
+	if report.EndIndex < sealedSize || len(report.Failures) > 0 {
+		s.failf("expected %d entries and no failure, but the report is %+v", sealedSize, report)
+	}
+	return report
+}
+
+// sealEntries runs a load until the first node has sealed entryCount further entries, and returns the sealed size.
+func (s *simulation) sealEntries(entryCount int) uint64 {
+	stopLoad := s.startSteadyLoad(archiveLoadInterval)
+	s.runUntilSealed(s.nodes[0], uint64(len(s.checker.entries)+entryCount))
+	stopLoad()
+	sealedSize := s.nodes[0].getArchiveStatus().GetSealedLogSize()
+	s.runFor(time.Second)
+	return sealedSize
+}
+
+func TestRebuiltObjectStoresAreRecoverableWithoutAnotherSeal(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
+		sealedSize := s.sealEntries(1)
+		for _, n := range s.nodes[:2] {
+			n.eraseDisk()
+			n.eraseBucket()
+			n.start()
+			n.runUntilRepaired()
+		}
+		s.checkRecovery(t, listBuckets(s.nodes[:2]), sealedSize)
+	})
+}
+
+func TestDamagedAnchorsAreReplaced(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
+		sealedSize := s.sealEntries(1)
+		for _, n := range s.nodes {
+			n.editObjects("anchor", reverseBytes)
+		}
+		s.runFor(s.nodes[0].getArchiveOptions().ScrubInterval + time.Second)
+		s.checkRecovery(t, listBuckets(s.nodes), sealedSize)
+	})
+}
+
+func TestRecoveryAppliesARedactionAfterTheLastSeal(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongSegments: true})
+		leaked := s.decideLeak()
+		sealedSize := s.sealEntries(1)
+		leaked.redactBundle()
+		if report := s.checkRecovery(t, listBuckets(s.nodes), sealedSize); !slices.Equal(report.Redacted, []uint64{leaked.receipt.GetEntry().GetIndex()}) {
+			s.failf("the redacted entries are %v, expected only %d", report.Redacted, leaked.receipt.GetEntry().GetIndex())
+		}
+	})
+}
+
+func TestRecoveryBeginsAtTheFirstRetainedEntry(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: 30 * time.Second})
+		s.sealEntries(1)
+		s.startSteadyLoad(archiveLoadInterval)
+		expiring := s.nodes[0].listSegmentObjects()
+		s.runUntil(2*time.Minute, time.Millisecond, func() error {
+			if _, err := s.nodes[0].bucket.files.Stat(expiring[len(expiring)-1]); err == nil {
+				return errors.New("the first objects are not deleted")
+			}
+			return nil
+		})
+		status := s.nodes[0].getArchiveStatus()
+		if report := s.checkRecovery(t, listBuckets(s.nodes[:2]), 1); report.FirstIndex != status.GetFirstRetainedIndex() {
+			s.failf("the first index is %d, expected %d", report.FirstIndex, status.GetFirstRetainedIndex())
+		}
+	})
+}
+
+// faultyBucket calls injectFault before each read.
+type faultyBucket struct {
+	archive.Bucket
+	injectFault func(key string, offset uint64) error
+}
+
+func (b faultyBucket) Get(key string) ([]byte, error) {
+	if err := b.injectFault(key, 0); err != nil {
+		return nil, err
+	}
+	return b.Bucket.Get(key)
+}
+
+func (b faultyBucket) GetRange(key string, offset, length uint64) ([]byte, error) {
+	if err := b.injectFault(key, offset); err != nil {
+		return nil, err
+	}
+	return b.Bucket.GetRange(key, offset, length)
+}
+
+func (b faultyBucket) List(directoryKey string) ([]string, error) {
+	if err := b.injectFault(directoryKey, 0); err != nil {
+		return nil, err
+	}
+	return b.Bucket.List(directoryKey)
+}
+
+func runWithArchive(t *testing.T, members committee, script func(s *simulation, buckets []archive.Bucket, sealedSize uint64)) {
+	runWithoutHeal(t, func(s *simulation) {
+		members.retention = longRetention
+		s.startCluster(members)
+		script(s, listBuckets(s.nodes), s.sealEntries(10))
+	})
+}
+
+func TestRecoveryRetriesTransientErrors(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, buckets []archive.Bucket, sealedSize uint64) {
+		var failedReads sync.Map
+		s.checkRecovery(t, []archive.Bucket{buckets[0], faultyBucket{buckets[1], func(key string, offset uint64) error {
+			if _, isRetry := failedReads.LoadOrStore(fmt.Sprint(key, " ", offset), true); !isRetry {
+				return errBucketDown
+			}
+			return nil
+		}}}, sealedSize)
+	})
+}
+
+func TestRecoveryDoesNotWaitForAnUnresponsiveStore(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, buckets []archive.Bucket, sealedSize uint64) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		buckets[0] = faultyBucket{buckets[0], func(key string, _ uint64) error {
+			if !strings.Contains(key, "anchor") {
+				<-ctx.Done()
+			}
+			return nil
+		}}
+		if s.checkRecovery(t, buckets, sealedSize); ctx.Err() != nil {
+			s.failf("the recovery waited until the unresponsive store answered")
+		}
+	})
+}
+
+func TestRecoveryReadsEveryShardOfASharedStore(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, _ []archive.Bucket, sealedSize uint64) {
+		files := vfs.NewMem()
+		for _, n := range s.nodes {
+			for _, name := range listFiles(n.bucket.files, bucketDirectory) {
+				requireNoError(storage.NewObjectDirectory(files, "/").Put(name, readFile(n.bucket.files, name)))
+			}
+		}
+		for _, argumentCount := range []int{1, len(s.nodes)} {
+			s.checkRecovery(t, slices.Repeat([]archive.Bucket{storage.NewObjectDirectory(files, bucketDirectory)}, argumentCount), sealedSize)
+		}
+	})
+}
+
+func TestRecoveryKeepsTheFullCertificateOfAnEarlierRun(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, buckets []archive.Bucket, _ uint64) {
+		outputDirectory := t.TempDir()
+		s.recoverArchive(t, buckets, outputDirectory)
+		for _, n := range s.nodes {
+			n.editObjects("shard", func(content []byte) []byte { // An object begins with the evidence of its first entry.
+				content[0] ^= byte(1 + n.index)
+				return content
+			})
+		}
+		if report := s.recoverArchive(t, buckets, t.TempDir()); report.Failures[0] == "" {
+			s.failf("the report is %+v, expected a failure of entry 0", report)
+		}
+		s.recoverArchive(t, buckets, outputDirectory)
+		if require.Value(verify.ReadCertificateFile(recovery.GetCertificatePath(outputDirectory, 0))).GetEvidence() == nil {
+			s.failf("a receipt has replaced the full certificate of entry 0")
+		}
+	})
+}
+
+func TestSegmentsAfterTheAnchorAreReportedIfMoreThanFStoresHaveThem(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 7, byzantineCount: 1}, func(s *simulation, buckets []archive.Bucket, _ uint64) {
+		var backups []*storage.ObjectDirectory
+		copyObjects := func(n *node, names []string) {
+			for _, name := range names {
+				requireNoError(backups[n.index].Put(strings.TrimPrefix(name, bucketDirectory), readFile(n.bucket.files, name)))
+			}
+		}
+		sources := s.nodes[:3]
+		for _, n := range sources {
+			backups = append(backups, storage.NewObjectDirectory(vfs.NewMem(), bucketDirectory))
+			copyObjects(n, listFiles(n.bucket.files, bucketDirectory))
+			buckets[n.index] = backups[n.index]
+		}
+		s.sealEntries(10)
+		for index, n := range sources {
+			copyObjects(n, n.listSegmentObjects())
+			if err := s.openArchive(buckets[:len(sources)]).Archive.CheckEnd(); (err != nil) != (index+1 > s.log.ByzantineCount) {
+				s.failf("with later segments in %d object stores, CheckEnd returned %v", index+1, err)
+			}
+		}
+	})
+}
