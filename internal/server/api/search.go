@@ -58,22 +58,31 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			response.FirstRetainedIndex = index
 		}
 	}
-	deadline := time.Now().Add(searchTime)
-	for position, index := range result.Indexes {
-		if position > 0 && time.Now().After(deadline) { // Each receipt can take several reads of the object stores.
+	buildReceipt := func(index uint64) (*pb.Certificate, error) { return s.buildReceipt(ctx, backend, view, index) }
+	if err := appendReceipts(response, result.Indexes, time.Now().Add(searchTime), buildReceipt); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// appendReceipts ends the page at deadline, but not before its first match, because each receipt can take several
+// reads of the object stores.
+func appendReceipts(response *pb.SearchResponse, indexes []uint64, deadline time.Time, buildReceipt func(index uint64) (*pb.Certificate, error)) error {
+	for position, index := range indexes {
+		if position > 0 && time.Now().After(deadline) {
 			response.NextIndex = index
 			break
 		}
-		certificate, err := s.buildReceipt(ctx, backend, view, index)
-		if errors.Is(err, archive.ErrPruned) { // Retention has just deleted the entry or its configuration.
+		switch certificate, err := buildReceipt(index); {
+		case errors.Is(err, archive.ErrPruned): // Retention has just deleted the entry or its configuration.
 			response.FirstRetainedIndex = max(response.FirstRetainedIndex, index+1)
-			continue
-		} else if err != nil {
-			return nil, err
+		case err != nil:
+			return err
+		default:
+			response.Certificates = append(response.Certificates, certificate)
 		}
-		response.Certificates = append(response.Certificates, certificate)
 	}
-	return response, nil
+	return nil
 }
 
 // searchLog examines entries from firstIndex until it has maxCount matches, reaches endIndex, or deadline has passed.

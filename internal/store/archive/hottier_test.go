@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -39,6 +40,19 @@ func TestObjectsThatAllStoresLostAreRebuiltFromTheDisks(t *testing.T) {
 	}
 	v.advanceFor(time.Minute)
 	v.checkRebuilt(originals)
+}
+
+// Releases before protocol version 3 did not store the children of a segment.
+func TestObjectsAreRebuiltWithoutTheStoredChildren(t *testing.T) {
+	t.Parallel()
+	v := newVirtualCluster(newSealedCluster(t, 4, 300))
+	key := hashChildren(v.cluster.ledger.GetCatalog()[0])
+	for _, n := range v.cluster.nodes {
+		n.eraseBucket()
+		n.store.AppendShard(&pb.Shard{ShardRoot: key[:]})
+	}
+	v.advanceFor(time.Minute)
+	knownbug.ExpectFailure(t, "N17", v.checkEvidence(0, 0))
 }
 
 // restoreOldCopies leaves all validators but the first without objects, entries and blocks. They keep the shards from firstIndex on.
