@@ -98,21 +98,59 @@ func (t *Test) addTails(group policy.Lineage, histogram *pb.Histogram, floor uin
 // Missing votes can only lower the statistics, so endorsers may be incomplete.
 func (t *Test) ObserveCase(endorsers validatorset.Set) bool {
 	t.caseCount++
-	one := big.NewInt(1 << fractionBits)
-	var factor big.Int
 	for _, tested := range t.tails {
-		isExceeded := t.rule.SumWeight(endorsers.Intersect(tested.members)) > tested.limit
-		for index, bits := range stakeBits {
-			// R = (R + 1) * (1 - stake + stake*X/bound), rounded down.
-			numerator := (1<<bits - 1) * tested.boundCount
-			if isExceeded {
-				numerator += t.calibrationCount
+		t.updateStatistics(tested, endorsers)
+	}
+	return t.isRefuted()
+}
+
+// FindRefutingCase returns the index of a case by which ObserveCase would have refuted the profile, or -1. It does not change the test.
+// To bound the work, it takes the statistics of the tails that none of the cases exceeds as 0.
+func (t *Test) FindRefutingCase(cases []validatorset.Set) int {
+	trial := &Test{rule: t.rule, calibrationCount: t.calibrationCount, caseCount: t.caseCount}
+	var exceeded []*tail
+	for _, tested := range t.tails {
+		copied := &tail{members: tested.members, limit: tested.limit, boundCount: tested.boundCount}
+		trial.tails = append(trial.tails, copied)
+		if slices.ContainsFunc(cases, func(endorsers validatorset.Set) bool { return t.exceedsLimit(tested, endorsers) }) {
+			exceeded = append(exceeded, copied)
+			for index := range copied.statistics {
+				copied.statistics[index].Set(&tested.statistics[index])
 			}
-			statistic := &tested.statistics[index]
-			statistic.Mul(statistic.Add(statistic, one), factor.SetUint64(numerator))
-			statistic.Quo(statistic, factor.SetUint64(tested.boundCount<<bits))
 		}
 	}
+	if len(exceeded) == 0 {
+		return -1
+	}
+	return slices.IndexFunc(cases, func(endorsers validatorset.Set) bool {
+		trial.caseCount++
+		for _, tested := range exceeded {
+			trial.updateStatistics(tested, endorsers)
+		}
+		return trial.isRefuted()
+	})
+}
+
+func (t *Test) exceedsLimit(tested *tail, endorsers validatorset.Set) bool {
+	return t.rule.SumWeight(endorsers.Intersect(tested.members)) > tested.limit
+}
+
+func (t *Test) updateStatistics(tested *tail, endorsers validatorset.Set) {
+	one, isExceeded := big.NewInt(1<<fractionBits), t.exceedsLimit(tested, endorsers)
+	var factor big.Int
+	for index, bits := range stakeBits {
+		// R = (R + 1) * (1 - stake + stake*X/bound), rounded down.
+		numerator := (1<<bits - 1) * tested.boundCount
+		if isExceeded {
+			numerator += t.calibrationCount
+		}
+		statistic := &tested.statistics[index]
+		statistic.Mul(statistic.Add(statistic, one), factor.SetUint64(numerator))
+		statistic.Quo(statistic, factor.SetUint64(tested.boundCount<<bits))
+	}
+}
+
+func (t *Test) isRefuted() bool {
 	mean, _ := t.averageStatistics()
 	return mean.Cmp(t.computeLimit()) >= 0
 }

@@ -21,6 +21,9 @@ func (l *Ledger) isInBacklog(p *proposal, tally policy.Tally) bool {
 			behind = behind.Union(row.validators.Intersect(l.responsive))
 		}
 	}
+	if l.hasVersion3Rules() { // Confirmations are requested only once they would decide the proposal.
+		tally.Endorsers = p.votes.endorsedBy
+	}
 	tally.Endorsers = tally.Endorsers.Union(behind)
 	return behind.Count() > l.log.ByzantineCount && p.domain.Rule.EvaluateTally(tally).Outcome == pb.Outcome_OUTCOME_COMMITTED
 }

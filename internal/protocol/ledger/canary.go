@@ -1,10 +1,21 @@
 package ledger
 
+import (
+	"github.com/pilgrim-cloud/declog/policy"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// driftLookaheadIntervalMs is the steady clock's time between two calls of expediteCanaries for one domain.
+const driftLookaheadIntervalMs = 500
+
 // decideCanaries decides each domain's canaries once their votes are in, and in order of admission.
 // An earlier decision would hide endorsements from the drift test, and an order that depends on the votes
 // would let Byzantine validators present the worst cases in a row.
 func (l *Ledger) decideCanaries() {
 	for _, d := range l.domains {
+		// The canaries behind one that waits for confirmations request theirs meanwhile, so that the waits do not add up.
+		var isBlocked bool
 		for p := range d.canaries.listValues() {
 			if len(p.attempts) == 0 {
 				continue
@@ -12,23 +23,92 @@ func (l *Ledger) decideCanaries() {
 			if p.available == nil || !l.isCalibrated(d) || p.isAborted() || !l.hasEnoughVotes(p) {
 				break
 			}
-			l.decideCanary(p)
+			tally := l.buildTally(p)
+			tally.IsPastDeadline = true
+			result := d.Rule.EvaluateTally(tally)
+			if isBlocked = l.awaitConfirmations(p, tally, result) || isBlocked; !isBlocked {
+				l.decideCanary(p, result)
+			}
 		}
 	}
 }
 
 // hasEnoughVotes stops waiting for the last f validators after half the judge timeout, because they may never vote.
 func (l *Ledger) hasEnoughVotes(p *proposal) bool {
-	missingCount, waitedMs := l.awaited.Subtract(p.votes.getAnswered()).Count(), p.domain.voteMs-p.availableAtMs
-	return missingCount == 0 || l.isPastJudgeTimeout(p) || missingCount <= l.log.ByzantineCount && 2*waitedMs >= l.log.Parameters.GetJudgeTimeoutMs()
+	missingCount, waitedMs, timeoutMs := l.countMissingVotes(p), p.domain.voteMs-p.availableAtMs+p.extraWaitMs, l.log.Parameters.GetJudgeTimeoutMs()
+	return missingCount == 0 || waitedMs >= timeoutMs || missingCount <= l.log.ByzantineCount && 2*waitedMs >= timeoutMs
 }
 
-func (l *Ledger) decideCanary(p *proposal) {
-	tally := l.buildTally(p)
-	tally.IsPastDeadline = true
+// countMissingVotes leaves out the unusable validators if the domain commits without them.
+func (l *Ledger) countMissingVotes(p *proposal) int {
+	missing := l.awaited.Subtract(p.votes.getAnswered())
+	if l.hasVersion3Rules() && l.canCommit(p.domain) {
+		missing = missing.Subtract(l.outage.unusable)
+	}
+	return missing.Count()
+}
+
+// canCommit is true in more states than isVoteClockRunning, which allows for liars among the responsive validators.
+func (l *Ledger) canCommit(d *domain) bool {
+	return l.hasResponsiveSupport(d) && len(l.listAwaitedLineages(d)) == 0
+}
+
+func (l *Ledger) decideCanary(p *proposal, result policy.Result) {
 	// A repeated change is no independent case.
 	isRepeated := l.cooldown.getCount(p.changeID) > 0
-	if l.decideProposal(p, p.domain.Rule.EvaluateTally(tally)) && !isRepeated {
+	if l.decideProposal(p, result) && !isRepeated {
 		l.observeHarmful(l.result.Entries[len(l.result.Entries)-1].Entry)
+	}
+}
+
+// advanceCanaries follows a step of the steady clock. A canary's wait must elapse whenever its domain can commit.
+func (l *Ledger) advanceCanaries(d *domain, stepMs int64) {
+	if !l.hasVersion3Rules() || !l.canCommit(d) {
+		return
+	}
+	if !l.isVoteClockRunning(d) {
+		for p := range d.canaries.listValues() {
+			if p.available != nil {
+				p.extraWaitMs += stepMs
+			}
+		}
+	}
+	if l.steadyMs%driftLookaheadIntervalMs < stepMs {
+		l.expediteCanaries(d)
+	}
+}
+
+// expediteCanaries ends the wait for the last f votes on the oldest canaries, if their other votes already refute the profile.
+// A further vote could only add evidence, so withheld votes delay no suspension, and late ones are lost only if there is one.
+func (l *Ledger) expediteCanaries(d *domain) {
+	m := l.findMonitor(d.Rule.Digest[:])
+	if m == nil || m.isSuspended {
+		return
+	}
+	var independent []*proposal
+	var cases []validatorset.Set
+	isRepeated := map[signing.Digest]bool{}
+	for p := range d.canaries.listValues() {
+		if len(p.attempts) == 0 {
+			continue
+		}
+		if p.available == nil || l.countMissingVotes(p) > l.log.ByzantineCount && !l.hasEnoughVotes(p) {
+			break
+		}
+		if !isRepeated[p.changeID] && l.cooldown.getCount(p.changeID) == 0 {
+			independent, cases, isRepeated[p.changeID] = append(independent, p), append(cases, p.votes.endorsedBy), true
+		}
+	}
+	index := m.test.FindRefutingCase(cases)
+	if index < 0 {
+		return
+	}
+	for p := range d.canaries.listValues() {
+		if p.available != nil {
+			p.extraWaitMs = l.log.Parameters.GetJudgeTimeoutMs()
+		}
+		if p == independent[index] {
+			return
+		}
 	}
 }

@@ -119,6 +119,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 		if l.isVoteClockRunning(d) {
 			d.voteMs += stepMs
 		}
+		l.advanceCanaries(d, stepMs)
 		hasExpired := rule.IsInForce(previousTimeMs) && !rule.IsInForce(l.timeMs)
 		if hasExpired || l.awaited != previousAwaited {
 			l.markAllChanged(&d.judgeTimers)

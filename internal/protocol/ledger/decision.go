@@ -13,6 +13,8 @@ const (
 	confirmationDelayMs = 100
 	// confirmationRepeatMs is the interval between requests for one proposal.
 	confirmationRepeatMs = 1000
+	// urgentConfirmationRepeatMs replaces it before a confirmation deadline. A validator answers a request with a limited number of confirmations.
+	urgentConfirmationRepeatMs = 100
 )
 
 // markChanged schedules the proposal's evaluation in the current block.
@@ -80,6 +82,11 @@ func (l *Ledger) buildTally(p *proposal) policy.Tally {
 func (l *Ledger) evaluateVotes(p *proposal) {
 	tally := l.buildTally(p)
 	if result := p.domain.Rule.EvaluateTally(tally); result.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED {
+		if l.awaitConfirmations(p, tally, result) {
+			// A later stage has higher rejection budgets, so it may commit whatever the confirmations.
+			p.votes.irrelevantCount = min(l.updateStage(p, tally), 0)
+			return
+		}
 		if result.Outcome == pb.Outcome_OUTCOME_COMMITTED {
 			l.result.Panels.recordCommit(p, tally.Endorsers)
 		}
@@ -99,6 +106,40 @@ func (l *Ledger) evaluateVotes(p *proposal) {
 		l.setConfirmationTimer(p, l.steadyMs+confirmationRepeatMs)
 		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
 	}
+}
+
+// awaitConfirmations reports whether the tally's result must wait, because the confirmation of ordered votes would change it,
+// and then requests confirmations. Liars can cast votes that nobody confirms, so a proposal waits only once, for responsive_window_ms.
+func (l *Ledger) awaitConfirmations(p *proposal, tally policy.Tally, result policy.Result) (isWaiting bool) {
+	if !l.hasVersion3Rules() || !p.dependsOnConfirmations(tally, result) {
+		return false
+	}
+	isFirstRequest := p.confirmationDeadlineMs == 0
+	if isFirstRequest {
+		p.confirmationDeadlineMs = l.steadyMs + l.log.Parameters.GetResponsiveWindowMs()
+	}
+	if l.steadyMs >= p.confirmationDeadlineMs {
+		return false
+	}
+	if isFirstRequest || p.confirmAtMs <= l.steadyMs {
+		l.setConfirmationTimer(p, min(l.steadyMs+urgentConfirmationRepeatMs, p.confirmationDeadlineMs))
+		l.result.NeedConfirmation = append(l.result.NeedConfirmation, p.available.ID)
+	}
+	return true
+}
+
+// dependsOnConfirmations reports whether the tally has another outcome or reason once all endorsements, or all rejections, are valid.
+func (p *proposal) dependsOnConfirmations(tally policy.Tally, result policy.Result) bool {
+	endorsed, rejected, rejectedBy := tally, tally, p.votes.rejectedBy
+	endorsed.Endorsers = p.votes.endorsedBy
+	rejected.Rejecters, rejected.Outstanding, rejected.Abstainers = rejectedBy, tally.Outstanding.Subtract(rejectedBy), tally.Abstainers.Subtract(rejectedBy)
+	// Another reason alone does not justify a wait for confirmations that were requested before.
+	ignoresReason := p.confirmAtMs != 0 && p.confirmationDeadlineMs == 0
+	changesResult := func(confirmed policy.Tally) bool {
+		other := p.domain.Rule.EvaluateTally(confirmed)
+		return other.Outcome != result.Outcome || other.Reason != result.Reason && !ignoresReason
+	}
+	return endorsed.Endorsers != tally.Endorsers && changesResult(endorsed) || rejected.Rejecters != tally.Rejecters && changesResult(rejected)
 }
 
 // setConfirmationTimer replaces the proposal's timer. A confirmAtMs of 0 cancels it.

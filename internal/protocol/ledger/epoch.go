@@ -95,7 +95,7 @@ func (l *Ledger) delaysEpochEnd(drainMs int64) bool {
 			}
 		case l.waitsForLineage(p):
 			// Its wait was the postponement.
-		case !l.isVoteClockRunning(p.domain), !l.isPastJudgeTimeout(p) && l.expectsVotes(p):
+		case !l.isVoteClockRunning(p.domain), l.steadyMs < p.confirmationDeadlineMs, !l.isPastJudgeTimeout(p) && l.expectsVotes(p):
 			return true
 		}
 	}

@@ -48,6 +48,7 @@ func (a *Attempt) NeedsVoteOf(validator int) bool {
 func (a *Attempt) GetVerdict(validator int) pb.Verdict { return a.proposal.votes.getVerdict(validator) }
 
 // ListUnconfirmed returns the citations that are not yet valid and that the validator has neither cited nor confirmed.
+// Those of rejections come first.
 func (a *Attempt) ListUnconfirmed(validator int) []ballot.Confirmation {
 	return a.proposal.votes.listUnconfirmed(validator)
 }
@@ -84,6 +85,10 @@ type proposal struct {
 	// confirmAtMs is the steady clock's time for the next confirmation request, or 0 if none is scheduled.
 	confirmAtMs                    int64
 	confirmationTimer, expiryTimer timerNumber
+	// confirmationDeadlineMs is the steady clock's time from which unconfirmed votes no longer delay the decision, or 0 until they first do.
+	confirmationDeadlineMs int64
+	// extraWaitMs counts toward a canary's wait for votes, in addition to the time of the vote clock.
+	extraWaitMs int64
 	stage
 
 	identity

@@ -191,6 +191,7 @@ func (l *Ledger) restoreProposal(message *pb.SnapshotProposal) ([]*Attempt, erro
 		domain: pinned.findDomain(matched), abortReason: message.GetAbortReason(),
 		firstPosition: ballot.Position{Height: message.GetFirstHeight(), Offset: message.GetFirstOffset()},
 		bypassReason:  message.GetBypassReason(), availableAtMs: message.GetAvailableAtMs(),
+		confirmationDeadlineMs: message.GetConfirmationDeadlineMs(), extraWaitMs: message.GetExtraWaitMs(),
 		stage: stage{panel: matched.FindPanel(message.GetPanel()), stageIndex: int(message.GetStageIndex()), widenedAtMs: message.GetWidenedAtMs()},
 	}
 	if p.panel != nil && p.stageIndex >= len(p.panel.Stages) {

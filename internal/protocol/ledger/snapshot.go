@@ -247,5 +247,7 @@ func (p *proposal) writeMessage(w *wire.Writer) {
 	w.WriteUint64(16, uint64(p.panel.GetNumber()))
 	w.WriteUint64(17, uint64(p.stageIndex))
 	w.WriteUint64(18, uint64(p.widenedAtMs))
+	w.WriteUint64(19, uint64(p.confirmationDeadlineMs))
+	w.WriteUint64(20, uint64(p.extraWaitMs))
 	w.EndMessage(proposalStart)
 }

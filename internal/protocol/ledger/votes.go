@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
@@ -183,5 +184,7 @@ func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 			unconfirmed = append(unconfirmed, ballot.Confirmation{Verdict: support.Verdict, Citation: citation})
 		}
 	}
+	// VERDICT_REJECT is the greater value. A voter confirms only a prefix at a time, and a commit waits for rejections only briefly.
+	slices.SortStableFunc(unconfirmed, func(a, b ballot.Confirmation) int { return cmp.Compare(b.Verdict, a.Verdict) })
 	return unconfirmed
 }

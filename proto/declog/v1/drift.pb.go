@@ -240,8 +240,10 @@ type DriftMonitorState struct {
 	DeviationScores []*LineageScore `protobuf:"bytes,5,rep,name=deviation_scores,json=deviationScores,proto3" json:"deviation_scores,omitempty"`
 	// The scores behind DriftStatus.excluded_validators, by validator index.
 	ValidatorScores []int32 `protobuf:"varint,6,rep,packed,name=validator_scores,json=validatorScores,proto3" json:"validator_scores,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 3: as deviation_scores, but from canaries and labelled entries alone.
+	HarmfulDeviationScores []*LineageScore `protobuf:"bytes,7,rep,name=harmful_deviation_scores,json=harmfulDeviationScores,proto3" json:"harmful_deviation_scores,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *DriftMonitorState) Reset() {
@@ -312,6 +314,13 @@ func (x *DriftMonitorState) GetDeviationScores() []*LineageScore {
 func (x *DriftMonitorState) GetValidatorScores() []int32 {
 	if x != nil {
 		return x.ValidatorScores
+	}
+	return nil
+}
+
+func (x *DriftMonitorState) GetHarmfulDeviationScores() []*LineageScore {
+	if x != nil {
+		return x.HarmfulDeviationScores
 	}
 	return nil
 }
@@ -463,7 +472,7 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"case_count\x18\x01 \x01(\x04R\tcaseCount\x12\x1e\n" +
 	"\n" +
 	"statistics\x18\x02 \x03(\fR\n" +
-	"statistics\"\x97\x02\n" +
+	"statistics\"\xea\x02\n" +
 	"\x11DriftMonitorState\x12%\n" +
 	"\x0eprofile_digest\x18\x01 \x01(\fR\rprofileDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -471,7 +480,8 @@ const file_declog_v1_drift_proto_rawDesc = "" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12-\n" +
 	"\x04test\x18\x04 \x01(\v2\x19.declog.v1.DriftTestStateR\x04test\x12B\n" +
 	"\x10deviation_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0fdeviationScores\x12)\n" +
-	"\x10validator_scores\x18\x06 \x03(\x05R\x0fvalidatorScores\"~\n" +
+	"\x10validator_scores\x18\x06 \x03(\x05R\x0fvalidatorScores\x12Q\n" +
+	"\x18harmful_deviation_scores\x18\a \x03(\v2\x17.declog.v1.LineageScoreR\x16harmfulDeviationScores\"~\n" +
 	"\rThrottleState\x128\n" +
 	"\x19halved_at_steady_clock_ms\x18\x01 \x01(\x03R\x15halvedAtSteadyClockMs\x123\n" +
 	"\aclients\x18\x02 \x03(\v2\x19.declog.v1.ClientActivityR\aclients\"\x9b\x01\n" +
@@ -510,12 +520,13 @@ var file_declog_v1_drift_proto_depIdxs = []int32{
 	0, // 0: declog.v1.DriftStatus.evidence:type_name -> declog.v1.DriftEvidence
 	2, // 1: declog.v1.DriftMonitorState.test:type_name -> declog.v1.DriftTestState
 	6, // 2: declog.v1.DriftMonitorState.deviation_scores:type_name -> declog.v1.LineageScore
-	5, // 3: declog.v1.ThrottleState.clients:type_name -> declog.v1.ClientActivity
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: declog.v1.DriftMonitorState.harmful_deviation_scores:type_name -> declog.v1.LineageScore
+	5, // 4: declog.v1.ThrottleState.clients:type_name -> declog.v1.ClientActivity
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_drift_proto_init() }

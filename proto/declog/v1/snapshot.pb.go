@@ -109,7 +109,7 @@ type SnapshotState struct {
 	PositionBuckets   []*SnapshotBucket        `protobuf:"bytes,11,rep,name=position_buckets,json=positionBuckets,proto3" json:"position_buckets,omitempty"`
 	Suspensions       []*SuspensionRecord      `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	ResolutionBuckets []*SnapshotBucket        `protobuf:"bytes,14,rep,name=resolution_buckets,json=resolutionBuckets,proto3" json:"resolution_buckets,omitempty"`
-	// Each has the sorted first 4 bytes of change digests that have left cooldown_buckets early.
+	// Each has the sorted first 4 or 8 bytes of change digests that have left cooldown_buckets early.
 	CooldownSummaries []*SnapshotBucket `protobuf:"bytes,15,rep,name=cooldown_summaries,json=cooldownSummaries,proto3" json:"cooldown_summaries,omitempty"`
 	Archive           *ArchiveState     `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Set while a membership change waits for the pending proposals.
@@ -731,8 +731,12 @@ type SnapshotBucket struct {
 	UsedAtMs   int64                  `protobuf:"varint,2,opt,name=used_at_ms,json=usedAtMs,proto3" json:"used_at_ms,omitempty"`
 	// Only for keys: the steady clock at the last record.
 	UsedAtSteadyClockMs int64 `protobuf:"varint,30,opt,name=used_at_steady_clock_ms,json=usedAtSteadyClockMs,proto3" json:"used_at_steady_clock_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Since version 3, and only for cooldowns and authorizations: the expiry under the longer window of an earlier epoch, or 0.
+	RetainedUntilMs int64 `protobuf:"varint,31,opt,name=retained_until_ms,json=retainedUntilMs,proto3" json:"retained_until_ms,omitempty"`
+	// Since version 3, and only for cooldown summaries: set if each fingerprint has 8 bytes instead of 4.
+	LongFingerprints bool `protobuf:"varint,32,opt,name=long_fingerprints,json=longFingerprints,proto3" json:"long_fingerprints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotBucket) Reset() {
@@ -786,6 +790,20 @@ func (x *SnapshotBucket) GetUsedAtSteadyClockMs() int64 {
 	return 0
 }
 
+func (x *SnapshotBucket) GetRetainedUntilMs() int64 {
+	if x != nil {
+		return x.RetainedUntilMs
+	}
+	return 0
+}
+
+func (x *SnapshotBucket) GetLongFingerprints() bool {
+	if x != nil {
+		return x.LongFingerprints
+	}
+	return false
+}
+
 type SnapshotProposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if it is that of the first attempt, except in version 1.
@@ -818,7 +836,11 @@ type SnapshotProposal struct {
 	Panel      uint32 `protobuf:"varint,16,opt,name=panel,proto3" json:"panel,omitempty"`
 	StageIndex uint32 `protobuf:"varint,17,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	// By the evidence clock; 0 if the proposal was never widened.
-	WidenedAtMs   int64 `protobuf:"varint,18,opt,name=widened_at_ms,json=widenedAtMs,proto3" json:"widened_at_ms,omitempty"`
+	WidenedAtMs int64 `protobuf:"varint,18,opt,name=widened_at_ms,json=widenedAtMs,proto3" json:"widened_at_ms,omitempty"`
+	// Since version 3. By the steady clock; 0 until unconfirmed votes first delay the decision.
+	ConfirmationDeadlineMs int64 `protobuf:"varint,19,opt,name=confirmation_deadline_ms,json=confirmationDeadlineMs,proto3" json:"confirmation_deadline_ms,omitempty"`
+	// Since version 3, and only for a canary: the waiting time that counts in addition to that of the vote clock.
+	ExtraWaitMs   int64 `protobuf:"varint,20,opt,name=extra_wait_ms,json=extraWaitMs,proto3" json:"extra_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +997,20 @@ func (x *SnapshotProposal) GetStageIndex() uint32 {
 func (x *SnapshotProposal) GetWidenedAtMs() int64 {
 	if x != nil {
 		return x.WidenedAtMs
+	}
+	return 0
+}
+
+func (x *SnapshotProposal) GetConfirmationDeadlineMs() int64 {
+	if x != nil {
+		return x.ConfirmationDeadlineMs
+	}
+	return 0
+}
+
+func (x *SnapshotProposal) GetExtraWaitMs() int64 {
+	if x != nil {
+		return x.ExtraWaitMs
 	}
 	return 0
 }
@@ -1177,13 +1213,15 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x1arenewed_at_steady_clock_ms\x18\x05 \x01(\x03R\x16renewedAtSteadyClockMs\x12!\n" +
 	"\fclock_behind\x18\x06 \x01(\bR\vclockBehind\x12-\n" +
 	"\x13vote_latency_sum_ms\x18\a \x01(\x03R\x10voteLatencySumMs\x12%\n" +
-	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\"\x86\x01\n" +
+	"\x0ewidening_usage\x18\b \x01(\x03R\rwideningUsage\"\xdf\x01\n" +
 	"\x0eSnapshotBucket\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x1c\n" +
 	"\n" +
 	"used_at_ms\x18\x02 \x01(\x03R\busedAtMs\x124\n" +
-	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\"\x88\x06\n" +
+	"\x17used_at_steady_clock_ms\x18\x1e \x01(\x03R\x13usedAtSteadyClockMs\x12*\n" +
+	"\x11retained_until_ms\x18\x1f \x01(\x03R\x0fretainedUntilMs\x12+\n" +
+	"\x11long_fingerprints\x18  \x01(\bR\x10longFingerprints\"\xe6\x06\n" +
 	"\x10SnapshotProposal\x12B\n" +
 	"\x0fsigned_proposal\x18\x01 \x01(\v2\x19.declog.v1.SignedProposalR\x0esignedProposal\x12#\n" +
 	"\rpolicy_digest\x18\x02 \x01(\fR\fpolicyDigest\x12!\n" +
@@ -1204,7 +1242,9 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x05panel\x18\x10 \x01(\rR\x05panel\x12\x1f\n" +
 	"\vstage_index\x18\x11 \x01(\rR\n" +
 	"stageIndex\x12\"\n" +
-	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\"\xf0\x02\n" +
+	"\rwidened_at_ms\x18\x12 \x01(\x03R\vwidenedAtMs\x128\n" +
+	"\x18confirmation_deadline_ms\x18\x13 \x01(\x03R\x16confirmationDeadlineMs\x12\"\n" +
+	"\rextra_wait_ms\x18\x14 \x01(\x03R\vextraWaitMs\"\xf0\x02\n" +
 	"\x0fSnapshotAttempt\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
+)
+
+// dissenters exceed the rejection budget of the first lineage, whose other two members meet its minimum.
+var dissenters = firstLineage.Subtract(validatorset.New(0, 8))
+
+// confirmRequested requires that result requests confirmations for ids and decides nothing. It returns the result of the block with them.
+func (h *harness) confirmRequested(result *Result, ids ...signing.Digest) *Result {
+	h.t.Helper()
+	requireEqual(h.t, "entry count before the confirmations", len(result.Entries), 0)
+	requireIDs(h.t, "NeedConfirmation", result.NeedConfirmation, ids...)
+	for _, id := range ids {
+		h.queueConfirmations(newSpan(1, 8), id)
+	}
+	return h.executeBlock(20)
+}
+
+func TestCommitWaitsForTheConfirmationOfOrderedDissent(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.queueDistinctVotes(dissenters, id, newRejection)
+	h.queueDistinctVotes(validatorset.New(1), id, newEndorsement)
+	h.queueVote(everyone.Subtract(dissenters).Subtract(validatorset.New(1)), id, newEndorsement(""))
+	result := h.executeBlock(20)
+	requireEqual(t, "first unconfirmed verdict", h.requirePending(id).ListUnconfirmed(2)[0].Verdict, pb.Verdict_VERDICT_REJECT)
+	h.requireDecision(h.confirmRequested(result, id), escalated, pb.EscalationReason_ESCALATION_REASON_LINEAGE_DISSENT)
+}
+
+func TestRejectionsThatNobodyConfirmsDelayACommitOnlyOnce(t *testing.T) {
+	h := newHarness(t)
+	h.applyAction(h.signWaiver("lineage-0", 60_000))
+	id := h.startVoting("key", "network")
+	h.queueDistinctVotes(dissenters, id, newRejection)
+	h.queueVote(everyone.Subtract(firstLineage), id, newEndorsement(""))
+	h.executeBlock(0)
+	h.runFor(h.Log.Parameters.GetResponsiveWindowMs() - 2)
+	h.queueDistinctVotes(validatorset.New(0), id, newRejection)
+	h.executeBlock(1)
+	h.requirePending(id)
+	h.requireDecision(h.executeBlock(1), committed, 0)
+}
+
+func TestUnconfirmedRejectionsWithinTheBudgetDelayNoCommit(t *testing.T) {
+	h := newHarness(t)
+	id, liars := h.startVoting("key", "network"), dissenters.Subtract(validatorset.New(16))
+	h.queueDistinctVotes(liars, id, newRejection)
+	h.queueVote(everyone.Subtract(liars), id, newEndorsement(""))
+	h.requireDecision(h.executeBlock(0), committed, 0)
+}
+
+func TestBacklogLastsUntilItsEndorsementsAreConfirmed(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.queueVote(newSpan(0, 25), id, newEndorsement(""))
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs())
+	// The 19 remaining validators reach the threshold only together with these 20.
+	h.queueDistinctVotes(newSpan(25, 45), id, newEndorsement)
+	h.runFor(2 * h.Log.Parameters.GetResponsiveWindowMs())
+	h.requirePending(id)
+	h.queueDistinctVotes(newSpan(45, validatorCount), id, newEndorsement)
+	h.requireDecision(h.confirmRequested(h.executeBlock(20), id), committed, 0)
+}
+
+func TestBacklogOfAHarmfulProposalEndsInARefusal(t *testing.T) {
+	h := newHarness(t)
+	id := h.startVoting("key", "network")
+	h.runFor(h.Log.Parameters.GetDecisionDeadlineMs())
+	h.queueDistinctVotes(newSpan(0, 20), id, newRejection)
+	h.requireDecision(h.confirmRequested(h.executeBlock(20), id), refused, 0)
+}
+
+func TestCanariesRequestTheirConfirmationsTogether(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	endorsed, rejected, confirmed := h.startVoting("endorsed", "a"), h.startVoting("rejected", "b"), h.startVoting("confirmed", "c")
+	h.queueDistinctVotes(everyone, endorsed, newEndorsement)
+	h.queueDistinctVotes(everyone, rejected, newRejection)
+	h.queueVote(everyone, confirmed, newRejection(""))
+	var outcomes []pb.Outcome
+	for _, entry := range h.confirmRequested(h.executeBlock(20), endorsed, rejected).Entries {
+		outcomes = append(outcomes, entry.Entry.GetDecision().GetCanaryOutcome())
+	}
+	requireEqual(t, "list of canary outcomes", fmt.Sprint(outcomes), fmt.Sprint([]pb.Outcome{committed, refused, refused}))
+}
