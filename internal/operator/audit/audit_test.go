@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
@@ -103,6 +104,27 @@ func TestRecountDecision(t *testing.T) {
 		if err != nil || actual.Result != test.result || actual.RemainingWeight != test.remaining || actual.PossibleWeight != test.possible {
 			t.Errorf("recount is %+v with error %v, expected %+v", actual, err, test)
 		}
+	}
+}
+
+func TestRecountResolvesNamesInTheCommitteeOfTheEntry(t *testing.T) {
+	decision, _ := buildCommit(t)
+	later, _ := genesistest.New(64, signingtest.Verifier{}).ReplaceValidator(1, 64, 0)
+	for name, expectedWeight := range map[string]uint64{"validator-1": 55, "validator-64": 56} {
+		exclusion, err := audit.ParseExclusion(later.Log, []string{name})
+		require.NoError(t, err)
+		if actual := require.Value(exclusion.RecountDecision(decision, nil)); actual.RemainingWeight != expectedWeight {
+			t.Errorf("without %s the recount is %+v, expected a remaining weight of %d", name, actual, expectedWeight)
+		}
+	}
+}
+
+func TestRecountOfRedactedEvidenceIsUndetermined(t *testing.T) {
+	decision, _ := buildCommit(t)
+	exclusion := require.Value(audit.ParseExclusion(decision.Configuration, []string{"backup-service"}))
+	actual, err := exclusion.RecountDecision(decision, func() (*pb.Manifest, error) { return nil, client.ErrRedacted })
+	if err != nil || actual.Result != audit.ResultUndetermined {
+		t.Errorf("recount is %+v with error %v, expected undetermined", actual, err)
 	}
 }
 

@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -32,13 +35,13 @@ const attestorPrefix = "attestor:"
 
 // Exclusion is what a recount leaves out.
 type Exclusion struct {
-	validators validatorset.Set
-	attestors  []string
+	// groups holds keys of groupValidators. Indexes differ between epochs, so each entry resolves them anew.
+	groups    []string
+	attestors []string
 }
 
-// ParseExclusion resolves names of lineages, sources, validators and attestors. A prefix such as "source:" selects the
-// kind. With "attestor:", the name need not be registered, since it may have been revoked.
-func ParseExclusion(log *genesis.Log, names []string) (*Exclusion, error) {
+// groupValidators returns the validators of a configuration under the prefixed name of each validator, lineage and source.
+func groupValidators(log *genesis.Log) map[string]validatorset.Set {
 	members := map[string]validatorset.Set{}
 	for index, validator := range log.Validators {
 		keys := []string{"validator:" + validator.GetName(), "lineage:" + validator.GetLineage()}
@@ -48,6 +51,16 @@ func ParseExclusion(log *genesis.Log, names []string) (*Exclusion, error) {
 		for _, key := range keys {
 			members[key] = members[key].Union(validatorset.New(index))
 		}
+	}
+	return members
+}
+
+// ParseExclusion resolves names of lineages, sources, validators and attestors, of any epoch. A prefix such as "source:" selects the
+// kind. With "attestor:", the name need not be registered, since it may have been revoked.
+func ParseExclusion(log *genesis.Log, names []string) (*Exclusion, error) {
+	members := groupValidators(log)
+	for epoch := uint64(genesis.Epoch); epoch < log.GetEpoch(); epoch++ {
+		maps.Copy(members, groupValidators(log.FindEpoch(epoch)))
 	}
 	for _, attestor := range log.Configuration.GetAttestors() {
 		members[attestorPrefix+attestor.GetName()] = validatorset.Set{}
@@ -63,7 +76,7 @@ func ParseExclusion(log *genesis.Log, names []string) (*Exclusion, error) {
 		} else if len(matches) > 1 {
 			return nil, fmt.Errorf("%q is ambiguous, expected one of %q", name, matches)
 		}
-		exclusion.validators = exclusion.validators.Union(members[matches[0]])
+		exclusion.groups = append(exclusion.groups, matches[0])
 		if attestor, isAttestor := strings.CutPrefix(matches[0], attestorPrefix); isAttestor {
 			exclusion.attestors = append(exclusion.attestors, attestor)
 		}
@@ -84,12 +97,13 @@ type Recount struct {
 
 // RecountDecision applies the rule of a committed decision again, as if the excluded validators had abstained and the
 // excluded attestors had signed nothing. Confirmations of citations stand. It calls getManifest only if an obligation
-// accepts both an excluded attestor and another.
+// accepts both an excluded attestor and another. If the manifest is redacted, no recorded endorsement is known to count.
 func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func() (*pb.Manifest, error)) (Recount, error) {
 	var recount Recount
 	record := decision.Entry.GetDecision()
-	endorsers := decision.Endorsers.Subtract(e.validators)
-	possible := validatorset.NewRange(len(decision.Configuration.Validators)).Subtract(decodeBitmap(record.GetVotes().GetRejectedBy())).Subtract(e.validators)
+	excluded := e.findValidators(decision.Configuration)
+	endorsers := decision.Endorsers.Subtract(excluded)
+	possible := validatorset.NewRange(len(decision.Configuration.Validators)).Subtract(decodeBitmap(record.GetVotes().GetRejectedBy())).Subtract(excluded)
 	var manifest *pb.Manifest
 	for index, obligation := range decision.Configuration.FindDomainByPolicy(record.GetPolicyDigest()).Policy.Source.GetObligations() {
 		remaining := slices.DeleteFunc(slices.Clone(obligation.GetAttestors()), e.excludesAttestor)
@@ -98,7 +112,10 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 		}
 		if len(remaining) > 0 && manifest == nil {
 			var err error
-			if manifest, err = getManifest(); err != nil {
+			if manifest, err = getManifest(); errors.Is(err, client.ErrRedacted) {
+				endorsers, recount.Obligations = validatorset.Set{}, append(recount.Obligations, obligation.GetName())
+				continue
+			} else if err != nil {
 				return Recount{}, err
 			}
 		}
@@ -119,10 +136,10 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 			possible = validatorset.Set{}
 		}
 	}
-	rule := e.removeMinimums(decision.Rule)
+	rule := removeMinimums(decision.Rule, excluded)
 	commits := func(endorsers validatorset.Set) bool {
 		return rule.EvaluateTally(policy.Tally{
-			Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(e.validators), IsPastDeadline: true,
+			Endorsers: endorsers, Rejecters: decision.Rejecters.Subtract(excluded), IsPastDeadline: true,
 			Panel: decision.PinnedPanel, WaivedLineage: record.GetWaivedLineage(),
 		}).Outcome == pb.Outcome_OUTCOME_COMMITTED
 	}
@@ -141,15 +158,23 @@ func (e *Exclusion) RecountDecision(decision *verify.Decision, getManifest func(
 	return recount, nil
 }
 
+func (e *Exclusion) findValidators(log *genesis.Log) (excluded validatorset.Set) {
+	members := groupValidators(log)
+	for _, key := range e.groups {
+		excluded = excluded.Union(members[key])
+	}
+	return excluded
+}
+
 func (e *Exclusion) excludesAttestor(name string) bool { return slices.Contains(e.attestors, name) }
 
 // removeMinimums returns a copy of rule without the minimum of each lineage that is excluded as a whole, as a quarantine
 // would remove it. Otherwise every commit would fail without that lineage, whatever the other votes.
-func (e *Exclusion) removeMinimums(rule *policy.Rule) *policy.Rule {
+func removeMinimums(rule *policy.Rule, excluded validatorset.Set) *policy.Rule {
 	relaxed := *rule
 	relaxed.Profile = proto.CloneOf(rule.Profile)
 	for index, lineage := range rule.Lineages {
-		if lineage.Members.Subtract(e.validators).IsEmpty() {
+		if lineage.Members.Subtract(excluded).IsEmpty() {
 			relaxed.Profile.GetLineages()[index].Minimum = 0
 		}
 	}
