@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 )
@@ -53,7 +54,12 @@ func (n *node) openBucket(ctx context.Context) (archive.Bucket, error) {
 	config := n.config.Archive
 	minBytes := segmentsPerWindow * n.log.GetArchiveParameters().GetSegmentBytes() * uint64(n.log.Committee.GetFaultTolerance()+1)
 	if size := cmp.Or(config.HotWindowBytes, storage.DefaultHotBytes); size < minBytes {
-		return nil, fmt.Errorf("archive.hot_window_bytes is %d, expected at least %d", size, minBytes)
+		err := fmt.Errorf("archive.hot_window_bytes is %d, expected at least %d", size, minBytes)
+		if n.log.GetEpoch() == genesis.Epoch {
+			return nil, err
+		}
+		// A membership change can raise the minimum for all validators at once. A full window still gets an early seal.
+		n.logger.Warn("the hot window is too small for this epoch, which can delay admission", "error", err)
 	}
 	return n.config.OpenBucket(ctx, n.fileSystem)
 }
