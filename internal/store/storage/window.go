@@ -221,7 +221,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 		oldest, next := w.Partitions[position], w.Partitions[position+1]
 		isSafe := snapshot.contains(*oldest.End) && next.FirstSegment <= captured.ScanStart.getSegment()
 		isDue := s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) ||
-			w.LowWatermark.contains(*oldest.End) && s.exceedsWindow(position, partitionsPerWindow)
+			oldest.End.Height <= w.LowWatermark.Height && s.exceedsWindow(position, partitionsPerWindow)
 		if s.isEvictionSuspended || !isSafe || !isDue {
 			break
 		}

@@ -120,6 +120,21 @@ func TestOwnOutageFillsTheWindowButNotTheDisk(t *testing.T) {
 	}
 }
 
+func TestOwnOutageKeepsTheWindowWithinTheIdempotencyWindow(t *testing.T) {
+	h := newHistory(windowTestHeight)
+	options := makeOptions(vfs.NewMem(), OpenMemoryIndex)
+	options.HotBytes = 5 * windowTestBytes // The keys and slots of all entries must fit.
+	store, _ := openStore(t, options)
+	store.SuspendEviction(false)
+	h.runWithLowWatermark(t, store, 1, func(position Position) { store.SetLowWatermark(Position{Height: position.Height}, Position{}) })
+	if usage := store.GetWindowUsage(); usage.UsedBytes > options.HotBytes*9/8 {
+		t.Errorf("usage is %+v, expected at most 9/8 of the window", usage)
+	}
+	if _, err := store.FindKey(h.entries[0].KeyID); err != nil {
+		t.Errorf("FindKey of entry 0 returned error %v", err)
+	}
+}
+
 func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
 	h, fs := newHistory(windowTestHeight), vfs.NewMem()
 	store, _ := openWindowStore(t, fs, OpenMemoryIndex)
