@@ -11,12 +11,15 @@ import (
 //
 // It waits until the ledger has executed an own ballot that is signed after the call. That ballot's block follows all
 // of those blocks, and they are finalized here even if its own execution is speculative. No clocks are compared.
+// A read-only replica signs no ballot. It passes once it follows no chain, because it then serves a backup, however old.
 func (r *Replica) RunReadBarrier(done func(error)) {
 	earlierSequence, timeout, startedAt := r.outbox.GetSequence(), 4*r.environment.GetOrderingTimeout(), r.environment.GetElapsed()
 	r.requestHeartbeat()
 	var checkProgress func()
 	checkProgress = func() {
 		switch {
+		case r.config.IsReadOnly && r.GetView() != nil && r.finalized.IsCutOff():
+			done(nil)
 		case r.GetView() == nil || r.finalized.HasEpochEnded():
 			done(ingress.ErrCatchingUp)
 		case r.outbox.GetExecutedSequence() > earlierSequence && r.GetView().GetLogSize() >= r.finalized.GetCheckpoint().GetLogSize():
