@@ -38,6 +38,9 @@ func (s ShardLayout) CountTolerableLosses(validators []int) int {
 // CheckHandover returns an error if the change to next is unsafe while some of l's validators are down or lack history.
 // Nobody can tell whether a new node, key or address works, so the unchanged validators must be a quorum of next.
 func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
+	if err := l.checkSuccessors(next, incomplete); err != nil {
+		return err
+	}
 	unchangedCount := 0
 	for index, validator := range l.Validators {
 		nextIndex, isFound := next.FindValidatorByKey(validator.GetPublicKey())
@@ -52,6 +55,20 @@ func (l *Log) CheckHandover(next *Log, incomplete validatorset.Set) error {
 		return fmt.Errorf("%d working validators keep their key and address, but the next committee needs %d to order blocks", unchangedCount, quorumSize)
 	}
 	return l.checkRedundancy(next, incomplete)
+}
+
+// checkSuccessors refuses a change while a validator that has taken over another's index in l's epoch is incomplete,
+// because the departed validators are no peers in the next one. A change that removes that successor is permitted.
+func (l *Log) checkSuccessors(next *Log, incomplete validatorset.Set) error {
+	previous := l.FindEpoch(l.GetEpoch() - 1)
+	for index := range incomplete.All() {
+		name := l.Validators[index].GetName()
+		isSuccessor := previous != nil && index < len(previous.Validators) && previous.Validators[index].GetName() != name
+		if _, isContinuing := next.FindValidatorByName(name); isSuccessor && isContinuing {
+			return fmt.Errorf("the handover from %s to %s is not complete", previous.Validators[index].GetName(), name)
+		}
+	}
+	return nil
 }
 
 // checkRedundancy refuses a committee that could not keep the data of earlier epochs. It counts neither on the

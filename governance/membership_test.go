@@ -106,3 +106,16 @@ func TestOmitEpochsLeavesItsArgumentIntact(t *testing.T) {
 		t.Errorf("OmitEpochs gave %v and left %v", omitted, signed)
 	}
 }
+
+func TestChangeWaitsForTheSuccessorOfADepartedValidator(t *testing.T) {
+	current, _ := fixture.ReplaceValidator(0, 16, 0)
+	for _, test := range []struct {
+		incompleteIndex, replacedIndex int
+		isSafe                         bool
+	}{{0, 1, false}, {0, 0, true}, {2, 1, true}} {
+		next, _ := current.ReplaceValidator(test.replacedIndex, 17, 1)
+		if err := current.Log.CheckHandover(next.Log, validatorset.New(test.incompleteIndex)); (err == nil) != test.isSafe {
+			t.Errorf("the error is %v for %+v", err, test)
+		}
+	}
+}
