@@ -191,6 +191,14 @@ func TestRecoveryReadsEveryShardOfASharedStore(t *testing.T) {
 		for _, argumentCount := range []int{1, len(s.nodes)} {
 			s.checkRecovery(t, slices.Repeat([]archive.Bucket{storage.NewObjectDirectory(files, bucketDirectory)}, argumentCount), sealedSize)
 		}
+		// One validator's upload cannot have sealed a segment.
+		s.sealEntries(10)
+		for _, name := range s.nodes[0].listSegmentObjects() {
+			requireNoError(storage.NewObjectDirectory(files, "/").Put(name, readFile(s.nodes[0].bucket.files, name)))
+		}
+		if err := s.openArchive(slices.Repeat([]archive.Bucket{storage.NewObjectDirectory(files, bucketDirectory)}, len(s.nodes))).Archive.CheckEnd(); err != nil {
+			s.failf("CheckEnd returned %v, expected nil", err)
+		}
 	})
 }
 

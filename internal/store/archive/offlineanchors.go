@@ -122,10 +122,9 @@ func (v anchorVotes) listCandidates() (candidates []*pb.ArchiveAnchor) {
 func (o *Offline) CheckEnd() error {
 	catalog, committee, byzantineCount := o.readers.env.getCatalog(), o.readers.env.Log.Committee, o.votes.byzantineCount
 	nextNumber := catalog.getSealedCount()
-	type listing struct{ hasLast, hasNext bool }
-	listings, timeout := make(chan listing, len(o.stores)), (<-chan time.Time)(nil)
+	listings, timeout := make(chan segmentListing, len(o.stores)), (<-chan time.Time)(nil)
 	for _, store := range o.stores {
-		go func() { listings <- listing{o.hasSegment(store, nextNumber-1), o.hasSegment(store, nextNumber)} }()
+		go func() { listings <- o.listSegments(store, nextNumber) }()
 	}
 	var holderCount, nonHolderCount int
 	for answerCount, isOverdue := 0, false; answerCount < len(o.stores) && !isOverdue; answerCount++ {
@@ -151,9 +150,27 @@ func (o *Offline) CheckEnd() error {
 	return nil
 }
 
-func (o *Offline) hasSegment(store *offlineStore, number uint64) bool {
+// segmentListing tells whether an object store has its shard of the last recovered segment, and of the next.
+type segmentListing struct{ hasLast, hasNext bool }
+
+// listSegments lets each copy of a shared store stand for one of its validators.
+func (o *Offline) listSegments(store *offlineStore, nextNumber uint64) segmentListing {
+	last, next := o.listShards(store, nextNumber-1), o.listShards(store, nextNumber)
+	if len(last) > 1 && len(next) < len(last) {
+		return segmentListing{true, slices.Contains(next, last[store.index%len(last)])}
+	}
+	return segmentListing{len(last) > 0, len(next) > 0}
+}
+
+// listShards returns the shard indexes in the keys of a segment's objects, without temporary files.
+func (o *Offline) listShards(store *offlineStore, number uint64) (shardIndexes []string) {
 	logID := o.readers.env.Log.ID
 	keys, _ := store.listDirectory(formatDirectoryKey(logID, number)) // A store that fails is no evidence either way.
 	prefix := formatSegmentPrefix(logID, number)
-	return slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key, prefix) && strings.Contains(key, "-shard-") })
+	for _, key := range keys {
+		if _, shardIndex, isShard := strings.Cut(key, "-shard-"); isShard && strings.HasPrefix(key, prefix) && !strings.Contains(shardIndex, ".") {
+			shardIndexes = append(shardIndexes, shardIndex)
+		}
+	}
+	return shardIndexes
 }
