@@ -125,7 +125,7 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		status.Escalations = s.config.Escalations.GetStatus(bounds)
 	}
 	if s.config.ListFailingDomains != nil {
-		status.FailingDomains = s.config.ListFailingDomains(time.Now())
+		status.FailingDomains = append(status.FailingDomains, s.config.ListFailingDomains(time.Now())...)
 	}
 	return status, nil
 }

@@ -246,6 +246,9 @@ func (o *Outbox) RequestHeartbeat() {
 	o.RequestBallot()
 }
 
+// AllowsAttempts reports whether this validator's quota of block space leaves room for new proposals.
+func (o *Outbox) AllowsAttempts() bool { return o.quotas.allowsAttempts(o.config.Self) }
+
 // GetSequence returns the sequence of the latest ballot that this run has signed.
 func (o *Outbox) GetSequence() uint64 { return o.sequence }
 

@@ -38,6 +38,9 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	if readinessErr != nil {
 		status.UnreadyCause = readinessErr.Error()
 	}
+	if !r.outbox.AllowsAttempts() {
+		status.FailingDomains = []*pb.FailingDomain{{Description: "ballots without effect have used up the quota of block space, so no proposal is ordered"}}
+	}
 	responsive := r.speculative.GetResponsive()
 	for index, validator := range validators {
 		if !responsive.Contains(index) {

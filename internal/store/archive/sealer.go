@@ -51,6 +51,7 @@ type sealer struct {
 
 	builder     *builder
 	repairCount int
+	failure     failureTracker
 	// object is finished and awaits its upload; isUploaded then replaces it.
 	object     []byte
 	isUploaded bool
@@ -109,6 +110,14 @@ func (s *sealer) resumeAfter(delay time.Duration) {
 	})
 }
 
+func (s *sealer) retryStep(cause error) {
+	wasReported := s.failure.describeLasting() != ""
+	if s.failure.recordResult(s.env.Scheduler.GetElapsed(), cause); !wasReported && s.failure.describeLasting() != "" {
+		s.env.Logger.Warn("the next segment cannot be built", "segment", s.nextNumber, "error", cause)
+	}
+	s.resumeAfter(retryDelay)
+}
+
 func (s *sealer) startSegment() {
 	start := func(b *builder) {
 		s.builder, s.archived, s.repairCount = b, storage.Position{Index: b.segment.GetFirstIndex(), Height: b.segment.GetFirstHeight()}, 0
@@ -135,8 +144,9 @@ func readSealed[T any](s *sealer, operation func(*Reader) (T, error), next func(
 		case errors.Is(err, ErrPruned):
 			s.leaveSegments(1)
 		case err != nil:
-			s.resumeAfter(retryDelay)
+			s.retryStep(err)
 		default:
+			s.failure = failureTracker{}
 			next(result)
 		}
 	})
@@ -147,6 +157,9 @@ func (s *sealer) extendSegment() {
 	var hasMore bool
 	var err error
 	s.env.Scheduler.RunJob(runloop.PoolDisk, func() { hasMore, err = builder.addItems(limit) }, func() {
+		if err == nil {
+			s.failure = failureTracker{}
+		}
 		missing, lacksShards := errors.AsType[*missingShardsError](err)
 		switch {
 		case lacksShards && (s.repairCount < maxShardRepairs || !s.isSealed()):
@@ -174,6 +187,7 @@ func (s *sealer) repairShards(entries []*pb.Entry) {
 				return
 			}
 			if lastErr == nil {
+				s.failure = failureTracker{}
 				s.resumeAfter(stepPause)
 			} else {
 				s.handleBuildFailure(lastErr)
@@ -202,7 +216,7 @@ func (s *sealer) repairShard(entry *pb.Entry, done func(error)) {
 // handleBuildFailure waits for the repair of local data, unless the segment can be rebuilt from other validators' objects.
 func (s *sealer) handleBuildFailure(cause error) {
 	if !s.isSealed() {
-		s.resumeAfter(retryDelay)
+		s.retryStep(cause)
 		return
 	}
 	s.env.Logger.Debug("local data does not suffice for a sealed segment", "segment", s.nextNumber, "error", cause)
@@ -218,6 +232,7 @@ func (s *sealer) leaveSegments(count uint64) {
 
 func (s *sealer) moveTo(number uint64) {
 	s.nextNumber, s.builder, s.object, s.isUploaded = number, nil, nil, false
+	s.failure = failureTracker{}
 	s.resumeAfter(0)
 }
 

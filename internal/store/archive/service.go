@@ -73,6 +73,7 @@ type Service struct {
 	locator      *locator
 	retention    *retentionScanner
 	anchor       *anchorWriter
+	monitor      *readMonitor
 }
 
 // NewService returns a Service that resumes from progress, which may be nil.
@@ -82,7 +83,8 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	env := &environment{Config: config}
 	s := &Service{env: env, writer: &bucketWriter{env: env}, server: newServer(env)}
 	s.fetcher = newFetcher(env, s.server)
-	s.readers = &readerFactory{env: env, fetcher: s.fetcher, caches: newUnitCaches()}
+	s.monitor = &readMonitor{env: env, fetcher: s.fetcher}
+	s.readers = &readerFactory{env: env, fetcher: s.monitor, caches: newUnitCaches()}
 	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
 	s.losses = &lossDetector{env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence())}
 	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
@@ -196,6 +198,7 @@ func (s *Service) GetStatus() *pb.ArchiveStatus {
 		SealedSegments: catalog.getSealedCount(), SealedLogSize: catalog.GetEnd().Index,
 		HotBytes: usage.UsedBytes, HotWindowBytes: usage.LimitBytes, HotWindowFull: usage.IsFull, LeastRedundancy: s.holdings.getLeastRedundancy(),
 		FirstHotIndex: usage.FirstIndex, LostEvidence: s.losses.getLostEvidence(),
+		ReadError: s.monitor.failure.describeLasting(), BuildError: s.sealer.failure.describeLasting(),
 	}
 	status.FirstRetainedIndex = s.NewReader().GetFirstRetainedIndex()
 	for _, missing := range s.listMissingSegments() {

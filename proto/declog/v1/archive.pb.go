@@ -1205,7 +1205,11 @@ type ArchiveStatus struct {
 	// The validator admits no proposal, because too little of its hot window can be deleted.
 	HotWindowFull bool `protobuf:"varint,10,opt,name=hot_window_full,json=hotWindowFull,proto3" json:"hot_window_full,omitempty"`
 	// Contains the entries whose evidence had too few shards left when this validator archived it.
-	LostEvidence  *IndexRange `protobuf:"bytes,20,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
+	LostEvidence *IndexRange `protobuf:"bytes,20,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
+	// The error of a read of sealed entries or blocks from the validators' objects that keeps failing.
+	ReadError string `protobuf:"bytes,30,opt,name=read_error,json=readError,proto3" json:"read_error,omitempty"`
+	// The error for which the validator keeps failing to build its next segment.
+	BuildError    string `protobuf:"bytes,31,opt,name=build_error,json=buildError,proto3" json:"build_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1319,20 @@ func (x *ArchiveStatus) GetLostEvidence() *IndexRange {
 		return x.LostEvidence
 	}
 	return nil
+}
+
+func (x *ArchiveStatus) GetReadError() string {
+	if x != nil {
+		return x.ReadError
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetBuildError() string {
+	if x != nil {
+		return x.BuildError
+	}
+	return ""
 }
 
 // SearchQuery selects the entries that match all of its non-zero fields.
@@ -1556,7 +1574,7 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0fis_shard_absent\x18\x04 \x01(\bR\risShardAbsent\"\x8c\x01\n" +
 	"\bHoldings\x12@\n" +
 	"\x10missing_segments\x18\x01 \x03(\v2\x15.declog.v1.IndexRangeR\x0fmissingSegments\x12>\n" +
-	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\x83\x04\n" +
+	"\x0fmissing_entries\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x0emissingEntries\"\xc3\x04\n" +
 	"\rArchiveStatus\x12'\n" +
 	"\x0fsealed_segments\x18\x01 \x01(\x04R\x0esealedSegments\x12&\n" +
 	"\x0fsealed_log_size\x18\x02 \x01(\x04R\rsealedLogSize\x120\n" +
@@ -1569,7 +1587,11 @@ const file_declog_v1_archive_proto_rawDesc = "" +
 	"\x0ffirst_hot_index\x18\t \x01(\x04R\rfirstHotIndex\x12&\n" +
 	"\x0fhot_window_full\x18\n" +
 	" \x01(\bR\rhotWindowFull\x12:\n" +
-	"\rlost_evidence\x18\x14 \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidenceB\x13\n" +
+	"\rlost_evidence\x18\x14 \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12\x1d\n" +
+	"\n" +
+	"read_error\x18\x1e \x01(\tR\treadError\x12\x1f\n" +
+	"\vbuild_error\x18\x1f \x01(\tR\n" +
+	"buildErrorB\x13\n" +
 	"\x11_least_redundancy\"\xb2\x03\n" +
 	"\vSearchQuery\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\fR\n" +
