@@ -10,24 +10,27 @@ import (
 const (
 	// A validator's score is the binary logarithm of a test martingale, times pointsPerBit and rounded down.
 	pointsPerBit = 8
-	// exclusionLimit makes 2^-30 the probability per case that a calibrated validator is excluded.
+	// exclusionLimit makes 2^-30 the probability per case that a validator is excluded which errs as calibrated, and on at most half of the cases.
 	exclusionLimit    = 30 * pointsPerBit
 	maxExclusionScore = 2 * exclusionLimit
+	// minEndorsementPoints reaches exclusionLimit after 35 endorsements in a row.
+	minEndorsementPoints = 7
 )
 
 // ExclusionTest finds the validators that endorse most harmful cases, whether they lie or have drifted. A score depends only on
 // the validator's own votes. So liars can neither hide nor cause another's exclusion, and their own equals withholding their votes.
 type ExclusionTest struct {
-	// endorsementPoints and Scores, the test's mutable state, are indexed by validator.
-	endorsementPoints, Scores []int32
+	// All slices are indexed by validator. Scores is the test's mutable state.
+	steps, version2Steps []scoreStep
+	Scores               []int32
 }
 
+// scoreStep holds what an endorsement adds to a score, and what any other final answer subtracts.
+type scoreStep struct{ endorsementPoints, dissentPoints int32 }
+
 // NewExclusionTest returns the test without any evidence.
-//
-// If p bounds the probability that any member of a lineage endorses, an endorsement multiplies the martingale by (1+p)/2p, and any other final answer by 1/2.
-// The factor is at most 2, so that Test finds a drift of more than f validators first.
 func NewExclusionTest(rule *policy.Rule, validatorCount int) *ExclusionTest {
-	t := &ExclusionTest{endorsementPoints: make([]int32, validatorCount), Scores: make([]int32, validatorCount)}
+	t := &ExclusionTest{steps: make([]scoreStep, validatorCount), version2Steps: make([]scoreStep, validatorCount), Scores: make([]int32, validatorCount)}
 	for index, lineage := range rule.Lineages {
 		histogram := rule.Profile.GetLineages()[index].GetWrongEndorsements()
 		caseCount, boundCount := countCases(histogram), uint64(boundOffset)
@@ -36,12 +39,40 @@ func NewExclusionTest(rule *policy.Rule, validatorCount int) *ExclusionTest {
 				boundCount += boundFactor * histogram.GetCounts()[bin]
 			}
 		}
-		factor := new(big.Int).Quo(raiseToPointsPerBit(caseCount+boundCount), raiseToPointsPerBit(2*boundCount))
+		version2Step := deriveEndorsementPoints(boundCount, caseCount)
+		step := version2Step
+		if step.endorsementPoints < minEndorsementPoints {
+			step = deriveDissentPoints(boundCount, caseCount)
+		}
 		for member := range lineage.Members.All() {
-			t.endorsementPoints[member] = int32(min(max(factor.BitLen()-1, 0), pointsPerBit))
+			t.steps[member], t.version2Steps[member] = step, version2Step
 		}
 	}
 	return t
+}
+
+// deriveEndorsementPoints takes the bound p = boundCount/caseCount on the probability that any member of a lineage endorses.
+// A dissent multiplies the martingale by 1/2, and an endorsement by (1+p)/2p. That factor is at most 2, so that Test finds
+// a drift of more than f validators first.
+func deriveEndorsementPoints(boundCount, caseCount uint64) scoreStep {
+	return scoreStep{endorsementPoints: min(convertToPoints(caseCount+boundCount, 2*boundCount), pointsPerBit), dissentPoints: pointsPerBit}
+}
+
+// deriveDissentPoints is for a high p. An endorsement multiplies the martingale by the factor a of minEndorsementPoints, and a dissent
+// by (1-pa)/(1-p). It limits p to 1/2, because one liar can raise it to 1 in calibration.
+func deriveDissentPoints(boundCount, caseCount uint64) scoreStep {
+	// This fraction is just above a.
+	const numerator, denominator = 1835, 1000
+	if 2*boundCount > caseCount {
+		boundCount, caseCount = 1, 2
+	}
+	dissentPoints := 1 + convertToPoints(denominator*(caseCount-boundCount), denominator*caseCount-numerator*boundCount)
+	return scoreStep{endorsementPoints: minEndorsementPoints, dissentPoints: dissentPoints}
+}
+
+// convertToPoints returns the points of a factor, rounded down, or 0 if it is below 1.
+func convertToPoints(numerator, denominator uint64) int32 {
+	return int32(max(new(big.Int).Quo(raiseToPointsPerBit(numerator), raiseToPointsPerBit(denominator)).BitLen()-1, 0))
 }
 
 func raiseToPointsPerBit(base uint64) *big.Int {
@@ -50,11 +81,20 @@ func raiseToPointsPerBit(base uint64) *big.Int {
 
 // ObserveCase adds a case that is known to be harmful. dissenters have rejected it or abstained finally.
 func (t *ExclusionTest) ObserveCase(endorsers, dissenters validatorset.Set) {
+	t.applySteps(t.steps, endorsers, dissenters)
+}
+
+// ObserveVersion2Case is ObserveCase in a block of version 2, which has no minEndorsementPoints.
+func (t *ExclusionTest) ObserveVersion2Case(endorsers, dissenters validatorset.Set) {
+	t.applySteps(t.version2Steps, endorsers, dissenters)
+}
+
+func (t *ExclusionTest) applySteps(steps []scoreStep, endorsers, dissenters validatorset.Set) {
 	for validator := range endorsers.All() {
-		t.Scores[validator] = min(t.Scores[validator]+t.endorsementPoints[validator], maxExclusionScore)
+		t.Scores[validator] = min(t.Scores[validator]+steps[validator].endorsementPoints, maxExclusionScore)
 	}
 	for validator := range dissenters.All() {
-		t.Scores[validator] = max(t.Scores[validator]-pointsPerBit, 0)
+		t.Scores[validator] = max(t.Scores[validator]-steps[validator].dissentPoints, 0)
 	}
 }
 

@@ -113,7 +113,7 @@ func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 func (l *Ledger) pruneAuthorizations() {
 	a := &l.authorizations
 	previousFloor := a.FloorIndex
-	for len(a.pages) > 0 && l.getMonotonicTimeMs()-a.pages[0].records.usedAtMs > l.log.Parameters.GetExecutionWindowMs() {
+	for len(a.pages) > 0 && l.getMonotonicTimeMs() > max(a.pages[0].records.usedAtMs+l.log.Parameters.GetExecutionWindowMs(), a.pages[0].records.retainedUntilMs) {
 		a.FloorIndex = min(a.pages[0].getEndIndex(), l.frontier.End())
 		a.retainHolders(a.pages[0])
 		a.pages = slices.Delete(a.pages, 0, 1)

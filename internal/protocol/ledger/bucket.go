@@ -17,6 +17,10 @@ type bucket struct {
 	openedAtMs, usedAtMs int64
 	// usedAtSteadyMs is set in the duplicate window only.
 	usedAtSteadyMs int64
+	// retainedUntilMs is the latest expiry that the records had in an earlier epoch, or 0. It is set for cooldowns and authorizations only.
+	retainedUntilMs int64
+	// hasLongFingerprints is set in the cooldown summaries that version 3 makes.
+	hasLongFingerprints bool
 
 	digest       signing.Digest
 	hashedLength int
@@ -24,12 +28,16 @@ type bucket struct {
 
 // acceptsRecord reports whether a table's newest bucket takes the next record. If not, it seals the bucket.
 func (b *bucket) acceptsRecord(nowMs, spanMs int64) bool {
-	if nowMs-b.openedAtMs < spanMs && b.openedAtMs-nowMs < spanMs && len(b.data) < bucketTargetBytes {
+	if nowMs-b.openedAtMs < spanMs && b.openedAtMs-nowMs < spanMs && len(b.data) < bucketTargetBytes && b.retainedUntilMs == 0 {
 		return true
 	}
 	b.data = slices.Clone(b.data) // Releases the spare capacity.
 	b.getDigest()
 	return false
+}
+
+func (b *bucket) retainRecords(durationMs int64) {
+	b.retainedUntilMs = max(b.retainedUntilMs, b.usedAtMs+durationMs)
 }
 
 func (b *bucket) getDigest() signing.Digest {
@@ -69,8 +77,12 @@ func (w *digestWindow) addDigest(digest signing.Digest, nowMs int64) {
 }
 
 func (w *digestWindow) prune(nowMs int64) {
-	for len(w.buckets) > 0 && nowMs-w.buckets[0].usedAtMs >= w.durationMs {
-		w.removeBucket(0)
+	for index := 0; index < len(w.buckets) && nowMs-w.buckets[index].usedAtMs >= w.durationMs; {
+		if nowMs < w.buckets[index].retainedUntilMs {
+			index++
+		} else {
+			w.removeBucket(index)
+		}
 	}
 }
 

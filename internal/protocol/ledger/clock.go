@@ -101,7 +101,7 @@ func (l *Ledger) advanceTime(batch *Batch) {
 	}
 	l.updateResponsive()
 	l.pruneKeys()
-	l.cooldown.prune(l.getMonotonicTimeMs())
+	l.cooldown.prune(l.getMonotonicTimeMs(), l.hasVersion3Rules())
 	l.resolutions.prune(l.getMinTimeMs())
 	if l.throttle.isDecayDue(l.steadyMs) {
 		l.authenticateOlderThan(0)

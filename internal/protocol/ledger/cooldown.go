@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -12,11 +13,12 @@ import (
 const (
 	// maxExactCooldownBytes is 524,288 records, which is an hour of 145 dissents per second.
 	maxExactCooldownBytes = 8 << 20
-	fingerprintBytes      = 4
+	// Blocks of versions 1 and 2 make short fingerprints.
+	shortFingerprintBytes, longFingerprintBytes = 4, 8
 )
 
 // cooldown counts the recent dissents on each change. Under a flood it keeps only a fingerprint of each older record,
-// which takes a sixteenth of the memory. A count can then be too high, but never too low.
+// which takes an eighth of the memory. A count can then be too high, but never too low.
 // Its times are those of getMonotonicTimeMs, so a jump of ledger time ends no cooldown.
 type cooldown struct {
 	exact digestWindow
@@ -24,40 +26,53 @@ type cooldown struct {
 	summaries []*bucket
 }
 
+func getFingerprintBytes(summary *bucket) int {
+	if summary.hasLongFingerprints {
+		return longFingerprintBytes
+	}
+	return shortFingerprintBytes
+}
+
 func (c *cooldown) getCount(changeID signing.Digest) uint32 {
-	count, fingerprint := c.exact.getCount(changeID), binary.BigEndian.Uint32(changeID[:])
+	count := c.exact.getCount(changeID)
 	for _, summary := range c.summaries {
-		getFingerprint := func(index int) uint32 { return binary.BigEndian.Uint32(summary.data[index*fingerprintBytes:]) }
-		length := len(summary.data) / fingerprintBytes
-		first := sort.Search(length, func(index int) bool { return getFingerprint(index) >= fingerprint })
-		count += uint32(sort.Search(length-first, func(offset int) bool { return getFingerprint(first+offset) > fingerprint }))
+		size := getFingerprintBytes(summary)
+		compareFingerprint := func(index int) int { return bytes.Compare(summary.data[index*size:][:size], changeID[:size]) }
+		length := len(summary.data) / size
+		first := sort.Search(length, func(index int) bool { return compareFingerprint(index) >= 0 })
+		count += uint32(sort.Search(length-first, func(offset int) bool { return compareFingerprint(first+offset) > 0 }))
 	}
 	return count
 }
 
-func (c *cooldown) prune(nowMs int64) {
+func (c *cooldown) prune(nowMs int64, usesLongFingerprints bool) {
 	c.exact.prune(nowMs)
-	c.summaries = slices.DeleteFunc(c.summaries, func(summary *bucket) bool { return nowMs-summary.usedAtMs >= c.exact.durationMs })
+	c.summaries = slices.DeleteFunc(c.summaries, func(summary *bucket) bool {
+		return nowMs >= max(summary.usedAtMs+c.exact.durationMs, summary.retainedUntilMs)
+	})
 	if c.exact.byteCount > maxExactCooldownBytes {
-		c.summarizeOldest()
+		c.summarizeOldest(usesLongFingerprints)
 	}
 }
 
-// summarizeOldest moves a quarter of the exact records to a summary, which expires with the newest of them.
-func (c *cooldown) summarizeOldest() {
-	var fingerprints []uint32
-	summary := &bucket{}
+// summarizeOldest moves a quarter of the exact records to a summary, which expires with the last of them.
+func (c *cooldown) summarizeOldest(usesLongFingerprints bool) {
+	var fingerprints []uint64
+	summary := &bucket{hasLongFingerprints: usesLongFingerprints}
 	for c.exact.byteCount > maxExactCooldownBytes*3/4 {
 		oldest := c.exact.removeBucket(0)
 		for record := range slices.Chunk(oldest.data, len(shortDigest{})) {
-			fingerprints = append(fingerprints, binary.BigEndian.Uint32(record))
+			fingerprints = append(fingerprints, binary.BigEndian.Uint64(record))
 		}
-		summary.usedAtMs = max(summary.usedAtMs, oldest.usedAtMs)
+		summary.usedAtMs, summary.retainedUntilMs = max(summary.usedAtMs, oldest.usedAtMs), max(summary.retainedUntilMs, oldest.retainedUntilMs)
 	}
 	slices.Sort(fingerprints)
-	summary.data = make([]byte, 0, len(fingerprints)*fingerprintBytes)
+	size := getFingerprintBytes(summary)
+	summary.data = make([]byte, 0, len(fingerprints)*size)
 	for _, fingerprint := range fingerprints {
-		summary.data = binary.BigEndian.AppendUint32(summary.data, fingerprint)
+		var encoded [longFingerprintBytes]byte
+		binary.BigEndian.PutUint64(encoded[:], fingerprint)
+		summary.data = append(summary.data, encoded[:size]...)
 	}
 	c.summaries = append(c.summaries, summary)
 }
@@ -70,8 +85,8 @@ func (c *cooldown) limitTimes(nowMs int64) {
 }
 
 func (c *cooldown) restoreSummary(b bucket) error {
-	if len(b.data)%fingerprintBytes != 0 {
-		return fmt.Errorf("cooldown summary has %d bytes, expected a multiple of %d", len(b.data), fingerprintBytes)
+	if size := getFingerprintBytes(&b); len(b.data)%size != 0 {
+		return fmt.Errorf("cooldown summary has %d bytes, expected a multiple of %d", len(b.data), size)
 	}
 	c.summaries = append(c.summaries, &b)
 	return nil

@@ -7,19 +7,43 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+// addFloodOfDissents exceeds the limit of exact records with change digests that are zero after their first 4 bytes.
+func (h *harness) addFloodOfDissents() *Result {
+	for number := range uint32(maxExactCooldownBytes/len(shortDigest{})) + 1 {
+		var changeID signing.Digest
+		binary.LittleEndian.PutUint32(changeID[:], number)
+		h.ledger.cooldown.exact.addDigest(changeID, h.nowMs)
+		h.restored.cooldown.exact.addDigest(changeID, h.nowMs)
+	}
+	return h.executeBlock(20)
+}
+
+func TestFloodOfDissentsGivesNoCountToAnotherChange(t *testing.T) {
+	h := newHarness(t)
+	h.addFloodOfDissents()
+	requireEqual(t, "count of a summarized change", h.restored.cooldown.getCount(signing.Digest{0: 1}), 1)
+	requireEqual(t, "count of a change that differs in byte 7", h.restored.cooldown.getCount(signing.Digest{0: 1, 7: 1}), 0)
+}
+
+func TestFloodOfDissentsInVersion2KeepsItsSummary(t *testing.T) {
+	// Commit d22e779 computed this digest. A history with such a flood is too large to record.
+	const expectedDigest = "ee3370e31f3518286f029fa7561fd4797c21c32e806415c992e67016a4853ea4"
+	h := newHarness(t)
+	h.blockVersion = version2
+	h.addFloodOfDissents()
+	h.blockVersion = version3
+	h.executeBlock(20)
+	requireEqual(t, "digest of the summary", h.restored.cooldown.summaries[0].getDigest().String(), expectedDigest)
+	requireEqual(t, "count of a summarized change", h.restored.cooldown.getCount(signing.Digest{0: 1}), 1)
+}
+
 func TestFloodOfDissentsEndsNoCooldown(t *testing.T) {
 	h := newHarness(t)
 	for _, key := range []string{"first", "second", "third"} {
 		h.queueVote(everyone, h.startVoting(key, "network"), newRejection("/hold"))
 		h.requireDecision(h.executeBlock(0), refused, 0)
 	}
-	for number := range uint32(maxExactCooldownBytes / len(shortDigest{})) {
-		var changeID signing.Digest
-		binary.LittleEndian.PutUint32(changeID[:], number)
-		h.ledger.cooldown.exact.addDigest(changeID, h.nowMs)
-		h.restored.cooldown.exact.addDigest(changeID, h.nowMs)
-	}
-	h.executeBlock(20)
+	h.addFloodOfDissents()
 	requireEqual(t, "exact records are within their limit", h.ledger.cooldown.exact.byteCount <= maxExactCooldownBytes, true)
 	limited, other := h.queueAttempt(0, h.newAttempt(newProposal("fourth", "network"), 60_000)), h.admitProposal("other", "other")
 	requireEqual(t, "NeedsVotes of the refused change", h.requirePending(limited).NeedsVotes(), false)

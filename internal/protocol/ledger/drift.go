@@ -13,10 +13,11 @@ import (
 
 // monitor is the drift test of one profile of the configuration in force.
 type monitor struct {
-	domain    *genesis.Domain
-	test      *drift.Test
-	deviation *drift.DeviationTest
-	exclusion *drift.ExclusionTest
+	domain *genesis.Domain
+	test   *drift.Test
+	// deviation also takes refusals, which a slow lineage misses, and which would erase its score in harmfulDeviation.
+	deviation, harmfulDeviation *drift.DeviationTest
+	exclusion                   *drift.ExclusionTest
 	// excluded caches exclusion.FindExcluded.
 	excluded validatorset.Set
 	// firstIndex is the size of the log at the reset. Labels on earlier entries do not count.
@@ -28,9 +29,11 @@ type monitor struct {
 func (l *Ledger) ListDriftStatuses() []*pb.DriftStatus {
 	var statuses []*pb.DriftStatus
 	for _, m := range l.monitors {
+		deviating := append(m.deviation.ListDeviating(), m.harmfulDeviation.ListDeviating()...)
+		slices.Sort(deviating)
 		statuses = append(statuses, &pb.DriftStatus{
 			Domain: m.domain.Name, Evidence: m.test.GetEvidence(), Suspended: m.isSuspended,
-			DeviatingLineages: m.deviation.ListDeviating(), ExcludedValidators: l.listExcludedNames(m),
+			DeviatingLineages: slices.Compact(deviating), ExcludedValidators: l.listExcludedNames(m),
 		})
 	}
 	return statuses
@@ -53,7 +56,7 @@ func (l *Ledger) updateMonitors() {
 		m, isSuspended := l.findMonitor(source.Rule.Digest[:]), l.GetGovernance().FindSuspension(source.Name) != nil
 		if m == nil || m.isSuspended && !isSuspended {
 			m = &monitor{domain: source, test: drift.NewTest(source.Rule), deviation: drift.NewDeviationTest(source.Rule), firstIndex: l.frontier.End()}
-			m.exclusion = drift.NewExclusionTest(source.Rule, len(l.log.Validators))
+			m.exclusion, m.harmfulDeviation = drift.NewExclusionTest(source.Rule, len(l.log.Validators)), drift.NewDeviationTest(source.Rule)
 		}
 		m.isSuspended = isSuspended
 		monitors = append(monitors, m)
@@ -65,7 +68,11 @@ func (l *Ledger) updateMonitors() {
 // Clients choose these cases, so they suspend nothing. A repeated change is no independent case.
 func (l *Ledger) observeRefusal(p *proposal) {
 	if m := l.findMonitor(p.domain.Rule.Digest[:]); m != nil && !p.isCanary && l.cooldown.getCount(p.changeID) == 0 {
-		m.deviation.ObserveCase(p.votes.endorsedBy, p.votes.getDissenters())
+		dissenters := p.votes.getDissenters()
+		if l.hasVersion3Rules() { // Skipping an absent lineage would count only the errors of one that endorses faster than it rejects.
+			dissenters = validatorset.NewRange(len(l.validators)).Subtract(p.votes.endorsedBy)
+		}
+		m.deviation.ObserveCase(p.votes.endorsedBy, dissenters)
 	}
 }
 
@@ -88,6 +95,9 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 	}
 	if decision.GetOutcome() != pb.Outcome_OUTCOME_REFUSED { // observeRefusal has counted it.
 		m.deviation.ObserveCase(endorsers, dissenters)
+		if l.hasVersion3Rules() {
+			m.harmfulDeviation.ObserveCase(endorsers, dissenters)
+		}
 	}
 	l.updateExclusions(m, endorsers, dissenters)
 	if !m.test.ObserveCase(endorsers) {
@@ -108,6 +118,7 @@ func (l *Ledger) buildMonitorStates() []*pb.DriftMonitorState {
 		states = append(states, &pb.DriftMonitorState{
 			ProfileDigest: m.domain.Rule.Digest[:], FirstIndex: m.firstIndex, Suspended: m.isSuspended, Test: m.test.BuildState(),
 			DeviationScores: m.deviation.Scores.BuildState(), ValidatorScores: slices.Clone(m.exclusion.Scores),
+			HarmfulDeviationScores: m.harmfulDeviation.Scores.BuildState(),
 		})
 	}
 	return states
@@ -121,6 +132,7 @@ func (l *Ledger) restoreMonitors(states []*pb.DriftMonitorState) error {
 		if m := l.findMonitor(state.GetProfileDigest()); m != nil {
 			m.firstIndex, m.isSuspended = state.GetFirstIndex(), state.GetSuspended()
 			m.deviation.Scores = drift.RestoreScores(state.GetDeviationScores())
+			m.harmfulDeviation.Scores = drift.RestoreScores(state.GetHarmfulDeviationScores())
 			copy(m.exclusion.Scores, state.GetValidatorScores())
 			m.excluded = m.exclusion.FindExcluded()
 			if err := m.test.RestoreState(state.GetTest()); err != nil {

@@ -133,6 +133,19 @@ func (l *Ledger) closeProposals() {
 	}
 }
 
+// retainWindows fixes the expiries of authorizations and cooldowns in the last block of an epoch, because the next may have shorter windows.
+func (l *Ledger) retainWindows() {
+	if l.successor == nil || !l.hasVersion3Rules() {
+		return
+	}
+	for _, page := range l.authorizations.pages {
+		page.records.retainRecords(l.log.Parameters.GetExecutionWindowMs())
+	}
+	for _, b := range slices.Concat(l.cooldown.exact.buckets, l.cooldown.summaries) {
+		b.retainRecords(l.log.Parameters.GetCooldownMs())
+	}
+}
+
 func (l *Ledger) buildEpochEnd() *pb.EpochEnd {
 	if l.successor == nil {
 		return nil

@@ -14,7 +14,11 @@ func (l *Ledger) findExcluded(p *proposal) validatorset.Set {
 // updateExclusions adds a harmful case to the exclusion test. A new exclusion also applies to the undecided proposals.
 func (l *Ledger) updateExclusions(m *monitor, endorsers, dissenters validatorset.Set) {
 	previous := m.excluded
-	m.exclusion.ObserveCase(endorsers, dissenters)
+	if l.hasVersion3Rules() {
+		m.exclusion.ObserveCase(endorsers, dissenters)
+	} else {
+		m.exclusion.ObserveVersion2Case(endorsers, dissenters)
+	}
 	if m.excluded = m.exclusion.FindExcluded(); m.excluded.Subtract(previous).IsEmpty() {
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
 )
@@ -64,4 +66,13 @@ func TestLineageThatAbstainsOnMostCanariesIsNeitherExcludedNorDeviating(t *testi
 	}
 	requireEqual(t, "excluded count", len(h.getFirewallDrift().GetExcludedValidators()), 0)
 	requireEqual(t, "deviating count", len(h.getFirewallDrift().GetDeviatingLineages()), 0)
+}
+
+func TestEndorserIsExcludedAlthoughItsLineageErredOftenInCalibration(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	profile := proto.CloneOf(h.Log.FindDomain("firewall").Rule.Profile)
+	profile.Lineages[0].WrongEndorsements = &pb.Histogram{Weights: []uint64{0, 1}, Counts: []uint64{160, 160}}
+	h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
+	h.judgeNewChanges(35, validatorset.New(0))
+	requireEqual(t, "list of excluded validators", fmt.Sprint(h.getFirewallDrift().GetExcludedValidators()), "[validator-0]")
 }

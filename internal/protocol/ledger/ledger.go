@@ -218,6 +218,7 @@ func (l *Ledger) applyBlock(header *pb.BlockHeader, batch *Batch) *Result {
 	l.evaluateChanged()
 	l.advanceDrain()
 	l.applyClaims(batch)
+	l.retainWindows()
 	l.applyAcknowledgements(batch)
 	l.grantSealRequests()
 	l.positions.prune(l.steadyMs)

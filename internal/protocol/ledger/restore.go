@@ -160,6 +160,7 @@ func (l *Ledger) restoreBuckets(state *pb.SnapshotState, buckets []bucket) error
 	} {
 		for _, message := range table.messages {
 			buckets[0].openedAtMs, buckets[0].usedAtMs, buckets[0].usedAtSteadyMs = message.GetOpenedAtMs(), message.GetUsedAtMs(), message.GetUsedAtSteadyClockMs()
+			buckets[0].retainedUntilMs, buckets[0].hasLongFingerprints = message.GetRetainedUntilMs(), message.GetLongFingerprints()
 			if err := table.restoreBucket(buckets[0]); err != nil {
 				return err
 			}

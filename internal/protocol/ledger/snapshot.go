@@ -127,7 +127,10 @@ func (l *Ledger) encodeParts() *encodedState {
 	state := l.buildState()
 	var buckets []snapshotPart
 	addBucket := func(messages *[]*pb.SnapshotBucket, b *bucket) {
-		*messages = append(*messages, &pb.SnapshotBucket{OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs, UsedAtSteadyClockMs: b.usedAtSteadyMs})
+		*messages = append(*messages, &pb.SnapshotBucket{
+			OpenedAtMs: b.openedAtMs, UsedAtMs: b.usedAtMs, UsedAtSteadyClockMs: b.usedAtSteadyMs,
+			RetainedUntilMs: b.retainedUntilMs, LongFingerprints: b.hasLongFingerprints,
+		})
 		buckets = append(buckets, snapshotPart{data: slices.Clip(b.data), digest: b.getDigest()})
 	}
 	for _, b := range l.decidedKeys.buckets {

@@ -61,15 +61,38 @@ func findRevoked[T interface{ GetName() string }](previous, next []T, isRevoked 
 
 // losesPermission reports whether a proposer loses its key, its role or any part of its scope.
 func losesPermission(before, after *pb.Client) bool {
-	isDropped := func(pattern string) bool {
-		return !slices.ContainsFunc(after.GetResources(), func(kept string) bool {
-			prefix, isPrefix := strings.CutSuffix(kept, "*")
-			return pattern == kept || isPrefix && strings.HasPrefix(pattern, prefix)
-		})
+	return slices.Contains(before.GetRoles(), pb.Role_ROLE_PROPOSER) && (!slices.Contains(after.GetRoles(), pb.Role_ROLE_PROPOSER) ||
+		!bytes.Equal(before.GetPublicKey(), after.GetPublicKey()) || isScopeNarrowed(before.GetResources(), after.GetResources()))
+}
+
+// isScopeNarrowed reports whether no pattern of after covers some pattern of before. An empty scope covers everything.
+// It runs on the loop for every client, and a scope can have tens of thousands of patterns.
+func isScopeNarrowed(before, after []string) bool {
+	if len(after) == 0 || slices.Equal(before, after) {
+		return false
 	}
-	isNarrowed := len(after.GetResources()) > 0 && (len(before.GetResources()) == 0 && isDropped("*") || slices.ContainsFunc(before.GetResources(), isDropped))
-	return slices.Contains(before.GetRoles(), pb.Role_ROLE_PROPOSER) &&
-		(isNarrowed || !slices.Contains(after.GetRoles(), pb.Role_ROLE_PROPOSER) || !bytes.Equal(before.GetPublicKey(), after.GetPublicKey()))
+	if len(before) == 0 {
+		return !slices.Contains(after, "*")
+	}
+	isKept, prefixes := map[string]bool{}, []string(nil)
+	for _, pattern := range after {
+		isKept[pattern] = true
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	// If no prefix extends another, only the last one that is not above a pattern can cover it.
+	slices.Sort(prefixes)
+	var shortest []string
+	for _, prefix := range prefixes {
+		if len(shortest) == 0 || !strings.HasPrefix(prefix, shortest[len(shortest)-1]) {
+			shortest = append(shortest, prefix)
+		}
+	}
+	return slices.ContainsFunc(before, func(pattern string) bool {
+		index, isFound := slices.BinarySearch(shortest, pattern)
+		return !isKept[pattern] && !isFound && (index == 0 || !strings.HasPrefix(pattern, shortest[index-1]))
+	})
 }
 
 // listAcceptedAttestors returns the names of the attestors whose signature can support a proposal of the domain.
