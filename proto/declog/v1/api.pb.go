@@ -395,9 +395,11 @@ func (x *SubmitClaimResponse) GetCertificate() *Certificate {
 }
 
 type GetConfigurationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer unavailable unless the validator has confirmed that it is up to date.
+	RequireCurrent bool `protobuf:"varint,1,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetConfigurationRequest) Reset() {
@@ -428,6 +430,13 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
 	return file_declog_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetConfigurationRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 type GetConfigurationResponse struct {
@@ -2166,8 +2175,9 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x12SubmitClaimRequest\x129\n" +
 	"\fsigned_claim\x18\x01 \x01(\v2\x16.declog.v1.SignedClaimR\vsignedClaim\"O\n" +
 	"\x13SubmitClaimResponse\x128\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"\x19\n" +
-	"\x17GetConfigurationRequest\"\x94\x01\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\"B\n" +
+	"\x17GetConfigurationRequest\x12'\n" +
+	"\x0frequire_current\x18\x01 \x01(\bR\x0erequireCurrent\"\x94\x01\n" +
 	"\x18GetConfigurationResponse\x129\n" +
 	"\aversion\x18\x01 \x01(\v2\x1f.declog.v1.ConfigurationVersionR\aversion\x12=\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x1b.declog.v1.SuspensionRecordR\vsuspensions\"\xcc\x02\n" +
