@@ -143,7 +143,7 @@ func (c *Cluster) ListProblems() []string {
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.
 func (c *Cluster) ListWarnings() []string {
-	warnings := []string{}
+	warnings := append([]string{}, c.listLossWarnings()...)
 	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
 	outages := c.Reference.GetOutage()
 	for _, outage := range outages.GetOutages() {

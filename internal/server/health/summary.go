@@ -71,6 +71,8 @@ type ArchiveStatus struct {
 	HotWindowFull      bool   `json:"hot_window_full"`
 	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
+	// LostEvidence contains the entries whose evidence the validator has archived as lost.
+	LostEvidence IndexRange `json:"lost_evidence,omitzero"`
 }
 
 func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
@@ -79,8 +81,8 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 	}
 	return ArchiveStatus{
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
-		MissingSegments: status.MissingSegments,
-		HotBytes:        status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
+		MissingSegments: status.MissingSegments, LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
+		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
 		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
 	}
 }
