@@ -11,6 +11,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -35,22 +36,30 @@ func newPrepareMemberCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare NAME [--genesis G] --key K --output FILE",
 		Short: "Describe a validator and prove possession of its key, offline",
-		Long:  "A new validator needs --lineage, --weight and both addresses. An existing one keeps the fields that are not given.",
+		Long: `A new validator needs --lineage, --weight and both addresses, and gets the file watermarks/first-start beside its key.
+An existing one keeps the fields that are not given.`,
 		Example: "  declog member prepare validator-64 --genesis genesis.json --key validator.key --output member.json \\\n" +
 			"    --lineage lineage-0 --weight 1 --peer-address host:7400 --api-address host:7401",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			var logID signing.Digest
-			if genesisPath != "" {
-				log, err := genesis.ReadFile(genesisPath)
-				if err != nil {
-					return err
-				}
-				logID = log.ID
-			}
 			key, err := signing.ReadKeyFile(keyPath)
 			if err != nil {
 				return err
+			}
+			var logID signing.Digest
+			isNewValidator := true
+			if genesisPath != "" {
+				log, _, err := genesis.ReadLatestEpoch(genesisPath)
+				if err != nil {
+					return err
+				}
+				_, isMember := log.FindValidatorByName(arguments[0])
+				logID, isNewValidator = log.ID, validator.GetLineage() != "" && !isMember && log.FindFormerOrCurrentValidator(key.GetPublicKey()) == nil
+			}
+			if isNewValidator {
+				if err := node.MarkFirstStart(keyPath); err != nil {
+					return err
+				}
 			}
 			validator.Name, validator.PublicKey = arguments[0], key.GetPublicKey()
 			member := genesis.ProveKey(logID, validator, key)

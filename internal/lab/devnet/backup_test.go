@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/server/node"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -75,11 +77,22 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 	require.NoError(t, checkHistory(second, time.Minute))
 
-	// Only a saved receipt reveals that the watermarks were deleted too.
 	restartAfter(func(directory string) error {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, "..", "watermarks")))
 		return os.RemoveAll(directory)
 	})
+	for validator := 0; validator < validatorCount; time.Sleep(20 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+		switch status, _ := cluster.Client.GetStatus(ctx, validator); {
+		case status.GetReady():
+			t.Fatalf("validator %d began a second history after the loss of all data and watermarks", validator)
+		case strings.Contains(status.GetUnreadyCause(), "it has no watermark"):
+			validator++
+		}
+	}
+
+	// Only a saved receipt reveals that the operators declared another first start.
+	restartAfter(func(directory string) error { return node.MarkFirstStart(filepath.Join(directory, "..", nodeKeyFile)) })
 	for number := range uint64(3) {
 		submitChange(10 + number)
 	}

@@ -209,6 +209,9 @@ func (d *Deployment) writeNodeDirectory(name string, key signing.PrivateKey, con
 	if err := writeKey(d.getNodePath(name, nodeKeyFile), key); err != nil {
 		return err
 	}
+	if err := node.MarkFirstStart(d.getNodePath(name, nodeKeyFile)); err != nil {
+		return err
+	}
 	if err := genesis.WriteFile(d.getNodePath(name, genesisFile), d.Log.Genesis); err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func TestCreateForSeparateMachines(t *testing.T) {
 	}
 	nodeFiles, err := fs.Glob(os.DirFS(d.GetNodeDirectory(2)), "*")
 	require.NoError(t, err)
-	if expected := []string{genesisFile, nodeConfigFile, nodeKeyFile}; !slices.Equal(nodeFiles, expected) {
+	if expected := []string{genesisFile, nodeConfigFile, nodeKeyFile, "watermarks"}; !slices.Equal(nodeFiles, expected) {
 		t.Errorf("a validator's directory holds %q, expected %q", nodeFiles, expected)
 	}
 	keys, err := ReadLoadKeys(d.GetClientConfigPath(), d.Log)

@@ -16,6 +16,8 @@ type Config struct {
 	Self      int
 	Committee *signing.Committee
 	Signer    signing.Signer
+	// ByzantineCount is the number of validators that may lie.
+	ByzantineCount int
 	// Leaders[term%len(Leaders)] leads a term.
 	Leaders []int
 	// BlockInterval is the shortest time between two proposals.

@@ -164,15 +164,15 @@ func (c *Core) getLeader(term uint64) int {
 
 func (c *Core) isLeader() bool { return c.getLeader(c.term) == c.config.Self }
 
-// persistState writes the safety state and returns the token of the write.
-func (c *Core) persistState() uint64 {
+// persistState writes the safety state and returns the token of the write. votedCheckpoint is nil unless a vote waits for it.
+func (c *Core) persistState(votedCheckpoint *pb.Checkpoint) uint64 {
 	c.lastToken++
 	c.emitEffect(Persist{&pb.SafetyState{
 		Version:      signing.FormatVersion,
 		Certificates: c.getCertificates(),
 		VotedView:    c.voter.votedView.encode(),
 		Epoch:        c.committee.Epoch,
-	}, c.lastToken})
+	}, c.lastToken, votedCheckpoint})
 	return c.lastToken
 }
 

@@ -39,6 +39,8 @@ type StoreBlock struct {
 type Persist struct {
 	State *pb.SafetyState
 	Token uint64
+	// VotedCheckpoint is that of the block whose vote waits for this write, or nil.
+	VotedCheckpoint *pb.Checkpoint
 }
 
 // BuildPayload asks for a call of Core.Propose, before any other event, with at most MaxPayloadBytes.

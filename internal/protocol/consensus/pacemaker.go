@@ -79,7 +79,7 @@ func (c *Core) advancePacemaker() {
 		return
 	}
 	if p.token == 0 {
-		p.token = c.persistState()
+		p.token = c.persistState(nil)
 	}
 	if p.timeout == nil {
 		return

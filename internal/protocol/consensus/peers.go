@@ -123,6 +123,6 @@ func (c *Core) sendCertificates(peer int, nonce []byte) {
 	}
 	state.nextUpdateAt = c.now + c.config.BlockInterval
 	message := wrapCertificates(c.getCertificates(), nonce)
-	message.GetUpdate().IsRecovered = c.recovery.isComplete
+	message.GetUpdate().IsRecovered, message.GetUpdate().IsWitness = c.recovery.isComplete, c.isWitness()
 	c.emitEffect(Send{peer, message})
 }

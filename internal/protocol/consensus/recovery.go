@@ -15,42 +15,18 @@ import (
 type recovery struct {
 	// recovered holds those of replied that had completed their own recovery.
 	replied, recovered validatorset.Set
-	watermark          Watermark
-	retransmitAt       time.Duration
+	// witnesses holds those of replied that have not forgotten the end of the epoch.
+	witnesses validatorset.Set
+	// repliedAt is the time at which replied last grew.
+	repliedAt    time.Duration
+	watermark    Watermark
+	retransmitAt time.Duration
 	// interval doubles up to the retransmission interval, because the first request precedes the connections.
 	interval   time.Duration
 	isComplete bool
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
-}
-
-// Watermark is what the host knows of earlier runs from outside its data directory. The zero value requires nothing.
-type Watermark struct {
-	// Height is that of a block that was finalized. Without a certificate as high, more than t disks have lost data.
-	Height uint64
-	// IsIncomplete means that a record which may have a greater height has not been read.
-	IsIncomplete bool
-}
-
-// SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
-func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
-
-// CheckWatermark returns an error if a quorum has replied, and the certified height is below the watermark.
-// isFinal reports that all validators have replied.
-func (c *Core) CheckWatermark() (isFinal bool, err error) {
-	r, height := &c.recovery, max(c.highest.getHeight(), c.committee.Origin.GetHeight(), c.tree.root.getHeight())
-	if r.isComplete || r.replied.Count()+1 < c.committee.GetQuorumSize() || height >= r.watermark.Height {
-		return false, nil
-	}
-	return r.replied.Count()+1 == c.committee.GetSize(), fmt.Errorf("this validator has seen block %d finalized, but the disks of %d validators end at block %d",
-		r.watermark.Height, r.replied.Count()+1, height)
-}
-
-// isWatermarkReached does not wait for an unread record if more than t peers, and so an honest one, have passed this check.
-func (c *Core) isWatermarkReached() bool {
-	_, err := c.CheckWatermark()
-	return err == nil && (!c.recovery.watermark.IsIncomplete || c.recovery.recovered.Count() > c.committee.GetFaultTolerance())
 }
 
 // Restore loads what the host stored before a restart, and finalizes again what that proves final.
@@ -147,6 +123,12 @@ func (c *Core) handleCertificateUpdate(peer int, update *pb.CertificateUpdate) e
 		return err
 	}
 	if bytes.Equal(update.GetNonce(), c.config.Nonce[:]) {
+		if !c.recovery.replied.Contains(peer) {
+			c.recovery.repliedAt = c.now
+		}
+		if update.GetIsWitness() {
+			c.recovery.witnesses.Add(peer)
+		}
 		if c.recovery.replied.Add(peer); update.GetIsRecovered() {
 			c.recovery.recovered.Add(peer)
 		}

@@ -134,7 +134,7 @@ func (c *Core) advanceVoter() {
 		return
 	}
 	c.voter.votedView, c.voter.votedID, c.voter.vote = node.getView(), node.id, nil
-	c.voter.token = c.persistState()
+	c.voter.token = c.persistState(node.block.GetHeader().GetCheckpoint())
 }
 
 // releaseVote signs and sends the vote if durableToken covers it.

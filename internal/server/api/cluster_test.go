@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -89,11 +90,13 @@ func startClusterWith(t *testing.T, fixture *genesistest.Fixture, runningCount i
 	}
 	for index, validator := range fixture.Log.Validators[:runningCount] {
 		config := node.Config{
-			Genesis: genesisPath, KeyFile: filepath.Join(directory, validator.GetName()+".key"), DataDirectory: "data",
+			Genesis: genesisPath, KeyFile: filepath.Join(directory, validator.GetName(), "validator.key"), DataDirectory: "data",
 			Archive:   node.ArchiveConfig{HotWindowBytes: hotBytes},
 			APIListen: addresses[index], PeerListen: addresses[4+index], Peers: peers,
 		}
+		require.NoError(t, os.MkdirAll(filepath.Dir(config.KeyFile), 0o700))
 		require.NoError(t, signing.WriteKeyFile(config.KeyFile, fixture.ValidatorKeys[index]))
+		require.NoError(t, node.MarkFirstStart(config.KeyFile))
 		nodes.Go(func() {
 			if err := simnode.Run(ctx, config, vfs.NewMem(), slog.New(slog.DiscardHandler)); err != nil {
 				t.Error(err)

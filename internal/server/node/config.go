@@ -75,7 +75,7 @@ func ReadConfig(path string) (Config, error) {
 
 // GetWatermarkDirectory defaults to a directory beside the key, because no validator starts without that.
 func (c *Config) GetWatermarkDirectory() string {
-	return cmp.Or(c.WatermarkDirectory, filepath.Join(filepath.Dir(c.KeyFile), "watermarks"))
+	return cmp.Or(c.WatermarkDirectory, getDefaultWatermarkDirectory(c.KeyFile))
 }
 
 func (c *Config) validate() error {

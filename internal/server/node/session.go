@@ -57,6 +57,10 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	if err != nil {
 		return err
 	}
+	watermarkBucket, err := n.openWatermarkDirectory()
+	if err != nil {
+		return err
+	}
 	store, recovered, err := storage.Open(storage.Options{
 		FS: n.fileSystem, Directory: n.config.DataDirectory, LogID: n.log.ID, Validator: n.log.GetMemberNumber(n.peers[n.self].Name), Logger: n.logger,
 		HotBytes: n.config.Archive.HotWindowBytes, ObserveSync: n.observers.ObserveSync,
@@ -85,7 +89,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	config := replica.Config{
 		Log: n.log, Self: n.self, Signer: n.key, Store: store, Recovered: recovered, Logger: n.logger,
 		Bucket: bucket, ArchiveOptions: n.config.Archive.getOptions(),
-		WatermarkBucket: storage.NewObjectDirectory(n.fileSystem, n.config.GetWatermarkDirectory()), IsReadOnly: n.config.IsReadOnly,
+		WatermarkBucket: watermarkBucket, IsReadOnly: n.config.IsReadOnly,
 		Scheduler: loop, Network: blockstream.WrapNetwork(peerTransport), HasSingleCore: runtime.GOMAXPROCS(0) == 1,
 		Fail: func(err error) {
 			loop.Stop()

@@ -68,7 +68,7 @@ func (r *Replica) applyEffects() (hasExecuted bool) {
 			r.config.Store.AppendBlock(effect.ID, effect.Block)
 			r.executor.AddProposed(effect.ID, effect.Block)
 		case consensus.Persist:
-			r.persistState(effect.State, effect.Token)
+			r.persistState(effect)
 		case consensus.BuildPayload:
 			r.core.Propose(r.mempool.BuildPayload(effect.Round))
 		case consensus.Execute:
@@ -104,14 +104,17 @@ func (r *Replica) sendBlocks(peer int, request *pb.BlockRequest) {
 	})
 }
 
-func (r *Replica) persistState(state *pb.SafetyState, token uint64) {
-	r.config.Store.AppendSafety(state)
+func (r *Replica) persistState(effect consensus.Persist) {
+	r.config.Store.AppendSafety(effect.State)
 	r.voter.SetRoundTime(r.mempool.RecordProposal())
 	startedAt := r.environment.GetElapsed()
 	r.snapshots.RunWhenDurable(func() {
-		r.prober.recordSync()
-		r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
-		r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(token) }) })
+		// The watermark follows the sync. Otherwise a crash could leave it above the certificates of all disks.
+		r.runAfterWatermark(effect.VotedCheckpoint, func() {
+			r.prober.recordSync()
+			r.mempool.RecordSync(r.environment.GetElapsed() - startedAt)
+			r.executor.RunAfterDecoding(func() { r.voter.RunAfterVerdicts(func() { r.sendVote(effect.Token) }) })
+		})
 	})
 	r.decodeProposed()
 }

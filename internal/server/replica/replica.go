@@ -97,6 +97,9 @@ type Replica struct {
 	retriever *retriever
 	watermark *archive.Watermark
 
+	// votedCheckpoint is the first checkpoint of this run with all that the replica has voted for, or nil before its first vote.
+	votedCheckpoint *pb.Checkpoint
+
 	leader int
 	// tickAt is the time of the earliest scheduled call of Tick, or 0.
 	tickAt time.Duration
@@ -117,7 +120,7 @@ func Start(config Config) (*Replica, error) {
 	r.connectParts(progress)
 	r.voter.AdoptLedger()
 	r.core = consensus.New(consensus.Config{
-		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders,
+		Self: config.Self, Committee: config.Log.Committee, Signer: config.Signer, Leaders: config.Log.Leaders, ByzantineCount: config.Log.ByzantineCount,
 		BlockInterval: r.environment.GetBlockInterval(), LeaderTimeout: r.environment.GetLeaderTimeout(), HasSingleCore: config.HasSingleCore,
 		SnapshotInterval: config.Log.Parameters.GetSnapshotIntervalBlocks(), Nonce: config.Nonce, Logger: config.Logger,
 	}, r.finalized.GetBase())
@@ -205,7 +208,7 @@ func (r *Replica) runMaintenance() {
 	r.history.RunMaintenance()
 	r.shardRepair.RunMaintenance(r.archiver.getSealedSize())
 	r.archiver.runMaintenance(r.getMissingEntries())
-	r.stopIfRolledBack()
+	r.stopIfWatermarkFails()
 	r.Tick()
 	r.config.Scheduler.RunAfter(environment.MaintenanceInterval, r.runMaintenance)
 }

@@ -8,7 +8,11 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
+
+// FirstStartFileName names the marker by which an operator lets a validator without a watermark create one.
+const FirstStartFileName = "first-start"
 
 // ErrRolledBack means that no validator has the end of the history. Continuing would give old indexes to new entries.
 var ErrRolledBack = errors.New("refusing to begin a second history")
@@ -17,18 +21,50 @@ var errReadOnly = fmt.Errorf("%w: it runs with --read-only", ingress.ErrUnavaila
 
 // loadWatermark keeps consensus from signing until it knows how far earlier runs have come.
 func (r *Replica) loadWatermark() {
+	isPredated := predatesWatermark(r.config.Recovered.Safety)
 	updateCore := func() {
 		height, err := r.watermark.GetLoadedHeight()
 		if r.config.IsReadOnly {
 			height = math.MaxUint64
 		}
-		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil})
+		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated)})
 	}
 	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, func() {
 		updateCore()
 		r.Tick()
 	})
 	updateCore()
+}
+
+// predatesWatermark reports whether the release that wrote state may have left no watermark.
+// Version 1 had none, and version 2 wrote the first one with the first entry.
+func predatesWatermark(state *pb.SafetyState) bool {
+	header := state.GetCertificates().GetHighestCertificate().GetHeader()
+	return header.GetVersion() == 1 || header.GetVersion() == 2 && header.GetCheckpoint().GetLogSize() == 0
+}
+
+func (r *Replica) classifyLocalRecord(isPredated bool) consensus.LocalRecord {
+	switch {
+	case r.watermark.IsLocalCopyInitial(), r.watermark.IsLocalCopyMissing() && isPredated:
+		return consensus.RecordAssumed
+	case r.watermark.IsLocalCopyMissing():
+		return consensus.RecordMissing
+	default:
+		return consensus.RecordPresent
+	}
+}
+
+// runAfterWatermark runs callback once the local watermark covers the entries and the epoch's end of every checkpoint
+// that the replica is about to sign. A receipt or an epoch proof thus implies the watermarks of a quorum. voted may be nil.
+func (r *Replica) runAfterWatermark(voted *pb.Checkpoint, callback func()) {
+	if r.votedCheckpoint == nil || voted.GetLogSize() > r.votedCheckpoint.GetLogSize() || voted.GetEpochEnd() != nil {
+		r.votedCheckpoint = voted
+	}
+	if r.votedCheckpoint == nil {
+		callback()
+		return
+	}
+	r.watermark.RunWhenRecorded(r.votedCheckpoint.GetHeight(), callback)
 }
 
 // checkWatermark returns the reason for which the watermark holds up recovery, or nil.
@@ -42,10 +78,20 @@ func (r *Replica) checkWatermark() error {
 	if _, err := r.watermark.GetLoadedHeight(); err != nil && !r.core.GetStatus().IsRecovered {
 		return fmt.Errorf("%w: it has not read its watermark: %w", ingress.ErrUnavailable, err)
 	}
+	if err := r.core.CheckWitnesses(); err != nil && !r.watermark.IsLocalCopyMissing() {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: it has no watermark, and %w; only if its key has never signed in this log, or its data is known to be current, "+
+			"create the file %s in its watermark_directory and restart it", ingress.ErrUnavailable, err, FirstStartFileName)
+	}
 	return nil
 }
 
-func (r *Replica) stopIfRolledBack() {
+// stopIfWatermarkFails stops a replica that cannot write its watermark, or whose log ends below it.
+func (r *Replica) stopIfWatermarkFails() {
+	if err := r.watermark.GetLocalError(); err != nil {
+		r.environment.Fail(fmt.Errorf("watermark_directory: %w", err))
+	}
 	if isFinal, err := r.core.CheckWatermark(); isFinal && !r.config.IsReadOnly {
 		r.config.Fail(fmt.Errorf("%w: %w; restore a later copy of the data directories, read this one with --read-only, or read the archive with 'declog recover'", ErrRolledBack, err))
 	}

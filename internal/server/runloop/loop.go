@@ -23,7 +23,7 @@ const (
 type Loop struct {
 	startTime time.Time
 	timers    timerHeap
-	pools     [PoolArchive + 1]*workerPool
+	pools     [PoolWatermark + 1]*workerPool
 
 	mutex  sync.Mutex
 	posted [LaneBulk + 1][]func()
@@ -43,6 +43,7 @@ func Start() *Loop {
 	l.pools[PoolOrdering] = startWorkerPool(l, LaneOrdering, max(coreCount, minOrderingWorkers))
 	l.pools[PoolDisk] = startWorkerPool(l, LaneBulk, diskWorkers)
 	l.pools[PoolArchive] = startWorkerPool(l, LaneBulk, archiveWorkers)
+	l.pools[PoolWatermark] = startWorkerPool(l, LaneBulk, 1)
 	l.goroutines.Go(l.run)
 	return l
 }

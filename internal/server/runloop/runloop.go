@@ -20,6 +20,8 @@ const (
 	PoolDisk
 	// PoolArchive runs requests to the object store, which can be slow or hang until their timeout.
 	PoolArchive
+	// PoolWatermark runs the requests for the watermark in the object store, which must not queue behind those of PoolArchive.
+	PoolWatermark
 )
 
 // Scheduler runs callbacks one at a time on the loop. Its methods are called only on the loop,

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,44 +19,79 @@ import (
 
 const (
 	watermarkName = "watermark"
-	// The intervals bound the rate of writes. An object store charges for each request.
-	localWatermarkInterval  = 250 * time.Millisecond
+	// remoteWatermarkInterval bounds the rate of writes, because an object store charges for each request.
 	remoteWatermarkInterval = 5 * time.Second
 )
 
-// Watermark records the height of a finalized block outside the data directory, so that validators whose disks are
+var errReadInProgress = errors.New("the read is in progress")
+
+// Watermark records the height of a checkpoint outside the data directory, so that validators whose disks are
 // all empty or old can tell that from a log that never came further. Its methods are called on the loop.
 type Watermark struct {
 	logID     signing.Digest
 	scheduler runloop.Scheduler
 	logger    *slog.Logger
 	copies    []*watermarkCopy
-	// loadedHeight is the greatest height that was read, and height the greatest that Raise has received.
-	loadedHeight, height uint64
-	onLoad               func()
+	// local is the element of copies that votes wait for, or nil.
+	local *watermarkCopy
+	// loadedHeight is the greatest height that was read.
+	loadedHeight uint64
+	onLoad       func()
+	// waiting holds the calls of RunWhenRecorded, in their order.
+	waiting []watermarkWaiter
+}
+
+type watermarkWaiter struct {
+	height   uint64
+	callback func()
 }
 
 type watermarkCopy struct {
-	bucket   Bucket
-	interval time.Duration
+	bucket Bucket
+	pool   runloop.Pool
+	// interval follows a write, and retryInterval a failed one.
+	interval, retryInterval time.Duration
 	// loadError is nil once the copy has been read. It is not written before.
 	loadError, writeError error
-	storedHeight          uint64
-	isBusy, hasWritten    bool
+	// storedHeight is valid if isStored, and targetHeight if hasTarget.
+	storedHeight, targetHeight uint64
+	isStored, hasTarget        bool
+	isBusy, hasWritten         bool
+}
+
+func (c *watermarkCopy) coversHeight(height uint64) bool {
+	return c.isStored && c.storedHeight >= height
 }
 
 // LoadWatermark starts to read the copies in config.Bucket and, unless it is nil, in local. It calls onLoad after each.
 func LoadWatermark(config Config, local Bucket, onLoad func()) *Watermark {
 	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad}
-	w.copies = []*watermarkCopy{{bucket: config.Bucket, interval: remoteWatermarkInterval}}
+	w.copies = []*watermarkCopy{{bucket: config.Bucket, pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff}}
 	if local != nil {
-		w.copies = append(w.copies, &watermarkCopy{bucket: local, interval: localWatermarkInterval})
+		w.local = &watermarkCopy{bucket: local, pool: runloop.PoolOrdering, retryInterval: retryDelay}
+		w.copies = append(w.copies, w.local)
 	}
 	for _, target := range w.copies {
-		target.loadError = errors.New("the read is in progress")
+		target.loadError = errReadInProgress
 		w.loadCopy(target)
 	}
 	return w
+}
+
+// CreateWatermark records that a validator has signed nothing in the log, unless bucket has a record. It blocks.
+func CreateWatermark(bucket Bucket, logID signing.Digest) error {
+	if _, err := bucket.Get(formatWatermarkKey(logID)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return writeWatermark(bucket, logID, 0)
+}
+
+// IsLocalCopyMissing reports whether the local copy is absent or unread.
+func (w *Watermark) IsLocalCopyMissing() bool { return w.local != nil && !w.local.isStored }
+
+// IsLocalCopyInitial reports whether the local copy has the value of CreateWatermark.
+func (w *Watermark) IsLocalCopyInitial() bool {
+	return w.local != nil && w.local.isStored && w.local.storedHeight == 0
 }
 
 // GetLoadedHeight returns the greatest height that earlier runs recorded, and an error while a copy is unread.
@@ -70,55 +106,81 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 
 // Raise records in the background that the block at height is finalized.
 func (w *Watermark) Raise(height uint64) {
-	w.height = max(w.height, height)
 	for _, target := range w.copies {
-		w.writeCopy(target)
+		if height > 0 || target == w.local {
+			w.raiseCopy(target, height)
+		}
 	}
+}
+
+// RunWhenRecorded runs callback once the local copy durably covers height, after the callbacks of earlier calls.
+// Like Raise, it may be called only after start-up recovery.
+func (w *Watermark) RunWhenRecorded(height uint64, callback func()) {
+	if w.local == nil || len(w.waiting) == 0 && w.local.coversHeight(height) {
+		callback()
+		return
+	}
+	w.waiting = append(w.waiting, watermarkWaiter{height, callback})
+	w.raiseCopy(w.local, height)
+}
+
+func (w *Watermark) releaseWaiting() {
+	for len(w.waiting) > 0 && w.local.coversHeight(w.waiting[0].height) {
+		callback := w.waiting[0].callback
+		w.waiting = slices.Delete(w.waiting, 0, 1)
+		callback()
+	}
+}
+
+func (w *Watermark) raiseCopy(target *watermarkCopy, height uint64) {
+	target.targetHeight, target.hasTarget = max(target.targetHeight, height), true
+	w.writeCopy(target)
 }
 
 func (w *Watermark) loadCopy(target *watermarkCopy) {
 	var height uint64
+	var isStored bool
 	var err error
-	w.scheduler.RunJob(runloop.PoolArchive, func() { height, err = readWatermark(target.bucket, w.logID) }, func() {
-		if errors.Is(err, errCorruptObject) && w.height > 0 { // Raise follows recovery, which peers have vouched for.
+	w.scheduler.RunJob(target.pool, func() { height, isStored, err = readWatermark(target.bucket, w.logID) }, func() {
+		if errors.Is(err, errCorruptObject) && target.hasTarget { // A target follows recovery, which peers have vouched for.
 			err = nil
 		}
 		if target.loadError = err; err != nil {
 			w.scheduler.RunAfter(retryDelay, func() { w.loadCopy(target) })
 			return
 		}
-		target.storedHeight, w.loadedHeight = height, max(w.loadedHeight, height)
+		target.storedHeight, target.isStored, w.loadedHeight = height, isStored, max(w.loadedHeight, height)
 		w.onLoad()
 		w.writeCopy(target)
+		w.releaseWaiting()
 	})
 }
 
 func (w *Watermark) writeCopy(target *watermarkCopy) {
-	if target.isBusy || target.loadError != nil || target.storedHeight >= w.height {
+	if target.isBusy || target.loadError != nil || !target.hasTarget || target.coversHeight(target.targetHeight) {
 		return
 	}
 	target.isBusy = true
-	height := w.height
-	record := binary.BigEndian.AppendUint64(nil, height)
-	record = binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable))
+	height := target.targetHeight
 	var err error
-	w.scheduler.RunJob(runloop.PoolArchive, func() { err = target.bucket.Put(formatWatermarkKey(w.logID), record) }, func() {
+	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, w.logID, height) }, func() {
 		delay := target.interval
 		switch {
 		case err == nil && !target.hasWritten: // The write at the start must not delay that for the first new entry.
 			delay = 0
 		case err != nil:
-			if delay = maxWriteBackoff; target.writeError == nil {
+			if delay = target.retryInterval; target.writeError == nil {
 				w.logger.Error("writing the watermark failed", "error", err)
 			}
 		}
 		if target.writeError = err; err == nil {
-			target.storedHeight, target.hasWritten = height, true
+			target.storedHeight, target.isStored, target.hasWritten = height, true, true
 		}
 		w.scheduler.RunAfter(delay, func() {
 			target.isBusy = false
 			w.writeCopy(target)
 		})
+		w.releaseWaiting()
 	})
 }
 
@@ -132,25 +194,40 @@ func (w *Watermark) GetWriteError() error {
 	return nil
 }
 
+// GetLocalError returns the error for which the callbacks of RunWhenRecorded wait, or nil.
+func (w *Watermark) GetLocalError() error {
+	if len(w.waiting) == 0 {
+		return nil
+	}
+	if errors.Is(w.local.loadError, errReadInProgress) || errors.Is(w.local.loadError, errCorruptObject) { // The next read ends either.
+		return nil
+	}
+	return cmp.Or(w.local.loadError, w.local.writeError)
+}
+
 func formatWatermarkKey(logID signing.Digest) string {
 	return path.Join(formatLogKey(logID), watermarkName)
 }
 
-// readWatermark returns the greater of the recorded height and that of the last archived block, or 0.
-func readWatermark(bucket Bucket, logID signing.Digest) (uint64, error) {
+func writeWatermark(bucket Bucket, logID signing.Digest, height uint64) error {
+	record := binary.BigEndian.AppendUint64(nil, height)
+	return bucket.Put(formatWatermarkKey(logID), binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable)))
+}
+
+// readWatermark returns the greater of the recorded height and that of the last archived block, and whether either exists.
+func readWatermark(bucket Bucket, logID signing.Digest) (height uint64, isStored bool, err error) {
 	record, err := bucket.Get(formatWatermarkKey(logID))
-	var recordedHeight uint64
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return 0, err
+		return 0, false, err
 	case len(record) != 8+checksumBytes || !hasValidChecksum(record):
-		return 0, fmt.Errorf("%s: %w", formatWatermarkKey(logID), errCorruptObject)
+		return 0, false, fmt.Errorf("%s: %w", formatWatermarkKey(logID), errCorruptObject)
 	default:
-		recordedHeight = binary.BigEndian.Uint64(record)
+		height, isStored = binary.BigEndian.Uint64(record), true
 	}
 	archivedHeight, err := findLastArchivedHeight(bucket, logID)
-	return max(recordedHeight, archivedHeight), err
+	return max(height, archivedHeight), isStored || archivedHeight > 0, err
 }
 
 func findLastArchivedHeight(bucket Bucket, logID signing.Digest) (uint64, error) {

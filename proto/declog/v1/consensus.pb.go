@@ -799,7 +799,9 @@ type CertificateUpdate struct {
 	Certificates *CertificateSet        `protobuf:"bytes,1,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	Nonce        []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender has completed its own start-up recovery.
-	IsRecovered   bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	IsRecovered bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// The sender has recovered, or its certificates reach its local watermark. It has thus not forgotten the end of the epoch.
+	IsWitness     bool `protobuf:"varint,4,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *CertificateUpdate) GetNonce() []byte {
 func (x *CertificateUpdate) GetIsRecovered() bool {
 	if x != nil {
 		return x.IsRecovered
+	}
+	return false
+}
+
+func (x *CertificateUpdate) GetIsWitness() bool {
+	if x != nil {
+		return x.IsWitness
 	}
 	return false
 }
@@ -1087,11 +1096,13 @@ const file_declog_v1_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12?\n" +
 	"\x0ecertified_view\x18\x02 \x01(\v2\x18.declog.v1.ConsensusViewR\rcertifiedView\"'\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\x8b\x01\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"\xaa\x01\n" +
 	"\x11CertificateUpdate\x12=\n" +
 	"\fcertificates\x18\x01 \x01(\v2\x19.declog.v1.CertificateSetR\fcertificates\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12!\n" +
-	"\fis_recovered\x18\x03 \x01(\bR\visRecovered\"N\n" +
+	"\fis_recovered\x18\x03 \x01(\bR\visRecovered\x12\x1d\n" +
+	"\n" +
+	"is_witness\x18\x04 \x01(\bR\tisWitness\"N\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\"y\n" +

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// localWatermarks holds each node's watermark directory.
+type localWatermarks map[*node]*vfs.MemFS
+
+func (w localWatermarks) openBucket(n *node) archive.Bucket {
+	return storage.RecordDirectory{ObjectDirectory: storage.NewObjectDirectory(w[n], "/watermarks")}
+}
+
+// startWithLocalWatermarks starts the created nodes as at their first start. edit may be nil.
+func (s *simulation) startWithLocalWatermarks(edit func(*replica.Config)) localWatermarks {
+	watermarks := localWatermarks{}
+	for _, n := range s.nodes {
+		watermarks[n] = vfs.NewCrashableMem()
+		requireNoError(archive.CreateWatermark(watermarks.openBucket(n), s.log.ID))
+		n.editConfig = func(p *process, config *replica.Config) {
+			config.WatermarkBucket = watermarks.openBucket(n)
+			config.Fail = func(err error) {
+				if errors.Is(err, replica.ErrRolledBack) {
+					p.kill()
+				}
+				p.handleFailure(err)
+			}
+			if edit != nil {
+				edit(config)
+			}
+		}
+	}
+	s.startNodes()
+	s.checkCommitResumes()
+	return watermarks
+}
+
+// reinstall restarts a node with the given data, and without either watermark.
+func (w localWatermarks) reinstall(n *node, data *vfs.MemFS) {
+	n.replaceDisk(data)
+	n.eraseBucket()
+	w[n] = vfs.NewCrashableMem()
+	n.start()
+}
+
+// forbidProposals fails the run at a proposal of the given epoch.
+func (s *simulation) forbidProposals(epoch uint64) {
+	s.network.dropsMessage = func(message *pb.PeerMessage) bool {
+		if header := message.GetConsensus().GetProposal().GetBlock().GetHeader(); header.GetEpoch() == epoch {
+			s.failf("a second history begins in epoch %d at height %d", epoch, header.GetHeight())
+		}
+		return false
+	}
+}
+
+// At most t of the grown committee lose their hosts, and cannot reach the others.
+func TestReinstalledFoundersSignNoSecondHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		reinstalledCount              int
+		hasBackups, hasLaggingFounder bool
+	}{
+		"a quorum with empty disks":      {reinstalledCount: 3},
+		"a quorum with backups":          {reinstalledCount: 3, hasBackups: true},
+		"all with empty disks":           {reinstalledCount: 4},
+		"all with backups":               {reinstalledCount: 4, hasBackups: true},
+		"two and a lagging founder":      {reinstalledCount: 2, hasLaggingFounder: true},
+		"a quorum and a lagging founder": {reinstalledCount: 3, hasLaggingFounder: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				spares := s.createGrowingCluster(committee{validatorCount: 4}, 9)
+				watermarks := s.startWithLocalWatermarks(nil)
+				reinstalled := s.nodes[:test.reinstalledCount:test.reinstalledCount]
+				isolated, disks := reinstalled, map[*node]*vfs.MemFS{}
+				for _, n := range reinstalled {
+					if disks[n] = vfs.NewCrashableMem(); test.hasBackups {
+						disks[n] = n.disk.cloneDurableState()
+					}
+				}
+				if test.hasLaggingFounder {
+					s.nodes[3].kill()
+					isolated = append(isolated, s.nodes[3])
+				}
+				for _, entering := range [][]*node{spares[:3], spares[3:]} {
+					s.operator.changeMembership(entering, nil)
+					s.runUntilChanged()
+					s.runFor(5 * time.Second)
+				}
+				s.trackFault(s.partition(isolated))
+				s.forbidProposals(1)
+				for _, n := range reinstalled {
+					watermarks.reinstall(n, disks[n])
+				}
+				s.nodes[3].start()
+				s.runFor(15 * time.Second)
+			})
+		})
+	}
+}
+
+func TestReinstalledValidatorsRejoinThroughWitnesses(t *testing.T) {
+	for _, test := range []struct{ reinstalledCount, stoppedCount int }{{1, 1}, {2, 0}, {3, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.createCluster(committee{validatorCount: 7, byzantineCount: 1})
+				watermarks := s.startWithLocalWatermarks(nil)
+				s.checkHistoryIsComplete()
+				applyFault(s.nodes[len(s.nodes)-test.stoppedCount:], (*node).kill, nil)
+				for _, n := range s.nodes[:test.reinstalledCount] {
+					watermarks.reinstall(n, vfs.NewCrashableMem())
+				}
+				s.runUntil(commitDeadline, pollInterval, s.nodes[0].process.replica.GetIngress().CheckCapacity)
+			})
+		})
+	}
+}
+
+// blockedArchiveScheduler models a pool whose workers all wait for a hanging object store.
+type blockedArchiveScheduler struct {
+	runloop.Scheduler
+	isBlocked *bool
+}
+
+func (s blockedArchiveScheduler) RunJob(pool runloop.Pool, work, done func()) {
+	if pool != runloop.PoolArchive || !*s.isBlocked {
+		s.Scheduler.RunJob(pool, work, done)
+	}
+}
+
+// The power fails at the first receipt that the backups do not cover. Any quorum must then refuse them.
+func TestWatermarksCoverEveryReceipt(t *testing.T) {
+	for _, isArchiveBlocked := range []bool{false, true} {
+		for absentIndex := range 4 {
+			t.Run(fmt.Sprintf("archive blocked %t, node %d absent", isArchiveBlocked, absentIndex), func(t *testing.T) {
+				runWithoutHeal(t, func(s *simulation) {
+					s.createCluster(committee{validatorCount: 4})
+					isBlocked := false
+					watermarks := s.startWithLocalWatermarks(func(config *replica.Config) {
+						config.Scheduler = blockedArchiveScheduler{config.Scheduler, &isBlocked}
+					})
+					isBlocked = isArchiveBlocked
+					s.checkCommitResumes()
+					backups := map[*node]*vfs.MemFS{}
+					for _, n := range s.nodes {
+						backups[n] = n.disk.cloneDurableState()
+					}
+					for last := s.submit(requestOptions{}); last.receipt == nil; {
+						s.runFor(10 * time.Microsecond)
+					}
+					if isArchiveBlocked {
+						s.runFor(10 * time.Second)
+					}
+					for _, n := range s.nodes {
+						n.replaceDisk(backups[n])
+						n.eraseBucket()
+						watermarks[n] = watermarks[n].CrashClone(vfs.CrashCloneCfg{})
+					}
+					isBlocked = false
+					s.forbidProposals(1)
+					applyFault(s.listOthers(s.nodes[absentIndex:absentIndex+1]), (*node).start, nil)
+					s.runFor(15 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+// A watermark can be one block ahead of all disks but the lost one.
+func TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		s.startWithLocalWatermarks(nil)
+		for range 20 {
+			stopLoad := s.startSteadyLoad(10 * time.Millisecond)
+			s.runFor(s.drawDuration(100*time.Millisecond, 200*time.Millisecond))
+			stopLoad()
+			leader := s.getLeader(s.getTerm())
+			leader.eraseDisk()
+			applyFault(s.nodes, (*node).cutPower, (*node).start)()
+			if s.checkCommitResumes(); leader.process == nil {
+				s.failf("%v refused to continue although only its own disk was lost", leader)
+			}
+			s.runUntilAnswered()
+			s.checkHistoryIsComplete()
+		}
+	})
+}

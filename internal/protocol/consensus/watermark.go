@@ -1,0 +1,88 @@
+package consensus
+
+import "fmt"
+
+// Watermark is what the host knows of earlier runs from outside its data directory. The zero value requires nothing.
+type Watermark struct {
+	// Height is that of a checkpoint that the replica has signed or served. The block below it is finalized.
+	Height uint64
+	// IsIncomplete means that a record which may have a greater height has not been read.
+	IsIncomplete bool
+	Local        LocalRecord
+}
+
+// LocalRecord is the state of the one record that is never restored from a backup.
+type LocalRecord int
+
+const (
+	// RecordPresent covers every checkpoint that the replica has signed.
+	RecordPresent LocalRecord = iota
+	// RecordAssumed counts as RecordPresent without proof: an operator has declared the first start,
+	// or the data is of an earlier release that wrote no record.
+	RecordAssumed
+	// RecordMissing means that the replica may have signed anything, also the end of this epoch.
+	RecordMissing
+)
+
+// SetWatermark keeps recovery from completing below watermark. The first call must precede the first Tick.
+func (c *Core) SetWatermark(watermark Watermark) { c.recovery.watermark = watermark }
+
+// CheckWatermark returns an error if a quorum has replied, and the certified height is below the watermark.
+// isFinal reports that no validator has the rest.
+func (c *Core) CheckWatermark() (isFinal bool, err error) {
+	r, height := &c.recovery, c.getCertifiedHeight()
+	if !c.isRecoveringWithQuorum() || height >= r.watermark.Height {
+		return false, nil
+	}
+	// The replica's lost disk may have had the only certificate of the last block. The others then certify another one.
+	mayAdvance := height+1 == r.watermark.Height && c.now < r.repliedAt+2*c.timers.stable
+	return c.haveAllReplied() && !mayAdvance, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
+		r.watermark.Height, r.replied.Count()+1, height)
+}
+
+// CheckWitnesses returns an error if a quorum has replied, but too few of it would know that this epoch has ended.
+// After growth, a whole quorum of an earlier committee is within the tolerated number of lost hosts.
+// So the witnesses must share an honest validator with the quorum that would have signed the end.
+func (c *Core) CheckWitnesses() error {
+	required, witnesses := c.committee.GetQuorumSize(), c.recovery.witnesses
+	if c.haveAllReplied() { // No further reply can help, so tolerate f liars instead of t.
+		required = min(required, c.committee.GetSize()-required+1+c.config.ByzantineCount)
+	}
+	if c.isWitness() {
+		witnesses.Add(c.config.Self)
+	}
+	if !c.isRecoveringWithQuorum() || witnesses.Count() >= required {
+		return nil
+	}
+	return fmt.Errorf("%d validators with a watermark confirm epoch %d, expected %d", witnesses.Count(), c.committee.Epoch, required)
+}
+
+func (c *Core) getCertifiedHeight() uint64 {
+	return max(c.highest.getHeight(), c.committee.Origin.GetHeight(), c.tree.root.getHeight())
+}
+
+func (c *Core) isRecoveringWithQuorum() bool {
+	return !c.recovery.isComplete && c.recovery.replied.Count()+1 >= c.committee.GetQuorumSize()
+}
+
+func (c *Core) haveAllReplied() bool { return c.recovery.replied.Count()+1 == c.committee.GetSize() }
+
+// isWitness reports that the replica would know if it had signed the end of this epoch.
+func (c *Core) isWitness() bool {
+	return c.recovery.isComplete || c.recovery.watermark.Local != RecordMissing && c.getCertifiedHeight() >= c.recovery.watermark.Height
+}
+
+// isWatermarkReached does not wait for an unread record if more than t peers, and so an honest one, have passed this check.
+func (c *Core) isWatermarkReached() bool {
+	r := &c.recovery
+	if _, err := c.CheckWatermark(); err != nil || c.CheckWitnesses() != nil {
+		return false
+	}
+	return r.recovered.Count() > c.committee.GetFaultTolerance() || !r.watermark.IsIncomplete && !c.isAwaitingAbsentPeers()
+}
+
+// isAwaitingAbsentPeers delays a start with RecordAssumed while a validator is absent.
+// If the assumption is wrong, a later committee can deliver its epochs in that time.
+func (c *Core) isAwaitingAbsentPeers() bool {
+	return c.recovery.watermark.Local == RecordAssumed && c.committee.Origin == nil && !c.haveAllReplied() && !c.checkDeadline(c.timers.stable/2)
+}
