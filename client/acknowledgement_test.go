@@ -17,7 +17,7 @@ func newInProcessCluster(shared *mockLog, behaviors ...behavior) (*Client, []*mo
 	var addresses []string
 	var validators []*mockValidator
 	for index, behavior := range behaviors {
-		addresses, validators = append(addresses, fmt.Sprint("mock.invalid:", index)), append(validators, &mockValidator{log: shared, behavior: behavior})
+		addresses, validators = append(addresses, fmt.Sprint("mock.invalid:", index)), append(validators, &mockValidator{log: shared, behavior: behavior, key: getFixture().ValidatorKeys[index]})
 	}
 	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, addresses))
 	current := c.pool.current.Load()

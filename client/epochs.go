@@ -30,7 +30,7 @@ type epochEndpoints struct {
 	byValidator map[uint32]*endpoint
 	steering    steering
 	transport   *http.Transport
-	// claimQuorum is the number of endpoints that must make the same unprovable claim.
+	// claimQuorum is the number of distinct validators that must make the same unprovable claim.
 	claimQuorum int
 	// maxBundleBytes determines the size limit of the endpoints' responses.
 	maxBundleBytes uint64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 
@@ -28,14 +27,13 @@ func (c *Client) ListEscalations(ctx context.Context) (*pb.ListEscalationsRespon
 	request := func(ctx context.Context, target *endpoint) (*pb.ListEscalationsResponse, error) {
 		return target.getService().ListEscalations(ctx, &pb.ListEscalationsRequest{})
 	}
-	countForMajority := func() int { return min(2*c.pool.getClaimQuorum()-1, len(c.pool.listEndpoints())) }
-	answers := map[*endpoint]*pb.ListEscalationsResponse{}
+	answers := &answerSet[*pb.ListEscalationsResponse]{}
 	var merged *pb.ListEscalationsResponse
-	for _, getCount := range []func() int{c.pool.getClaimQuorum, countForMajority} {
+	for _, getCount := range []func() int{c.pool.getClaimQuorum, c.pool.getMajorityQuorum} {
 		if err := collectAnswers(ctx, c.pool, answers, getCount, searchHedgeDelay, request); err != nil {
 			return nil, err
 		}
-		if merged = mergeEscalations(slices.Collect(maps.Values(answers)), min(c.pool.getClaimQuorum(), len(answers))); merged.GetFirstIndex() == 0 {
+		if merged = mergeEscalations(answers.listValues(), min(c.pool.getClaimQuorum(), len(answers.byKey))); merged.GetFirstIndex() == 0 {
 			break
 		}
 	}

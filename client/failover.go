@@ -69,8 +69,8 @@ type operation[T any] struct {
 	progressDelay time.Duration
 	// rankEndpoint, if not nil, returns a number of requests that counts as already sent to an endpoint.
 	rankEndpoint func(target *endpoint, isInProgress bool) int
-	// avoided lists endpoints that are asked only after the others.
-	avoided []*endpoint
+	// excluded lists endpoints that are not asked. It must not contain all.
+	excluded []*endpoint
 	// claimQuorum, if not 0, replaces the pool's.
 	claimQuorum int
 	// confirmsInParallel asks the rest of the claim quorum at once after a first claim, because each claim takes some blocks.
@@ -85,6 +85,7 @@ type request struct {
 	target    *endpoint
 	startedAt time.Time
 	cancel    context.CancelFunc
+	responder *responder
 }
 
 type answer[T any] struct {
@@ -102,6 +103,8 @@ type execution[T any] struct {
 	useCount map[*endpoint]int
 	// verdicts holds, by endpoint, its claim of a final error or its verification failure. It is not asked again.
 	verdicts map[*endpoint]error
+	// claims holds the latest claim of each validator.
+	claims map[serverKey]*claimError
 	// deferring lists the endpoints that said that the domain waits.
 	deferring []*endpoint
 	backoff   time.Duration
@@ -109,19 +112,13 @@ type execution[T any] struct {
 	isInProgress bool
 }
 
-// execute returns the first verified answer to op. It fails when ctx ends, when enough endpoints claim the same
+// execute returns the first verified answer to op. It fails when ctx ends, when enough validators claim the same
 // final error, or when every endpoint has made such a claim or failed verification.
 func execute[T any](ctx context.Context, pool *pool, op operation[T]) (T, error) {
-	if op.claimQuorum == 0 {
-		op.claimQuorum = pool.getClaimQuorum()
-	}
 	op.failures = cmp.Or(op.failures, &failureRecord{})
 	e := &execution[T]{
 		operation: op, pool: pool, answers: make(chan answer[T]),
-		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{},
-	}
-	for _, avoided := range op.avoided {
-		e.useCount[avoided] = 1
+		useCount: map[*endpoint]int{}, verdicts: map[*endpoint]error{}, claims: map[serverKey]*claimError{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -165,13 +162,13 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 			if ctx.Err() != nil {
 				continue
 			}
-			delay, err := e.recordFailure(received.request.target, received.err)
+			delay, err := e.recordFailure(received.request, received.err)
 			if err != nil {
 				return zero, err
 			}
 			if e.confirmsInParallel && findClaim(received.err) != nil {
 				e.isInProgress, delay = true, e.hedgeDelay
-				for range e.claimQuorum - min(len(e.verdicts), e.claimQuorum-1) - len(e.inFlight) {
+				for range max(e.getClaimQuorum()-len(e.verdicts), 1) - len(e.inFlight) {
 					e.sendRequest(ctx)
 				}
 			}
@@ -226,7 +223,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	target := e.first
 	if e.first = nil; target == nil {
 		target = e.pool.selectEndpoint(func(candidate *endpoint) int {
-			if e.verdicts[candidate] != nil || slices.Contains(silent, candidate) {
+			if !e.mayAsk(candidate) || slices.Contains(silent, candidate) {
 				return -1
 			}
 			if e.rankEndpoint != nil {
@@ -241,6 +238,7 @@ func (e *execution[T]) sendRequest(ctx context.Context) {
 	e.useCount[target]++
 	requestCtx, cancel := context.WithCancel(ctx)
 	started := &request{target: target, startedAt: time.Now(), cancel: cancel}
+	requestCtx, started.responder = trackResponder(requestCtx)
 	e.inFlight = append(e.inFlight, started)
 	go func() {
 		value, err := e.send(requestCtx, target, silent)
@@ -274,7 +272,8 @@ func (e *execution[T]) recordSuccess(position int) {
 }
 
 // recordFailure returns the delay before the next request, or the error that ends the operation.
-func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration, error) {
+func (e *execution[T]) recordFailure(failed *request, err error) (time.Duration, error) {
+	target := failed.target
 	if proven, isProven := errors.AsType[*provenError](err); isProven {
 		return 0, proven.error
 	}
@@ -282,7 +281,7 @@ func (e *execution[T]) recordFailure(target *endpoint, err error) (time.Duration
 	lowerBound := minBackoff
 	switch claim := findClaim(err); {
 	case claim != nil:
-		e.verdicts[target] = claim
+		e.verdicts[target], e.claims[failed.responder.getKey()] = claim, claim
 		return 0, e.findFinalError()
 	case errors.Is(err, ErrVerification):
 		e.pool.verificationFailureCount.Add(1)
@@ -327,25 +326,39 @@ func (e *execution[T]) limitUseCount(target *endpoint) {
 
 func (e *execution[T]) drawBackoff() time.Duration { return e.backoff/2 + rand.N(e.backoff/2) }
 
-// findFinalError returns a claim that enough endpoints have made, or an error if no endpoint is left to ask.
+// getClaimQuorum follows a membership change that an answer reveals.
+func (e *execution[T]) getClaimQuorum() int { return cmp.Or(e.claimQuorum, e.pool.getClaimQuorum()) }
+
+func (e *execution[T]) mayAsk(target *endpoint) bool {
+	return e.verdicts[target] == nil && !slices.Contains(e.excluded, target)
+}
+
+// findFinalError returns a claim that enough distinct validators have made, or an error if no endpoint is left to ask.
 // Otherwise it returns nil.
 func (e *execution[T]) findFinalError() error {
 	counts := map[error]int{}
-	var verificationFailure error
-	for _, verdict := range e.verdicts {
-		claim := findClaim(verdict)
-		if claim == nil {
-			verificationFailure = verdict
-		} else if counts[claim.kind]++; counts[claim.kind] >= e.claimQuorum {
+	for key, claim := range e.claims {
+		if !e.pool.isCurrentValidator(key) { // The epoch has changed, so each endpoint may have another key now.
+			clear(e.claims)
+			clear(e.verdicts)
+			return nil
+		}
+		if counts[claim.kind]++; counts[claim.kind] >= e.getClaimQuorum() {
 			return claim
 		}
 	}
+	var verificationFailure error
+	for _, verdict := range e.verdicts {
+		if findClaim(verdict) == nil {
+			verificationFailure = verdict
+		}
+	}
 	switch {
-	case slices.ContainsFunc(e.pool.listEndpoints(), func(target *endpoint) bool { return e.verdicts[target] == nil }):
+	case slices.ContainsFunc(e.pool.listEndpoints(), e.mayAsk):
 		return nil
 	case verificationFailure != nil:
 		return verificationFailure
 	default:
-		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.claimQuorum, e.failures.getLast().Error())
+		return fmt.Errorf("%w: %d must give the same answer; the last was %s", errNoAgreement, e.getClaimQuorum(), e.failures.getLast().Error())
 	}
 }

@@ -7,49 +7,64 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// GetGovernance returns the latest state among more validators than may lie, or among all that are reachable.
-// The configuration is verified against the operators' signatures. The suspensions are the validators' own account.
+// GetGovernance returns the state on which more validators than may lie agree. It includes every action that the log had
+// when the call began, so it needs a cluster that makes progress. The configuration is verified against the operators' signatures.
 func (c *Client) GetGovernance(ctx context.Context) (governance.State, error) {
-	type account struct {
-		governance.State
-		source *endpoint
-	}
-	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (account, error) {
-		response, err := target.getService().GetConfiguration(ctx, &pb.GetConfigurationRequest{})
+	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{RequireCurrent: true})
+}
+
+// GetReportedGovernance is GetGovernance for the diagnosis of a cluster that may have stopped. Its result may be stale.
+func (c *Client) GetReportedGovernance(ctx context.Context) (governance.State, error) {
+	return c.fetchGovernance(ctx, &pb.GetConfigurationRequest{})
+}
+
+type governanceAnswer struct {
+	response *pb.GetConfigurationResponse
+	log      *genesis.Log
+}
+
+func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurationRequest) (governance.State, error) {
+	requestAnswer := func(ctx context.Context, target *endpoint) (governanceAnswer, error) {
+		response, err := target.getService().GetConfiguration(ctx, request)
 		if err != nil {
-			return account{}, err
+			return governanceAnswer{}, err
 		}
 		log, err := c.GetLatestEpoch().OpenVersion(response.GetVersion())
 		if err != nil {
-			return account{}, newVerificationError("%w", err)
+			return governanceAnswer{}, newVerificationError("%w", err)
 		}
 		if known := c.GetLatestEpoch().GetEpoch(); log.GetEpoch() < known {
-			return account{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("validator has a configuration of epoch %d, expected %d", log.GetEpoch(), known))
+			return governanceAnswer{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("validator has a configuration of epoch %d, expected %d", log.GetEpoch(), known))
 		}
-		return account{governance.State{Log: log, Suspensions: response.GetSuspensions()}, target}, nil
+		return governanceAnswer{response, log}, nil
 	}
-	latest := governance.State{Log: c.log}
-	for witnesses := []*endpoint(nil); len(witnesses) < c.pool.getClaimQuorum(); {
-		received, err := execute(ctx, c.pool, operation[account]{send: send, hedgeDelay: baseHedgeDelay, avoided: witnesses})
-		if err != nil {
-			return governance.State{}, err
+	for { // Honest validators disagree if an action takes effect between their answers.
+		answers := &answerSet[governanceAnswer]{}
+		for _, getCount := range []func() int{c.pool.getClaimQuorum, c.pool.getMajorityQuorum} {
+			if err := collectAnswers(ctx, c.pool, answers, getCount, baseHedgeDelay, requestAnswer); err != nil {
+				return governance.State{}, err
+			}
+			for _, candidate := range answers.byKey {
+				isDifferent := func(other governanceAnswer) bool { return !proto.Equal(other.response, candidate.response) }
+				if len(slices.DeleteFunc(answers.listValues(), isDifferent)) >= c.pool.getClaimQuorum() {
+					return governance.State{Log: candidate.log, Suspensions: candidate.response.GetSuspensions()}, nil
+				}
+			}
 		}
-		if sequence := received.Log.Sequence; sequence > latest.Log.Sequence || (sequence == latest.Log.Sequence && len(received.Suspensions) > len(latest.Suspensions)) {
-			latest = received.State
+		if !clock.Sleep(ctx, minPollInterval) {
+			return governance.State{}, fmt.Errorf("%w; %w on the configuration or the suspensions", ctx.Err(), errNoAgreement)
 		}
-		if slices.Contains(witnesses, received.source) { // No other validator answers.
-			break
-		}
-		witnesses = append(witnesses, received.source)
 	}
-	return latest, nil
 }
 
 // SubmitAction returns the verified entry of a governance action. It needs the operator role. Repeating it is safe.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -21,6 +20,7 @@ import (
 )
 
 const (
+	pageHedgeDelay = pollTime + baseHedgeDelay
 	// sourceRotationTime bounds how long a reader stays with one validator, which might delay entries on purpose.
 	sourceRotationTime = 5 * time.Second
 	// entriesPerTask is the number of entries that one goroutine decodes and verifies.
@@ -33,16 +33,20 @@ const (
 )
 
 // ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
-// log size among more validators than may lie, or among all that are reachable; it may be stale. While it lacks an entry
-// that the client has verified, further validators are asked. An error ends the sequence. The decisions have no Certificate.
+// log size among more validators than may lie. It may be stale, but it includes every entry that the client has verified.
+// An error ends the sequence, also if too few validators confirm the end. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		knownSize := c.knownLogSize.Load()
-		if !reader.readPage(ctx, 0) {
+		if !reader.readPage(ctx, 0) || !reader.readBacklog(ctx) {
 			return
 		}
-		latest, err := c.findLatestCheckpoint(ctx, logPage{source: reader.source, checkpoint: reader.position.checkpoint}, knownSize)
+		logSize, err := c.findLogSize(ctx, nil)
+		latest := logPage{checkpoint: reader.position.checkpoint}
+		if logSize = max(logSize, knownSize); err == nil && logSize > latest.checkpoint.GetLogSize() {
+			latest, err = c.fetchPage(ctx, pageRequest{position: reader.position, maxCount: headPageCount, minLogSize: logSize})
+		}
 		if reader.position.checkpoint = latest.checkpoint; reader.yieldPage(latest, err) {
 			reader.readBacklog(ctx)
 		}
@@ -66,42 +70,26 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 	}
 }
 
-// GetLogSize returns the largest verified log size among more validators than may lie, or among all that are reachable.
+// GetLogSize returns the largest verified log size among more validators than may lie.
+// It includes every entry that the client has verified.
 func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
-	latest, err := c.findLatestCheckpoint(ctx, logPage{}, 0)
-	return latest.checkpoint.GetLogSize(), err
+	if logSize, err = c.findLogSize(ctx, nil); err != nil {
+		return 0, err
+	}
+	return max(logSize, c.knownLogSize.Load()), nil
 }
 
-// findLatestCheckpoint returns the largest extension of latest's checkpoint among more validators than may lie, whom it asks
-// in parallel. While that is below minLogSize, it asks further ones. latest.source, unless nil, counts as having answered.
-func (c *Client) findLatestCheckpoint(ctx context.Context, latest logPage, minLogSize uint64) (logPage, error) {
-	witnesses := map[*endpoint]bool{}
-	if latest.source != nil {
-		witnesses[latest.source] = true
+// findLogSize returns the largest log size among more validators than may lie. Each must prove that its log extends known, unless that is nil.
+func (c *Client) findLogSize(ctx context.Context, known *pb.Checkpoint) (uint64, error) {
+	request, sizes := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: known}}, &answerSet[uint64]{}
+	err := collectAnswers(ctx, c.pool, sizes, c.pool.getClaimQuorum, pageHedgeDelay, func(ctx context.Context, target *endpoint) (uint64, error) {
+		page, err := c.requestPage(ctx, target, request)
+		return page.checkpoint.GetLogSize(), err
+	})
+	if err != nil {
+		return 0, err
 	}
-	for len(witnesses) < c.pool.getClaimQuorum() || latest.checkpoint.GetLogSize() < minLogSize {
-		request := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: latest.checkpoint}, avoided: slices.Collect(maps.Keys(witnesses))}
-		pages := make([]logPage, max(c.pool.getClaimQuorum()-len(witnesses), 1))
-		group, groupCtx := errgroup.WithContext(ctx)
-		for index := range pages {
-			group.Go(func() (err error) {
-				pages[index], err = c.fetchPage(groupCtx, request)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return logPage{}, err
-		}
-		for _, page := range pages {
-			if witnesses[page.source] = true; page.checkpoint.GetLogSize() > latest.checkpoint.GetLogSize() {
-				latest = page
-			}
-		}
-		if len(witnesses) == len(request.avoided) { // No other validator answers.
-			break
-		}
-	}
-	return latest, nil
+	return slices.Max(sizes.listValues()), nil
 }
 
 // logPosition is the next index to read, with the checkpoint that every later one must extend.
@@ -193,8 +181,9 @@ type pageRequest struct {
 	maxCount uint64
 	wait     time.Duration
 	// source, if not nil, is asked first.
-	source  *endpoint
-	avoided []*endpoint
+	source *endpoint
+	// minLogSize is the size below which a validator's checkpoint counts as a failure.
+	minLogSize uint64
 }
 
 // fetchChunk returns request.maxCount entries, all of which the position's checkpoint must cover,
@@ -214,28 +203,36 @@ func (c *Client) fetchChunk(ctx context.Context, request pageRequest) (chunk log
 }
 
 func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, error) {
-	position := request.position
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (logPage, error) {
-		response, err := target.getService().ReadLog(ctx, &pb.ReadLogRequest{
-			FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(),
-			MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()),
-		})
-		if err != nil {
-			return logPage{}, err
-		}
-		decisions, err := c.verifyPage(ctx, target, position, response)
-		if failure, isFetch := errors.AsType[*fetchError](err); isFetch {
-			return logPage{}, failure.error
-		}
-		if err != nil {
-			return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
-		}
-		if len(decisions) > 0 {
-			c.raiseKnownLogSize(position.nextIndex + uint64(len(decisions)))
-		}
-		return logPage{source: target, checkpoint: response.GetCheckpoint().GetHeader().GetCheckpoint(), decisions: decisions}, nil
+		return c.requestPage(ctx, target, request)
 	}
-	return execute(ctx, c.pool, operation[logPage]{send: send, hedgeDelay: pollTime + baseHedgeDelay, first: request.source, avoided: request.avoided})
+	return execute(ctx, c.pool, operation[logPage]{send: send, hedgeDelay: pageHedgeDelay, first: request.source})
+}
+
+func (c *Client) requestPage(ctx context.Context, target *endpoint, request pageRequest) (logPage, error) {
+	position := request.position
+	response, err := target.getService().ReadLog(ctx, &pb.ReadLogRequest{
+		FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(),
+		MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()),
+	})
+	if err != nil {
+		return logPage{}, err
+	}
+	decisions, err := c.verifyPage(ctx, target, position, response)
+	if failure, isFetch := errors.AsType[*fetchError](err); isFetch {
+		return logPage{}, failure.error
+	}
+	if err != nil {
+		return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
+	}
+	checkpoint := response.GetCheckpoint().GetHeader().GetCheckpoint()
+	if checkpoint.GetLogSize() < request.minLogSize {
+		return logPage{}, fmt.Errorf("validator's log has %d entries, and the client has verified %d", checkpoint.GetLogSize(), request.minLogSize)
+	}
+	if len(decisions) > 0 {
+		c.raiseKnownLogSize(position.nextIndex + uint64(len(decisions)))
+	}
+	return logPage{source: target, checkpoint: checkpoint, decisions: decisions}, nil
 }
 
 func (c *Client) verifyPage(ctx context.Context, source *endpoint, position logPosition, response *pb.ReadLogResponse) ([]*verify.Decision, error) {

@@ -219,7 +219,8 @@ type mockValidator struct {
 	log      *mockLog
 	behavior behavior
 	// key defaults to a validator key of the fixture.
-	key signing.PrivateKey
+	key         signing.PrivateKey
+	suspensions []*pb.SuspensionRecord
 
 	address                   string
 	server                    *http.Server
@@ -228,6 +229,9 @@ type mockValidator struct {
 
 func serveRequest[Request, Response any](ctx context.Context, v *mockValidator, request *Request, honest func(context.Context, *Request) (*Response, error)) (*Response, error) {
 	v.requestCount.Add(1)
+	if tracked := getResponder(ctx); tracked != nil { // An in-process call has no TLS connection.
+		tracked.key.Store(new(serverKey(v.key.GetPublicKey())))
+	}
 	response, err := v.behavior(ctx, request, func() (any, error) { return honest(ctx, request) })
 	typed, _ := response.(*Response)
 	return typed, err
@@ -242,8 +246,8 @@ func (v *mockValidator) GetDecision(ctx context.Context, request *pb.GetDecision
 	return serveRequest(ctx, v, request, v.log.GetDecision)
 }
 
-func (*mockValidator) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
-	return &pb.GetConfigurationResponse{}, nil
+func (v *mockValidator) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+	return &pb.GetConfigurationResponse{Suspensions: v.suspensions}, nil
 }
 
 func (v *mockValidator) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {

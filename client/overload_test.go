@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -46,10 +45,15 @@ func TestRepeatedSearchesAndRetriesUseFewEndpoints(t *testing.T) {
 	t.Parallel()
 	c, _ := startCluster(t, newMockLog(), slices.Repeat([]behavior{answerHonestly}, 16)...)
 	used := map[*endpoint]bool{}
+	requestAnswer := func(ctx context.Context, target *endpoint) (bool, error) {
+		return true, getError(target.getService().GetConfiguration(ctx, &pb.GetConfigurationRequest{}))
+	}
 	for range 50 {
-		answers := map[*endpoint]bool{}
-		require.NoError(t, collectAnswers(t.Context(), c.pool, answers, func() int { return 2 }, time.Minute, func(context.Context, *endpoint) (bool, error) { return true, nil }))
-		maps.Copy(used, answers)
+		answers := &answerSet[bool]{}
+		require.NoError(t, collectAnswers(t.Context(), c.pool, answers, func() int { return 2 }, time.Minute, requestAnswer))
+		for _, source := range answers.sources {
+			used[source] = true
+		}
 		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankIngress(target, false) })] = true
 		used[c.pool.selectEndpoint(func(target *endpoint) int { return c.pool.rankReference(target, false) })] = true
 	}
@@ -79,7 +83,8 @@ func TestKeyConflictIsConfirmedDespiteOverloadErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requestCount, exceeded := 0, newWindow(1)
 		exceeded.size, exceeded.activeCount = minWindowSize, 100
-		_, err := execute(t.Context(), c.pool, operation[bool]{hedgeDelay: time.Minute, window: exceeded, send: func(context.Context, *endpoint, []*endpoint) (bool, error) {
+		_, err := execute(t.Context(), c.pool, operation[bool]{hedgeDelay: time.Minute, window: exceeded, send: func(ctx context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+			getResponder(ctx).key.Store(new(serverKey(getFixture().ValidatorKeys[slices.Index(c.pool.listEndpoints(), target)].GetPublicKey())))
 			if requestCount++; requestCount%3 == 1 {
 				return false, newMockError(connect.CodeAlreadyExists)
 			}

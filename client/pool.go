@@ -116,6 +116,14 @@ func (p *pool) listEndpoints() []*endpoint { return p.current.Load().endpoints }
 
 func (p *pool) getClaimQuorum() int { return p.current.Load().claimQuorum }
 
+// countValidators returns an upper bound of the distinct validators behind the endpoints.
+func (p *pool) countValidators() int {
+	return min(len(p.listEndpoints()), len(p.verifier.GetLatestEpoch().Validators))
+}
+
+// getMajorityQuorum returns the number of validators among which the honest ones are a claim quorum.
+func (p *pool) getMajorityQuorum() int { return min(2*p.getClaimQuorum()-1, p.countValidators()) }
+
 func (p *pool) getEndpoint(index int) (*endpoint, error) {
 	endpoints := p.listEndpoints()
 	if index < 0 || index >= len(endpoints) {

@@ -33,7 +33,7 @@ func (c *Client) GetRationale(ctx context.Context, reference RationaleReference)
 		return response.GetText(), c.confirmRedaction(ctx, err, &pb.GetEvidenceRequest{Index: reference.Index})
 	}
 	first, _ := c.pool.getEndpoint(reference.Validator) // Without such an endpoint, there is no preference.
-	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: len(c.pool.listEndpoints())})
+	return execute(ctx, c.pool, operation[[]byte]{send: send, hedgeDelay: baseHedgeDelay, first: first, claimQuorum: c.pool.countValidators()})
 }
 
 // FindRationale returns the rationale of one of voters, or ErrNotFound if none has signed one.

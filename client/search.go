@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
@@ -104,11 +103,11 @@ func mergeSearchPages(pages []searchPage) searchPage {
 
 // fetchSearchPages returns the answers of more distinct validators than may lie.
 func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest, knownLogSize uint64) ([]searchPage, error) {
-	pages := map[*endpoint]searchPage{}
+	pages := &answerSet[searchPage]{}
 	err := collectAnswers(ctx, c.pool, pages, c.pool.getClaimQuorum, searchHedgeDelay, func(ctx context.Context, target *endpoint) (searchPage, error) {
 		return c.requestSearchPage(ctx, target, request, knownLogSize)
 	})
-	return slices.Collect(maps.Values(pages)), err
+	return pages.listValues(), err
 }
 
 // removeOtherDomains removes the resolutions whose escalation is not in the domain, unless that is empty.

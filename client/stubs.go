@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -26,13 +25,6 @@ type stubKey struct {
 type poolKey struct{}
 
 func getPool(ctx context.Context) *pool { return ctx.Value(poolKey{}).(*pool) }
-
-// poolTransport uses the connections of the caller's latest epoch, which only its validators can have accepted.
-type poolTransport struct{}
-
-func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	return getPool(request.Context()).current.Load().transport.RoundTrip(request)
-}
 
 func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)

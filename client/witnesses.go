@@ -14,26 +14,64 @@ import (
 
 type sourcedAnswer[T any] struct {
 	source *endpoint
+	key    serverKey
 	value  T
 }
 
-// attachSource returns the send function of an operation whose result names the endpoint that answered.
+// attachSource returns the send function of an operation whose result names the endpoint and the validator that answered.
 func attachSource[T any](request func(context.Context, *endpoint) (T, error)) func(context.Context, *endpoint, []*endpoint) (sourcedAnswer[T], error) {
 	return func(ctx context.Context, target *endpoint, _ []*endpoint) (sourcedAnswer[T], error) {
 		value, err := request(ctx, target)
-		return sourcedAnswer[T]{target, value}, err
+		return sourcedAnswer[T]{target, getResponder(ctx).getKey(), value}, err
 	}
 }
 
-// collectAnswers asks validators in parallel, until answers holds those of getCount distinct ones.
-// An answer can reveal a membership change, which changes the count.
-func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoint]T, getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
-	failures := &failureRecord{}
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		op := operation[sourcedAnswer[T]]{
-			send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, avoided: slices.Collect(maps.Keys(answers)), rankEndpoint: pool.rankWitness,
+// answerSet holds one answer for each validator. Its zero value is empty.
+type answerSet[T any] struct {
+	byKey map[serverKey]T
+	// sources lists the endpoints that have answered.
+	sources []*endpoint
+}
+
+func (s *answerSet[T]) addAnswer(answer sourcedAnswer[T]) {
+	if s.byKey == nil {
+		s.byKey = map[serverKey]T{}
+	}
+	s.byKey[answer.key], s.sources = answer.value, append(s.sources, answer.source)
+}
+
+func (s *answerSet[T]) listValues() []T { return slices.Collect(maps.Values(s.byKey)) }
+
+// countOtherEndpoints returns the number of endpoints that have not answered.
+func (s *answerSet[T]) countOtherEndpoints(pool *pool) (count int) {
+	for _, target := range pool.listEndpoints() {
+		if !slices.Contains(s.sources, target) {
+			count++
 		}
-		received := make([]sourcedAnswer[T], max(getCount()-len(answers), 0))
+	}
+	return count
+}
+
+// collectAnswers asks validators in parallel, until answers holds those of getCount distinct ones of the latest epoch.
+// An answer can reveal a membership change, which changes the count.
+func collectAnswers[T any](ctx context.Context, pool *pool, answers *answerSet[T], getCount func() int, hedgeDelay time.Duration, request func(context.Context, *endpoint) (T, error)) error {
+	failures := &failureRecord{}
+	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minBackoff), maxBackoff) {
+		maps.DeleteFunc(answers.byKey, func(key serverKey, _ T) bool { return !pool.isCurrentValidator(key) })
+		missingCount := getCount() - len(answers.byKey)
+		if missingCount <= 0 {
+			return nil
+		}
+		if answers.countOtherEndpoints(pool) == 0 { // An endpoint may lead to another validator by now.
+			answers.sources = nil
+		}
+		if backoff > 0 && !clock.Sleep(ctx, backoff) {
+			return failures.wrapError(fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers.byKey), getCount()))
+		}
+		op := operation[sourcedAnswer[T]]{
+			send: attachSource(request), hedgeDelay: hedgeDelay, failures: failures, excluded: answers.sources, rankEndpoint: pool.rankWitness,
+		}
+		received := make([]sourcedAnswer[T], missingCount)
 		group, groupCtx := errgroup.WithContext(ctx)
 		for index := range received {
 			group.Go(func() (err error) {
@@ -41,16 +79,13 @@ func collectAnswers[T any](ctx context.Context, pool *pool, answers map[*endpoin
 				return err
 			})
 		}
-		if err := group.Wait(); err != nil {
+		if err := group.Wait(); err != nil && len(answers.byKey) > 0 {
+			return fmt.Errorf("%w; %d validators answered, expected %d", err, len(answers.byKey), getCount())
+		} else if err != nil {
 			return err
 		}
 		for _, answer := range received {
-			answers[answer.source] = answer.value
-		}
-		if count := getCount(); len(answers) >= count {
-			return nil
-		} else if !clock.Sleep(ctx, backoff) {
-			return failures.wrapError(fmt.Errorf("%w; %d validators answered, expected %d", ctx.Err(), len(answers), count))
+			answers.addAnswer(answer)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Usage: check-client.js CLUSTER_DIRECTORY. Submits the examples of `declog dev` with the JavaScript client, and compares it with declog on PATH.
 import assert from 'node:assert/strict';
 import {spawnSync} from 'node:child_process';
-import {generateKeyPairSync} from 'node:crypto';
+import {createPrivateKey, generateKeyPairSync} from 'node:crypto';
 import {once} from 'node:events';
 import {existsSync, readFileSync} from 'node:fs';
 import {createServer} from 'node:https';
@@ -50,3 +50,17 @@ const {port} = /** @type {import('node:net').AddressInfo} */ (server.address());
 await assert.rejects(new Client({...options, endpoints: [`127.0.0.1:${port}`]}).submit(request, 3000), {code: 'deadline_exceeded'});
 assert.deepEqual([...paths], ['/declog.v1.DecisionService/GetEpochs']);
 server.close();
+
+/**
+ * Returns an endpoint that has the key of the first validator.
+ * @param {import('node:http').RequestListener} handleRequest
+ */
+async function startLyingValidator(handleRequest) {
+  const liar = createServer(createCredentials(createPrivateKey(readFileSync(`nodes/${options.genesis.configuration.validators[0].name}/validator.key`))), handleRequest).listen(0, '127.0.0.1').unref();
+  await once(liar, 'listening');
+  return `127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (liar.address()).port}`;
+}
+
+// One validator with two endpoints is no quorum.
+const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));
+await assert.rejects(new Client({...options, endpoints: aliases}).getResolution(escalation, 1500), {code: 'deadline_exceeded'});

@@ -95,19 +95,25 @@ export class Client {
   async #requestDecision(method, buildMessage, proposalId, deadlineMs, escalationIndex) {
     const {endpoints, genesis} = this.#options;
     /** @type {Map<string, string>} */
-    const codesByEndpoint = new Map();
+    const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
     let lastFailure = 'none';
     for (let backoffMs = minBackoffMs, remainingMs; (remainingMs = deadlineMs - Date.now()) > 0; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
       const endpoint = endpoints[this.#endpointIndex];
+      let serverKey = '';
       try {
-        const {certificate: receipt} = await this.#callValidator(endpoint, method, buildMessage(), Math.min(requestTimeoutMs, remainingMs));
+        const signal = AbortSignal.timeout(Math.min(requestTimeoutMs, remainingMs));
+        const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
+        serverKey = connection.serverKey.toString('hex');
+        const {certificate: receipt} = await this.#callValidator(connection, method, buildMessage(), signal);
         const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
         requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
         this.#adoptEpochs(receipt.epochs ?? []);
         return {...decision, receipt};
       } catch (error) {
         if (error instanceof APIError && finalCodes.includes(error.code)) {
-          const agreementCount = [...codesByEndpoint.set(endpoint, error.code).values()].filter((code) => code === error.code).length;
+          const {code} = error;
+          codesByServerKey.set(serverKey, code);
+          const agreementCount = this.#membership.validators.filter((/** @type {Message} */ validator) => codesByServerKey.get(validator.public_key.toString('hex')) === code).length;
           if (agreementCount >= Math.min(Math.max(Number(this.#membership.byzantine_count), 1) + 1, endpoints.length)) throw error;
         }
         lastFailure = `${endpoint}: ${error}`;
@@ -120,14 +126,12 @@ export class Client {
 
   /**
    * Sends the message only to a validator of the latest epoch. Any other server may prove that there is a later one.
-   * @param {string} endpoint
+   * @param {Awaited<ReturnType<typeof openConnection>>} connection
    * @param {string} method
    * @param {object} message
-   * @param {number} timeoutMs
+   * @param {AbortSignal} signal
    */
-  async #callValidator(endpoint, method, message, timeoutMs) {
-    const signal = AbortSignal.timeout(timeoutMs);
-    const {socket, serverKey} = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, timeoutMs)));
+  async #callValidator({socket, serverKey}, method, message, signal) {
     if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
       return callMethod(socket, method, message, signal);
     }

@@ -98,7 +98,12 @@ func (s *service) waitForReceipt(ctx context.Context, index uint64) (*pb.Certifi
 	return s.buildReceipt(ctx, backend, view, index)
 }
 
-func (s *service) GetConfiguration(context.Context, *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+func (s *service) GetConfiguration(ctx context.Context, request *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
+	if request.GetRequireCurrent() {
+		if err := s.barrier.waitUntilCurrent(ctx); err != nil {
+			return nil, fmt.Errorf("validator's configuration may be outdated: %w", err)
+		}
+	}
 	backend, _, err := getView(s.config)
 	if err != nil {
 		return nil, err

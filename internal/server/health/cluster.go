@@ -19,7 +19,7 @@ type Source interface {
 	GetLatestEpoch() *genesis.Log
 	GetEndpoints() []string
 	GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error)
-	GetGovernance(ctx context.Context) (governance.State, error)
+	GetReportedGovernance(ctx context.Context) (governance.State, error)
 }
 
 // Endpoint holds the status of one validator, or the error of its request.
@@ -70,7 +70,7 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 	c.Reference = answers[len(answers)/2]
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	state, err := source.GetGovernance(ctx)
+	state, err := source.GetReportedGovernance(ctx)
 	if err != nil {
 		c.Err = fmt.Errorf("read the configuration in force: %w", err)
 		return c

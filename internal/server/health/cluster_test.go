@@ -27,7 +27,7 @@ func (m mockSource) GetLatestEpoch() *genesis.Log { return m.log }
 
 func (m mockSource) GetEndpoints() []string { return make([]string, len(m.log.Validators)) }
 
-func (m mockSource) GetGovernance(context.Context) (governance.State, error) {
+func (m mockSource) GetReportedGovernance(context.Context) (governance.State, error) {
 	return governance.State{Log: m.log}, nil
 }
 

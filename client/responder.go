@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+)
+
+var errResponderChanged = errors.New("the server's key changed between two calls of one request")
+
+// serverKey is a public key whose possession a TLS handshake has proved. Quorums count keys, because any number of
+// endpoints can lead to one validator.
+type serverKey string
+
+// responder identifies the server that answers the calls of one context.
+type responder struct{ key atomic.Pointer[serverKey] }
+
+type responderContextKey struct{}
+
+// trackResponder returns a context whose calls fail unless one server answers all of them.
+func trackResponder(ctx context.Context) (context.Context, *responder) {
+	tracked := &responder{}
+	return context.WithValue(ctx, responderContextKey{}, tracked), tracked
+}
+
+// getResponder returns nil unless ctx derives from a result of trackResponder, as that of operation.send does.
+func getResponder(ctx context.Context) *responder {
+	tracked, _ := ctx.Value(responderContextKey{}).(*responder)
+	return tracked
+}
+
+// getKey returns "" if no authenticated server has answered.
+func (r *responder) getKey() serverKey {
+	if key := r.key.Load(); key != nil {
+		return *key
+	}
+	return ""
+}
+
+func (r *responder) recordKey(state *tls.ConnectionState) error {
+	if key := serverKey(identity.GetPeerKey(state)); r != nil && !r.key.CompareAndSwap(nil, &key) && r.getKey() != key {
+		return errResponderChanged
+	}
+	return nil
+}
+
+// isCurrentValidator reports whether key is that of a validator of the latest known epoch.
+func (p *pool) isCurrentValidator(key serverKey) bool {
+	_, isFound := p.verifier.GetLatestEpoch().FindValidatorByKey([]byte(key))
+	return isFound
+}
+
+// poolTransport uses the connections of the caller's latest epoch, which only its validators can have accepted.
+type poolTransport struct{}
+
+func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	var connection atomic.Pointer[tls.Conn]
+	trace := &httptrace.ClientTrace{
+		GetConn: func(string) { connection.Store(nil) },
+		GotConn: func(info httptrace.GotConnInfo) { connection.Store(info.Conn.(*tls.Conn)) },
+	}
+	response, err := getPool(ctx).current.Load().transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	if err != nil {
+		return nil, attributeAlert(err, connection.Load(), getResponder(ctx))
+	}
+	if err := getResponder(ctx).recordKey(response.TLS); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+// attributeAlert lets a TLS alert count as a validator's claim only if it follows the handshake of connection.
+func attributeAlert(err error, connection *tls.Conn, tracked *responder) error {
+	if findClaim(err) == nil {
+		return err
+	}
+	if connection == nil {
+		return fmt.Errorf("TLS alert of an unauthenticated server: %s", err.Error())
+	}
+	if keyErr := tracked.recordKey(new(connection.ConnectionState())); keyErr != nil {
+		return keyErr
+	}
+	return err
+}
