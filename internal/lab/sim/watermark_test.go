@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/server/replica"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -194,5 +195,28 @@ func TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss(t *testing.T) {
 			s.runUntilAnswered()
 			s.checkHistoryIsComplete()
 		}
+	})
+}
+
+func TestRestoreOfDisksAndWatermarksIsRefused(t *testing.T) {
+	runWithoutHeal(t, func(s *simulation) {
+		s.createCluster(committee{validatorCount: 4})
+		watermarks := s.startWithLocalWatermarks(nil)
+		backups, oldWatermarks := map[*node]*vfs.MemFS{}, localWatermarks{}
+		for _, n := range s.nodes {
+			backups[n], oldWatermarks[n] = n.disk.cloneDurableState(), watermarks[n].CrashClone(vfs.CrashCloneCfg{})
+		}
+		s.checkCommitResumes()
+		for _, n := range s.nodes {
+			n.replaceDisk(backups[n])
+			n.eraseBucket()
+			watermarks[n], n.isByzantine = oldWatermarks[n], true // The checker would end the run at the second history.
+		}
+		applyFault(s.nodes, (*node).start, nil)
+		var violation error
+		if s.runFor(commitDeadline); s.nodes[0].process != nil && s.nodes[0].process.replica.GetStatus().GetReady() {
+			violation = errors.New("the cluster admits proposals although it lacks a confirmed entry")
+		}
+		knownbug.ExpectFailure(t, "P2", violation)
 	})
 }

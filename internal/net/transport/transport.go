@@ -114,6 +114,11 @@ func (t *Transport) Run(ctx context.Context, listener *net.TCPListener, handler 
 	t.goroutines.Wait()
 }
 
+// IsConnected reports whether peer is connected on the bulk lane, which also departed validators use. It is safe for concurrent use.
+func (t *Transport) IsConnected(peer int) bool {
+	return t.connections[peer][runloop.LaneBulk].Load() != nil
+}
+
 // Send implements runloop.Network. The connection's goroutine encodes the message, not the caller.
 func (t *Transport) Send(peer int, lane runloop.Lane, message *pb.PeerMessage) {
 	c := t.connections[peer][lane].Load()

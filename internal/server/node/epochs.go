@@ -23,6 +23,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
+const unknownKeyTimeout = 10 * time.Second
+
 // loadEpochs returns the start of the latest epoch whose proof is in the data directory, or genesis.
 func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis.Log, error) {
 	log, err := genesis.ReadFile(config.Genesis)
@@ -62,11 +64,17 @@ func (n *node) selectKey() (*pb.Validator, error) {
 		}
 	}
 	n.key = key
-	record := n.log.FindFormerOrCurrentValidator(key.GetPublicKey())
-	if record == nil && len(n.config.Seeds) == 0 {
-		return nil, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds", n.config.KeyFile, n.config.Genesis)
+	return n.log.FindFormerOrCurrentValidator(key.GetPublicKey()), nil
+}
+
+// checkKeyIsKnown fails after unknownKeyTimeout if the node has neither a validator's key nor seeds.
+// Until then it may learn an epoch that has its key, as does a founder that has rotated its key and lost its disk.
+func (n *node) checkKeyIsKnown(ctx context.Context) error {
+	if len(n.config.Seeds) > 0 || n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) != nil || !clock.Sleep(ctx, unknownKeyTimeout) {
+		return nil
 	}
-	return record, nil
+	return fmt.Errorf("key_file %s is not the key of a validator in %s, or in a later epoch that arrived within %v; a node that joins later needs seeds",
+		n.config.KeyFile, n.config.Genesis, unknownKeyTimeout)
 }
 
 // isPeer reports whether the node is a validator, or was one until the last membership change.

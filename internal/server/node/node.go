@@ -103,6 +103,7 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	defer stopServing()
 	group, serveCtx := errgroup.WithContext(serveCtx)
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
+	group.Go(func() error { return n.checkKeyIsKnown(serveCtx) })
 	if n.isPeer() {
 		group.Go(func() error { return n.superviseSessions(serveCtx) })
 		group.Go(func() error {
@@ -162,7 +163,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	})
 	server := api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
-		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
+		GetBackend: n.backend.Load, OfferEpoch: n.offerEpoch, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}
 	if err := n.startSimulation(record, &server); err != nil {

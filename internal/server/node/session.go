@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -109,6 +110,9 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 		return err
 	}
 	onStart()
+	var delivery sync.WaitGroup
+	defer delivery.Wait()
+	delivery.Go(func() { n.deliverEpochs(ctx, peerTransport.IsConnected) })
 	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
 }
