@@ -89,7 +89,7 @@ func (p *process) transmit(receiver *node, lane runloop.Lane, message, onWire *p
 		}
 	}
 	route.lastArrivalAt[lane] = max(route.lastArrivalAt[lane], p.now+queueingDelay+route.latency+p.drawDuration(conditions.baseLatency/2, conditions.baseLatency))
-	delay := route.lastArrivalAt[lane] - p.now
+	delay := route.lastArrivalAt[lane] - p.now + receiver.inboundDelay
 	switch {
 	case message.GetEvidence() != nil:
 		delay += receiver.evidenceDelay

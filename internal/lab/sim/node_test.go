@@ -60,6 +60,8 @@ type node struct {
 	judgeLatency  time.Duration
 	diskLatency   time.Duration
 	evidenceDelay time.Duration
+	// inboundDelay holds back every message to the node, like a full queue of its link.
+	inboundDelay time.Duration
 	// dropsPullRequests keeps the node from serving bundles and shards.
 	dropsPullRequests bool
 	// blockDelay holds back fetched blocks. Executing them takes no simulated time, so they would otherwise outrun a snapshot.

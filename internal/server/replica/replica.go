@@ -49,7 +49,7 @@ type Config struct {
 	GetJudgeConcurrency func(judgeVersion string) int
 	// GetFreeMemoryBytes, if not nil, returns what remains of the memory budget.
 	GetFreeMemoryBytes func() int64
-	// ProbeJudge, if not nil, is Judge for the probe case. It must not wait for the calls of Judge.
+	// ProbeJudge, if not nil, is Judge for the probe case. It must not fail because of the calls of Judge.
 	ProbeJudge voting.JudgeFunc
 	// HasSingleCore reports that jobs and sends cannot run in parallel with the loop.
 	HasSingleCore bool
