@@ -52,7 +52,7 @@ func (l *Log) validateParameters() error {
 	if err := validateRanges(l.Parameters); err != nil || l.GetProtocolVersion() == 1 {
 		return err
 	}
-	return validateCombination(l.Parameters)
+	return ValidateParameterCombination(l.Parameters)
 }
 
 // validateRanges makes the checks of every protocol version.
@@ -123,8 +123,8 @@ func RaiseDependentParameters(p *pb.Parameters) {
 	}
 }
 
-// validateCombination refuses the unsafe values that version 1 admitted.
-func validateCombination(p *pb.Parameters) error {
+// ValidateParameterCombination refuses the unsafe values that version 1 admitted.
+func ValidateParameterCombination(p *pb.Parameters) error {
 	for _, limit := range []struct {
 		name       string
 		value, max int64

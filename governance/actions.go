@@ -13,6 +13,9 @@ import (
 // DraftChange returns the unsigned action that applies the operations to s.
 func (s State) DraftChange(reason string, operations ...*pb.Operation) (*pb.SignedAction, error) {
 	next, err := s.ApplyOperations(operations...)
+	if err == nil {
+		err = s.CheckNewState(next)
+	}
 	if err != nil {
 		return nil, err
 	}

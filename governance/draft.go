@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,10 +49,10 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 	case *pb.Action_Redaction:
 		draft.After, err = state.applyRedaction(body.Redaction, 0)
 	case *pb.Action_Label:
-		_, err = verifyLabelled(state.Log, body.Label, signed.GetReceipt())
+		_, err = verifyLabelled(verify.New(state.Log).VerifyCertificate, body.Label, signed.GetReceipt())
 	}
 	if err == nil {
-		err = draft.openGroup(groupReceipts)
+		err = cmp.Or(state.CheckNewState(draft.After), draft.openGroup(groupReceipts))
 	}
 	if err != nil {
 		return nil, err

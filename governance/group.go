@@ -75,7 +75,7 @@ func (d *Draft) openGroup(receipts []*pb.Certificate) error {
 	}
 	verifier, previous := verify.New(d.Before.Log), d.Escalation
 	for _, receipt := range receipts {
-		escalation, err := verifyEscalationReceipt(verifier, receipt)
+		escalation, err := verifyEscalationReceipt(verifier.VerifyCertificate, receipt)
 		if err != nil {
 			return err
 		} else if escalation.Index <= previous.Index {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
@@ -12,14 +11,14 @@ import (
 // DraftLabel returns the unsigned action that labels a decision, which must come with its receipt.
 func (s State) DraftLabel(reason string, decision *verify.Decision, isHarmful bool) (*pb.SignedAction, error) {
 	label := &pb.AuditLabel{EntryIndex: decision.Index, ProposalId: decision.ProposalID[:], Harmful: isHarmful}
-	if _, err := verifyLabelled(s.Log, label, decision.Certificate); err != nil {
+	if _, err := verifyLabelled(verify.New(s.Log).VerifyCertificate, label, decision.Certificate); err != nil {
 		return nil, err
 	}
 	return s.wrapAction(&pb.Action{Reason: reason, Body: &pb.Action_Label{Label: label}}, decision.Certificate)
 }
 
 func (s State) checkLabel(label *pb.AuditLabel, receipt *pb.Certificate, ledgerTimeMs int64) error {
-	decision, err := verifyLabelled(s.Log, label, receipt)
+	decision, err := verifyLabelled(verify.New(s.Log).VerifyInclusion, label, receipt)
 	if err != nil {
 		return err
 	}
@@ -27,8 +26,8 @@ func (s State) checkLabel(label *pb.AuditLabel, receipt *pb.Certificate, ledgerT
 }
 
 // verifyLabelled checks that receipt proves the decision that label concerns.
-func verifyLabelled(log *genesis.Log, label *pb.AuditLabel, receipt *pb.Certificate) (*verify.Decision, error) {
-	decision, err := verify.New(log).VerifyCertificate(receipt)
+func verifyLabelled(verifyReceipt receiptVerifier, label *pb.AuditLabel, receipt *pb.Certificate) (*verify.Decision, error) {
+	decision, err := verifyReceipt(receipt)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("receipt of the labelled entry: %w", err)

@@ -19,6 +19,8 @@ import (
 const (
 	// MaxActionBytes is the size limit of an encoded SignedAction.
 	MaxActionBytes = 96 << 10
+	// MaxActionWithReceiptBytes replaces it for a label or a resolution after AbridgeReceipt. It nearly fills a ballot.
+	MaxActionWithReceiptBytes = 252 << 10
 	// MaxReasonLength is the limit in bytes on Action.reason.
 	MaxReasonLength = 2048
 	// ResolutionWindowMs is the ledger time for which an escalation can be resolved, or a decision labelled.
@@ -101,8 +103,12 @@ func (s State) Apply(signed *pb.SignedAction, entryIndex uint64, ledgerTimeMs in
 // checkForm makes the checks that cost less than a signature.
 func (s State) checkForm(signed *pb.SignedAction) error {
 	action := signed.GetAction()
-	if size := proto.Size(OmitEpochs(signed)); size > MaxActionBytes {
-		return fmt.Errorf("signed action has %d bytes, limit is %d", size, MaxActionBytes)
+	maxBytes := MaxActionBytes
+	if needsReceipt(action) {
+		maxBytes = MaxActionWithReceiptBytes
+	}
+	if err := checkSize(proto.Size(AbridgeReceipt(signed)), maxBytes); err != nil {
+		return err
 	}
 	if action.GetVersion() != signing.FormatVersion {
 		return fmt.Errorf("action has version %d, expected %d", action.GetVersion(), signing.FormatVersion)
@@ -127,6 +133,17 @@ func (s State) checkForm(signed *pb.SignedAction) error {
 	default:
 		return errors.New("action has no change, suspension, resolution or label")
 	}
+}
+
+func needsReceipt(action *pb.Action) bool {
+	return action.GetLabel() != nil || action.GetResolution() != nil
+}
+
+func checkSize(byteCount, maxBytes int) error {
+	if byteCount > maxBytes {
+		return fmt.Errorf("signed action has %d bytes, limit is %d", byteCount, maxBytes)
+	}
+	return nil
 }
 
 func checkSequence(actual, expected uint64) error {
@@ -163,7 +180,7 @@ func (s State) Suspend(domain string, entryIndex uint64) (State, error) {
 }
 
 func (s State) checkResolution(resolution *pb.Resolution, receipt *pb.Certificate, ledgerTimeMs int64) error {
-	decision, err := VerifyEscalation(s.Log, resolution, receipt)
+	decision, err := verifyResolved(verify.New(s.Log).VerifyInclusion, resolution, receipt)
 	if err != nil {
 		return err
 	}
@@ -181,7 +198,14 @@ func checkAge(decision *verify.Decision, ledgerTimeMs int64) error {
 
 // VerifyEscalation checks that receipt proves the escalation that resolution answers.
 func VerifyEscalation(log *genesis.Log, resolution *pb.Resolution, receipt *pb.Certificate) (*verify.Decision, error) {
-	decision, err := verifyEscalationReceipt(verify.New(log), receipt)
+	return verifyResolved(verify.New(log).VerifyCertificate, resolution, receipt)
+}
+
+// receiptVerifier is Verifier.VerifyCertificate for operators, and Verifier.VerifyInclusion for validators, who have computed the entry.
+type receiptVerifier func(*pb.Certificate) (*verify.Decision, error)
+
+func verifyResolved(verifyReceipt receiptVerifier, resolution *pb.Resolution, receipt *pb.Certificate) (*verify.Decision, error) {
+	decision, err := verifyEscalationReceipt(verifyReceipt, receipt)
 	if err != nil {
 		return nil, err
 	}
@@ -194,8 +218,8 @@ func VerifyEscalation(log *genesis.Log, resolution *pb.Resolution, receipt *pb.C
 	return decision, nil
 }
 
-func verifyEscalationReceipt(verifier *verify.Verifier, receipt *pb.Certificate) (*verify.Decision, error) {
-	decision, err := verifier.VerifyCertificate(receipt)
+func verifyEscalationReceipt(verifyReceipt receiptVerifier, receipt *pb.Certificate) (*verify.Decision, error) {
+	decision, err := verifyReceipt(receipt)
 	if err != nil {
 		return nil, fmt.Errorf("receipt of the escalation: %w", err)
 	}

@@ -59,3 +59,17 @@ func TestUnsafeParameterChangesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestParameterLimitsApplyToDraftsBeforeTheUpgrade(t *testing.T) {
+	source := proto.CloneOf(genesistest.New(4, signingtest.Verifier{}).Log.Genesis)
+	source.Configuration.ProtocolVersion, source.Configuration.Profiles = 0, nil
+	state := governance.State{Log: require.Value(genesis.New(source, signingtest.Verifier{}))}
+	unsafe := newParameterChange(&pb.Parameters{MaxAttemptsPerChange: 1000})
+	_, err := state.DraftChange("", unsafe)
+	require.ErrorContains(t, err, "max_attempts_per_change is 1000")
+	require.Value(state.DraftChange("", newParameterChange(&pb.Parameters{MaxAttemptsPerChange: 100})))
+
+	// A log may already have such a change, and must still take other changes.
+	stored := require.Value(state.ApplyOperations(unsafe))
+	require.Value(stored.DraftChange("", &pb.Operation{Body: &pb.Operation_Quarantine{Quarantine: "validator-0"}}))
+}

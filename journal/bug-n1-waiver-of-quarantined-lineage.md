@@ -14,7 +14,7 @@ If a correction precedes its decision, the entry has `UNCALIBRATED` and a profil
 From blocks of version 3 on, the ledger records only a lineage of the profile.
 
 **What failed.** Relaxing the verifier alone forked a recorded history. The ledger verifies the receipt in a label or resolution, so an old block with a label on an affected entry made a new entry on replay.
-`version1.CheckReceipt` keeps the refusal for blocks of versions 1 and 2.
+`governance.State.ApplyInVersion2` keeps the refusal for blocks of versions 1 and 2.
 
 **Tests.** `TestEveryEntryOfRandomOperationsVerifies` and `TestJavaScriptVerifiesEveryDecisionOfRandomOperations` draw waivers, outages, quarantines, releases, replacements and clock jumps under both versions.
 `TestUpgradeFromVersion2/sigkill` reads, audits and continues a cluster that d22e779 left in this state.

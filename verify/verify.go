@@ -89,6 +89,17 @@ func (v *Verifier) VerifyCertificate(certificate *pb.Certificate) (*Decision, er
 	return decision, nil
 }
 
+// VerifyInclusion checks only that the committee of a known epoch signed a log with the certificate's entry, and so trusts that quorum
+// for the entry's content. The result has only Index, ProposalID, Outcome and Entry. It must not be used to authorize a change.
+func (v *Verifier) VerifyInclusion(certificate *pb.Certificate) (*Decision, error) {
+	if err := cmp.Or(v.verifyEpochs(certificate), v.VerifyCheckpoint(certificate.GetCheckpoint()), verifyInclusion(certificate)); err != nil {
+		return nil, err
+	}
+	entry := certificate.GetEntry()
+	id, _ := signing.IdentifyEntry(entry)
+	return &Decision{Index: entry.GetIndex(), ProposalID: id, Outcome: GetOutcome(entry), Entry: entry}, nil
+}
+
 // verifyCertifiedEntry checks that the entry is in the log, and is VerifyEntry under the configuration that the certificate proves.
 func (v *Verifier) verifyCertifiedEntry(certificate *pb.Certificate) (*Decision, error) {
 	verifySignatures, isCached, err := v.prepareCheckpoint(certificate.GetCheckpoint())

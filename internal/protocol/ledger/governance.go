@@ -7,7 +7,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
-	"github.com/pilgrim-cloud/declog/internal/protocol/version1"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -83,10 +82,14 @@ func (l *Ledger) pruneConfigurations() {
 
 // applyActions takes the first action of each validator in the block, which bounds the work that one can cause.
 func (l *Ledger) applyActions(batch *Batch) {
+	maxBytes := governance.MaxActionBytes
+	if l.hasVersion3Rules() {
+		maxBytes = governance.MaxActionWithReceiptBytes
+	}
 	var ingresses validatorset.Set
 	for _, record := range batch.Ballots {
 		encoded, ingress := record.Ballot.GetSignedAction(), int(record.Ballot.GetValidator())
-		if len(encoded) == 0 || len(encoded) > governance.MaxActionBytes || !record.IsValid || ingresses.Contains(ingress) {
+		if len(encoded) == 0 || len(encoded) > maxBytes || !record.IsValid || ingresses.Contains(ingress) {
 			continue
 		}
 		ingresses.Add(ingress)
@@ -108,10 +111,11 @@ func (l *Ledger) applyAction(signed *pb.SignedAction) error {
 	if signed.GetAction().GetChange() != nil && l.IsEpochEnding() {
 		return ErrEpochEnding
 	}
-	if err := version1.CheckReceipt(signed.GetReceipt()); err != nil && !l.hasVersion3Rules() {
-		return err
+	applyToState := l.GetGovernance().ApplyInVersion2
+	if l.hasVersion3Rules() {
+		applyToState = l.GetGovernance().Apply
 	}
-	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs)
+	next, record, err := applyToState(signed, l.frontier.End(), l.timeMs)
 	if err != nil {
 		return err
 	}

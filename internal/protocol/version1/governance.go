@@ -82,13 +82,13 @@ func (l *Ledger) applyActions(batch *decodedPayload) {
 
 func (l *Ledger) applyAction(signed *pb.SignedAction) {
 	keyID := signing.HashActionKey(signed.GetAction())
-	if l.resolutions.getCount(keyID) > 0 || CheckReceipt(signed.GetReceipt()) != nil {
+	if l.resolutions.getCount(keyID) > 0 {
 		return
 	}
 	if signed.GetAction().GetChange() != nil && l.isEpochEnding() {
 		return
 	}
-	next, record, err := l.GetGovernance().Apply(signed, l.frontier.End(), l.timeMs)
+	next, record, err := l.GetGovernance().ApplyInVersion2(signed, l.frontier.End(), l.timeMs)
 	if err != nil {
 		return
 	}

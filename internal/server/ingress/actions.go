@@ -47,7 +47,9 @@ type queuedAction struct {
 func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error) {
 	// The state is read before the lookup, so that the lookup finds any action that the state includes.
 	state := s.config.Finalized.GetGovernance()
-	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(governance.OmitEpochs(signed)), isChange: signed.GetAction().GetChange() != nil}
+	signed = governance.AbridgeReceipt(signed)
+	signed.Signatures = state.SelectSignatures(signed)
+	action := &Action{ID: signing.HashAction(signed.GetAction()), encoded: signing.Marshal(signed), isChange: signed.GetAction().GetChange() != nil}
 	index, isSame, lookupErr := s.config.Keys.findEntry(signing.HashActionKey(signed.GetAction()), func() signing.Digest { return action.ID })
 	if index != nil {
 		if !isSame {
@@ -56,7 +58,10 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 		action.decidedIndex = index
 		return action, nil
 	}
-	_, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
+	next, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
+	if err == nil {
+		err = state.CheckNewState(next)
+	}
 	switch {
 	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.
 		return action, nil

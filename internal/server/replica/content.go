@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -27,9 +28,13 @@ func (c *ballotContent) HasUnsent(allowsAttempts bool) bool {
 }
 
 func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempts bool) (*pb.Ballot, []ballot.Statement) {
-	action, segment := c.actions.TakeUnsent(sequence), c.archiver.takeUnsent(sequence)
+	body := &pb.Ballot{SignedAction: c.actions.TakeUnsent(sequence), RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode()}
+	if len(body.SignedAction) > governance.MaxActionBytes { // Any other content could exceed ballot.MaxBytes.
+		return body, nil
+	}
+	body.Segment = c.archiver.takeUnsent(sequence)
 	claims, claimBytes := c.claims.TakeUnsent(sequence)
-	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(action) - len(segment)
+	contentBytes := maxBytes - fixedFieldBytes - claimBytes - len(body.SignedAction) - len(body.Segment)
 	maxAttemptBytes := contentBytes / 2
 	if !allowsAttempts {
 		maxAttemptBytes = 0
@@ -37,10 +42,8 @@ func (c *ballotContent) TakeContent(sequence uint64, maxBytes int, allowsAttempt
 	attempts, attemptBytes := c.ingress.TakeUnsent(sequence, maxAttemptBytes)
 	orphans, orphanBytes := c.voter.TakeOrphanedAttempts(sequence, maxAttemptBytes-attemptBytes)
 	attempts, attemptBytes = append(attempts, orphans...), attemptBytes+orphanBytes
-	return &pb.Ballot{
-		Attempts: attempts, SignedAction: action, Claims: claims, Segment: segment,
-		RequestsSeal: c.archive.NeedsSeal(), UnusableValidators: c.prober.getReport().Encode(),
-	}, c.voter.TakeStatements(sequence, contentBytes-attemptBytes)
+	body.Attempts, body.Claims = attempts, claims
+	return body, c.voter.TakeStatements(sequence, contentBytes-attemptBytes)
 }
 
 func (c *ballotContent) RequeueLost() {

@@ -61,6 +61,9 @@ func TestScenarioWaiverOfQuarantinedLineage(t *testing.T) {
 	h.applyAction(h.draftCalibratedChange(newQuarantine("lineage-0")))
 	requireEqual(t, "waived_lineage", h.requireDecision(h.judgeProposal("a", everyone), committed, 0).GetWaivedLineage(), "lineage-0")
 	h.requireRejected(h.draftLabel(2), "no lineage of the profile")
+	suspension := h.draftSuspension("firewall")
+	suspension.Receipt = h.draftLabel(2).GetReceipt()
+	h.applyAction(suspension)
 }
 
 func TestScenarioUncalibratedBeforeCorrection(t *testing.T) {
