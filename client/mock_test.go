@@ -47,7 +47,7 @@ func newRequest(resource string) Request {
 			{Name: "first.txt", Kind: "note", Content: []byte("first of " + resource)},
 			{Name: "second.txt", Kind: "note", Content: []byte("second of " + resource)},
 		})),
-		CreatedAt: time.Now(),
+		CreatedAt: time.Now(), IsUniqueToCreatedAt: true,
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,30 +16,40 @@ import (
 // retryGuard searches the log for a decision whose idempotency key the validators may have forgotten, once the proposal
 // may be older than half of the idempotency window. Validators search only what remains, within the evidence timeout.
 type retryGuard struct {
-	client       *Client
-	proposalID   signing.Digest
-	halfWindow   time.Duration
-	attestedAtMs int64
-	// undecidedAtMs is a time before which the proposal was not decided.
+	client     *Client
+	proposalID signing.Digest
+	halfWindow time.Duration
+	// earliestMs is the time of genesis or of the newest attestation, which validators know themselves.
+	earliestMs int64
+	// undecidedAtMs is 0, or a time before which the client knows that the proposal was not decided.
 	undecidedAtMs atomic.Int64
 	// deadline is the time until which the proposal may be sent without a further search.
 	deadline time.Time
 }
 
-func (c *Client) newRetryGuard(request Request, proposalID signing.Digest) *retryGuard {
-	halfWindow := time.Duration(c.log.GetIdempotencyWindowMs()/2) * time.Millisecond
+func (c *Client) newRetryGuard(request Request, proposalID signing.Digest) (*retryGuard, error) {
 	nowMs := time.Now().UnixMilli()
-	guard := &retryGuard{client: c, proposalID: proposalID, halfWindow: halfWindow, attestedAtMs: search.FindAttestedTimeMs(c.log, request.Bundle.Manifest, nowMs)}
-	guard.undecidedAtMs.Store(search.RaiseUndecidedTimeMs(c.log, guard.attestedAtMs, request.CreatedAt.UnixMilli(), nowMs))
-	guard.deadline = time.UnixMilli(guard.undecidedAtMs.Load()).Add(halfWindow)
-	return guard
+	guard := &retryGuard{
+		client: c, proposalID: proposalID, halfWindow: time.Duration(c.log.GetIdempotencyWindowMs()/2) * time.Millisecond,
+		earliestMs: search.RaiseUndecidedTimeMs(c.log, c.log.Genesis.GetCreatedAtMs(), search.FindAttestedTimeMs(request.Bundle.Manifest), nowMs),
+	}
+	if createdAtMs := request.CreatedAt.UnixMilli(); request.IsUniqueToCreatedAt && createdAtMs > 0 {
+		if search.IsPostdated(c.log, createdAtMs, nowMs) {
+			return nil, fmt.Errorf("%w: its creation time %s is more than %v ahead, half of the idempotency window", ErrInvalid, request.CreatedAt.Format(time.RFC3339), guard.halfWindow)
+		}
+		guard.undecidedAtMs.Store(createdAtMs)
+	}
+	guard.deadline = time.UnixMilli(guard.getSearchStartMs()).Add(guard.halfWindow)
+	return guard, nil
 }
+
+func (g *retryGuard) getSearchStartMs() int64 { return max(g.earliestMs, g.undecidedAtMs.Load()) }
 
 // signUndecidedTime sets message.undecided_at_ms, unless the attestations are still recent at the message's expiry.
 func (g *retryGuard) signUndecidedTime(message *pb.SubmitRequest) {
-	if message.GetSignedProposal().GetExpiresAtMs()-g.attestedAtMs > g.halfWindow.Milliseconds() {
-		message.UndecidedAtMs = g.undecidedAtMs.Load()
-		message.UndecidedSignature = g.client.key.Sign(signing.BuildUndecidedMessage(g.client.log.ID, g.proposalID, message.GetUndecidedAtMs()))
+	if undecidedAtMs := g.undecidedAtMs.Load(); undecidedAtMs != 0 && message.GetSignedProposal().GetExpiresAtMs()-g.earliestMs > g.halfWindow.Milliseconds() {
+		message.UndecidedAtMs = undecidedAtMs
+		message.UndecidedSignature = g.client.key.Sign(signing.BuildUndecidedMessage(g.client.log.ID, g.proposalID, undecidedAtMs))
 	}
 }
 
@@ -46,11 +57,14 @@ func (g *retryGuard) signUndecidedTime(message *pb.SubmitRequest) {
 func (g *retryGuard) findDecision(ctx context.Context) (*verify.Decision, error) {
 	if time.Now().After(g.deadline) {
 		searchedUntil := time.Now().Add(-g.halfWindow / 2)
-		query := search.BuildRetryQuery(g.client.log, g.proposalID, g.undecidedAtMs.Load())
-		if decision, err := g.client.searchProposal(ctx, query, searchedUntil.UnixMilli()); !errors.Is(err, ErrNotFound) {
+		query := search.BuildRetryQuery(g.client.log, g.proposalID, g.getSearchStartMs())
+		query.Client = g.client.name // Otherwise a gateway without the reader role would search only its own entries.
+		switch decision, err := g.client.searchProposal(ctx, query, searchedUntil.UnixMilli()); {
+		case errors.Is(err, ErrNotFound):
+			g.undecidedAtMs.Store(searchedUntil.UnixMilli())
+		case !errors.Is(err, ErrPermission): // After that error, the validators make the whole search.
 			return decision, err
 		}
-		g.undecidedAtMs.Store(searchedUntil.UnixMilli())
 		g.deadline = time.Now().Add(g.halfWindow / 2)
 	}
 	return nil, nil

@@ -40,16 +40,19 @@ func TestOnlyARequestThatValidatorsMayHaveForgottenIsSearched(t *testing.T) {
 	now := time.Now().Truncate(time.Millisecond)
 	created, unattested := newAttestedRequest(now.Add(-2*time.Hour)), newRequest("a")
 	created.CreatedAt, unattested.CreatedAt = now, time.Time{}
+	redated := created
+	created.IsUniqueToCreatedAt = true
 	for name, test := range map[string]struct {
 		request Request
 		// expectedStart is zero if no search is expected.
 		expectedStart time.Time
 	}{
-		"recent evidence":           {newAttestedRequest(now.Add(-20 * time.Minute)), time.Time{}},
-		"new request, old evidence": {created, time.Time{}},
-		"old evidence":              {newAttestedRequest(now.Add(-40 * time.Minute)), now.Add(-70 * time.Minute)},
-		"evidence from the future":  {newAttestedRequest(now.Add(time.Hour)), time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
-		"no attestation":            {unattested, time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
+		"recent evidence":            {newAttestedRequest(now.Add(-20 * time.Minute)), time.Time{}},
+		"new request, old evidence":  {created, time.Time{}},
+		"retry with a new CreatedAt": {redated, now.Add(-150 * time.Minute)},
+		"old evidence":               {newAttestedRequest(now.Add(-40 * time.Minute)), now.Add(-70 * time.Minute)},
+		"evidence from the future":   {newAttestedRequest(now.Add(time.Hour)), time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
+		"no attestation":             {unattested, time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},
 	} {
 		var latest atomic.Pointer[pb.SearchRequest]
 		c, _ := startCluster(t, newMockLog(), recordSearch(&latest))

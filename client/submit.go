@@ -27,10 +27,12 @@ type Request struct {
 	IdempotencyKey string
 	Change         *pb.Change
 	Bundle         *bundle.Bundle
-	// CreatedAt, if set, is a time before which this request was never submitted. Unless it or an attestation is
-	// newer than half of the idempotency window, Submit first searches the log since then for a decision.
-	// Set it to avoid that search for a new request with old evidence or none, and keep it for all retries.
+	// CreatedAt is a time before which this request was never submitted. Unless it or an attestation is newer than
+	// half of the idempotency window, Submit first searches the log since then for a decision.
 	CreatedAt time.Time
+	// IsUniqueToCreatedAt states that no request with another CreatedAt is the same proposal, for example because
+	// IdempotencyKey contains that time. Without it CreatedAt is ignored, because a retry with a later one would be decided again.
+	IsUniqueToCreatedAt bool
 }
 
 // BuildProposal returns the validated proposal that the named client makes with r. Its digest is the proposal ID.
@@ -140,9 +142,13 @@ func (c *Client) prepareSubmission(request Request, detach bool) (*submission, e
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	proposalID := signing.HashProposal(proposal)
+	guard, err := c.newRetryGuard(request, proposalID)
+	if err != nil {
+		return nil, err
+	}
 	return &submission{
 		client: c, proposal: proposal, proposalID: proposalID, earlyHedges: make(chan time.Time, 1),
-		bundle: request.Bundle, detach: detach, guard: c.newRetryGuard(request, proposalID),
+		bundle: request.Bundle, detach: detach, guard: guard,
 	}, nil
 }
 

@@ -64,9 +64,13 @@ export class Client {
     const lastSubmissionAtMs = request.createdAtMs + Number(parameters.archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
     requireCondition(Date.now() < lastSubmissionAtMs,
       `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
+    // A retry with a later createdAtMs would skip the search for its first decision, unless the key makes it another proposal.
+    const createdAtMs = BigInt(Math.floor(request.createdAtMs));
+    const isUniqueToCreatedAt = proposal.idempotency_key.includes(String(createdAtMs));
+    requireCondition(!isUniqueToCreatedAt || createdAtMs <= Date.now(), `createdAtMs is ${createdAtMs}, expected a time in the past`);
     const buildMessage = () => ({
       signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + parameters.max_proposal_lifetime_ms / 2n),
-      evidence, ...signUndecidedTime(this.#logId, this.#key, proposal, BigInt(Math.floor(request.createdAtMs))),
+      evidence, ...(isUniqueToCreatedAt ? signUndecidedTime(this.#logId, this.#key, proposal, createdAtMs) : {}),
     });
     return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
   }

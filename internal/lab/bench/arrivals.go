@@ -106,7 +106,7 @@ func GenerateArrivals(load Load, log *genesis.Log, keys *devnet.LoadKeys) (iter.
 						return Proposal{}, err
 					}
 					key := fmt.Sprintf("bench-%x-%d", load.Seed, caseIndex)
-					request := client.Request{IdempotencyKey: key, Change: generated.Change, CreatedAt: time.Now()}
+					request := client.Request{IdempotencyKey: key, Change: generated.Change, CreatedAt: time.Now(), IsUniqueToCreatedAt: true}
 					return Proposal{Request: request, Expected: generated.Expected, items: items}, nil
 				}
 				if index++; generators[group.clientRank] == load.GeneratorIndex && !yield(arrival) {

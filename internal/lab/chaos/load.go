@@ -164,7 +164,7 @@ func (l *load) buildRequest(key string, caseIndex uint64, options workload.Optio
 	if err != nil {
 		return client.Request{}, err
 	}
-	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle}, nil
+	return client.Request{IdempotencyKey: key, Change: generated.Change, Bundle: generated.Bundle, IsUniqueToCreatedAt: true}, nil
 }
 
 // sendArrival submits a proposal, and for some a second request. The client library takes validators in turn,

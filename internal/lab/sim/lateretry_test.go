@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
@@ -47,16 +49,7 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 		})
 		retried := s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
 		s.runUntilAnswered()
-		stopLoad := s.startSteadyLoad(archiveLoadInterval)
-		s.runUntil(settlingTimeout, pollInterval, func() error {
-			for _, n := range s.nodes {
-				if index, err := n.process.store.FindKey(signing.HashIdempotencyKey(retried.proposal)); err == nil {
-					return fmt.Errorf("%v still has the key of entry %d", n, index)
-				}
-			}
-			return nil
-		})
-		stopLoad()
+		retried.runUntilKeyIsEvicted()
 		for _, forgedTimeMs := range []int64{0, liar.process.GetWallClockMs()} {
 			attempt, message := &pb.Attempt{}, retried.buildMessage()
 			requireNoError(signing.Unmarshal(recorded.GetAttempt(), attempt))
@@ -73,5 +66,101 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 				s.failf("no validator has judged the attempt with undecided_at_ms %d", forgedTimeMs)
 			}
 		}
+	})
+}
+
+func (r *request) runUntilKeyIsEvicted() {
+	defer r.startSteadyLoad(archiveLoadInterval)()
+	r.runUntil(settlingTimeout, pollInterval, func() error {
+		for _, n := range r.nodes {
+			if index, err := n.process.store.FindKey(signing.HashIdempotencyKey(r.proposal)); err == nil {
+				return fmt.Errorf("%v still has the key of entry %d", n, index)
+			}
+		}
+		return nil
+	})
+}
+
+// submitAttestedAt submits as a client and attestors whose clocks show issuedAtMs.
+func (s *simulation) submitAttestedAt(issuedAtMs int64) *request {
+	source := require.Value(s.getGenerator(s.bundleShape, issuedAtMs).Generate(0, workload.Options{}))
+	r := &request{
+		simulation: s, requestOptions: requestOptions{hedgeDelay: defaultHedgeDelay}, source: source, proposal: buildProposal(source, "retried"),
+		createdAtMs: issuedAtMs, staleAtMs: issuedAtMs + evidenceLifetime.Milliseconds(),
+	}
+	r.proposalID, r.signed = signing.HashProposal(r.proposal), s.fixture.SignProposal(r.proposal, issuedAtMs+s.log.Parameters.GetMaxProposalLifetimeMs()/2)
+	s.requests, s.requestsByID[r.proposalID] = append(s.requests, r), r
+	r.sendAttempt()
+	return r
+}
+
+func (s *simulation) offsetAllClocks(offset time.Duration) {
+	for _, n := range s.nodes {
+		n.clockOffset = offset
+	}
+}
+
+// checkRetry submits r once more, with a new signature.
+func (r *request) checkRetry() {
+	admitter, result := r.nodes[0].process.replica.GetIngress(), errors.New("the retry has no answer")
+	r.signed = nil
+	admitter.Submit(require.Value(admitter.Prepare(r.buildMessage())), ingress.Waiter{OnDone: func(index uint64, err error) {
+		if result = err; err == nil && index != r.receipt.GetEntry().GetIndex() {
+			r.failf("the retry is decided at index %d, expected %d", index, r.receipt.GetEntry().GetIndex())
+		}
+	}})
+	r.runUntil(commitDeadline, pollInterval, func() error { return result })
+}
+
+func TestRetryFindsADecisionFromBeforeACorrectionOfLedgerTime(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.offsetAllClocks(2 * time.Minute)
+		s.runFor(2 * time.Second)
+		attestedAt := s.now + 2*time.Minute
+		retried := s.submitAttestedAt(startTimeMs + attestedAt.Milliseconds())
+		s.runUntilAnswered()
+		s.offsetAllClocks(0)
+		s.runFor(15 * time.Second)
+		retried.runUntilKeyIsEvicted()
+		if s.now > attestedAt {
+			s.failf("the key was evicted after the date of its attestations")
+		}
+		s.runFor(attestedAt - s.now)
+		retried.checkRetry()
+	})
+}
+
+func TestRetryFindsADecisionThatIsDatedBeforeItsAttestations(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention})
+		s.runFor(40 * time.Second)
+		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = 7 * time.Second }, func(n *node) { n.judgeLatency = 0 })
+		retried := s.submitAttestedAt(startTimeMs + s.now.Milliseconds())
+		s.runFor(time.Second)
+		s.offsetAllClocks(-30 * time.Second)
+		s.runUntilAnswered()
+		s.offsetAllClocks(0)
+		restoreJudges()
+		if timeMs := retried.receipt.GetEntry().GetLedgerTimeMs(); timeMs > retried.createdAtMs-s.log.GetIdempotencyWindowMs() {
+			s.failf("the entry has the time %d, expected a window before %d", timeMs, retried.createdAtMs)
+		}
+		s.runFor(15 * time.Second)
+		retried.runUntilKeyIsEvicted()
+		retried.checkRetry()
+	})
+}
+
+func TestCheckerDoesNotConfirmAPostdatedAttestation(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4})
+		s.checkCommitResumes()
+		checker, result := s.nodes[0].process, errors.New("the check has no result")
+		checker.replica.GetIngress().ConfirmUndecided(&pb.Attempt{}, signing.Digest{}, checker.GetWallClockMs()+s.log.GetIdempotencyWindowMs(), func(isUndecided bool) {
+			if result = nil; isUndecided {
+				s.failf("the checker confirmed an attempt whose attestation is one idempotency window ahead")
+			}
+		})
+		s.runUntil(commitDeadline, pollInterval, func() error { return result })
 	})
 }

@@ -59,7 +59,7 @@ func (r *requestReader) readRequest(change terraform.Change) (client.Request, er
 	if len(evidence.Contents) == 0 && change.GetAction() != terraform.ActionUnmapped {
 		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", directory)
 	}
-	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt}
+	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt, IsUniqueToCreatedAt: true}
 	return request, r.checkSecrets(request)
 }
 

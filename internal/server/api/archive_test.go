@@ -14,7 +14,6 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
-	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -45,7 +44,7 @@ func (c *testCluster) submitUntilEvicted(t *testing.T, evicted *verify.Decision)
 			batch := make([]*verify.Decision, 8)
 			for offset := range batch {
 				request := c.newRequest(uint64(100+len(decisions)+offset), workload.Valid)
-				request.CreatedAt = time.Now()
+				request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
 				group.Go(func() (err error) {
 					batch[offset], err = c.client.Submit(c.ctx, request)
 					return err
@@ -111,23 +110,19 @@ func TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision(t *testing.T) {
 		if retried := require.Value(c.client.Submit(c.ctx, repeated)); retried.Index != expectedIndex {
 			t.Errorf("the retry is decided at index %d, expected %d", retried.Index, expectedIndex)
 		}
-		service := connectAs(t, genesistest.ClientName, c.endpoints[0])
-		submitRaw := func() (*pb.SubmitResponse, error) {
-			raw := require.Value(c.client.SignRequest(repeated, false))
-			raw.UndecidedAtMs, raw.UndecidedSignature = 0, nil
-			return service.Submit(c.ctx, raw)
-		}
-		// The tiny hot window is full at times, and a signature is admissible only while ledger time lags by less than 2 s.
-		retryableCodes := []connect.Code{connect.CodeUnavailable, connect.CodeFailedPrecondition}
-		response, err := submitRaw()
-		for slices.Contains(retryableCodes, connect.CodeOf(err)) && clock.Sleep(c.ctx, 50*time.Millisecond) {
-			response, err = submitRaw()
-		}
-		if entry := require.Value(response, err).GetCertificate().GetEntry(); entry.GetIndex() != expectedIndex {
-			t.Errorf("the retry without the client's search is decided at index %d, expected %d", entry.GetIndex(), expectedIndex)
+		if index := require.Value(c.submitWithoutSearch(t, repeated)); index != expectedIndex {
+			t.Errorf("the retry without the client's search is decided at index %d, expected %d", index, expectedIndex)
 		}
 	}
 	request.CreatedAt = time.Now()
+	gateway := c.newClient(t, "proposer", c.endpoints...).WithIdentity(genesistest.ClientName, c.ClientKey)
+	if relayed := require.Value(gateway.Submit(c.ctx, uncalibrated)); relayed.Index != escalation.Index {
+		t.Errorf("the retry through a gateway without the reader role is decided at index %d, expected %d", relayed.Index, escalation.Index)
+	}
+	if redated := require.Value(c.client.Submit(c.ctx, request)); redated.Index != first.Index {
+		t.Errorf("the retry with a new CreatedAt is decided at index %d, expected %d", redated.Index, first.Index)
+	}
+	request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
 	if repeated := require.Value(c.client.Submit(c.ctx, request)); repeated.Index == first.Index {
 		t.Error("validators still know the key, so the retry did not depend on the search")
 	}

@@ -38,6 +38,7 @@ type Ingress struct {
 	// retrySearchCount is the number of searches that wait for the archive.
 	retrySearchCount      int
 	retrySearchesByClient map[string]int
+	reversal              atomic.Pointer[timeReversal]
 
 	monitor       *loadMonitor
 	capacityError atomic.Pointer[error]

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -33,9 +34,19 @@ func (in *Ingress) isWithinWindow(undecidedAtMs int64) bool {
 	return undecidedAtMs >= in.config.Finalized.GetTimeMs()-in.config.Log.GetIdempotencyWindowMs()/2
 }
 
+// isIndexConclusive reports whether the store's index has the decision, if there is one, of a proposal with this newest attestation.
+func (in *Ingress) isIndexConclusive(attestedAtMs int64) bool {
+	return in.isWithinWindow(attestedAtMs) && !in.mayPrecedeCorrection(attestedAtMs-in.config.Log.GetIdempotencyWindowMs()/2)
+}
+
 // planRetrySearch blocks. It follows the lookup of the key, so that no entry leaves the store unseen in between.
-func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest, undecidedAtMs int64) (retrySearch, error) {
-	if in.isWithinWindow(undecidedAtMs) {
+func (in *Ingress) planRetrySearch(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64) (retrySearch, error) {
+	undecidedAtMs, err := in.findUndecidedTimeMs(attempt, proposalID, attestedAtMs)
+	if err != nil {
+		return retrySearch{}, err
+	}
+	// The search behind a client's statement does not allow for corrections of ledger time.
+	if in.isIndexConclusive(attestedAtMs) || in.isWithinWindow(undecidedAtMs) && len(in.config.Archive.ListCorrectionIndexes()) == 0 {
 		return retrySearch{}, nil
 	}
 	view := in.config.Finalized.GetView()
@@ -61,7 +72,7 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 		return
 	}
 	if count := in.retrySearchesByClient[s.client]; count >= maxRetrySearches-in.retrySearchCount {
-		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; set undecided_at_ms to avoid it",
+		done(fmt.Errorf("%w: %d proposals of client %q with old evidence await a search for an earlier decision; a recent attestation avoids it",
 			ErrOverloaded, count, s.client))
 		return
 	}
@@ -69,10 +80,7 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 	in.retrySearchesByClient[s.client]++
 	remaining := *s
 	archive.Read(in.config.Archive, func(reader *archive.Reader) (archive.SearchResult, error) {
-		if remaining.isLocal {
-			return reader.SearchLocally(remaining.query, remaining.nextIndex, remaining.endIndex, 1)
-		}
-		return reader.Search(remaining.query, remaining.nextIndex, remaining.endIndex, 1)
+		return in.advanceSearch(reader, remaining)
 	}, func(result archive.SearchResult, err error) {
 		in.retrySearchCount--
 		if in.retrySearchesByClient[s.client]--; in.retrySearchesByClient[s.client] == 0 {
@@ -95,6 +103,21 @@ func (in *Ingress) runRetrySearch(s *retrySearch, done func(error)) {
 	})
 }
 
+// advanceSearch blocks, and examines a bounded number of the entries of s.
+func (in *Ingress) advanceSearch(reader *archive.Reader, s retrySearch) (archive.SearchResult, error) {
+	isBackdated, err := in.mayBeBackdated(reader, s.nextIndex)
+	if err = cmp.Or(err, in.loadReversal(reader)); err != nil {
+		return archive.SearchResult{}, err
+	}
+	if isBackdated {
+		s.query = &pb.SearchQuery{ProposalId: s.query.GetProposalId()}
+	}
+	if s.isLocal {
+		return reader.SearchLocally(s.query, s.nextIndex, s.endIndex, 1)
+	}
+	return reader.Search(s.query, s.nextIndex, s.endIndex, 1)
+}
+
 // Submit admits a prepared proposal, unless the archive has its decision.
 // The returned function, called on the loop, detaches the waiter.
 func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func()) {
@@ -105,6 +128,9 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 	submission.Reservation = nil
 	cancelCurrent := func() { submission.isCanceled = true }
 	in.runRetrySearch(&submission.retrySearch, func(err error) {
+		if err == nil && submission.decidedIndex == nil {
+			err = submission.refusal
+		}
 		if err != nil {
 			waiter.OnDone(0, err)
 		} else {
@@ -117,18 +143,17 @@ func (in *Ingress) Submit(submission *Submission, waiter Waiter) (cancel func())
 // ConfirmUndecided repeats for a checker the search that a lying ingress may have skipped. It follows the lookup of the key.
 // attestedAtMs is the result of search.FindAttestedTimeMs. It runs done on the loop, at once if the evidence is recent.
 func (in *Ingress) ConfirmUndecided(attempt *pb.Attempt, proposalID signing.Digest, attestedAtMs int64, done func(isUndecided bool)) {
-	if in.isWithinWindow(attestedAtMs) {
+	if search.IsPostdated(in.config.Log, attestedAtMs, in.config.Finalized.GetTimeMs()) {
+		done(false)
+		return
+	}
+	if in.isIndexConclusive(attestedAtMs) {
 		done(true)
 		return
 	}
 	var planned retrySearch
 	var err error
-	in.config.Scheduler.RunJob(runloop.PoolDisk, func() {
-		var undecidedAtMs int64
-		if undecidedAtMs, err = in.findUndecidedTimeMs(attempt, proposalID, attestedAtMs); err == nil {
-			planned, err = in.planRetrySearch(attempt, proposalID, undecidedAtMs)
-		}
-	}, func() {
+	in.config.Scheduler.RunJob(runloop.PoolDisk, func() { planned, err = in.planRetrySearch(attempt, proposalID, attestedAtMs) }, func() {
 		if err != nil {
 			done(false)
 			return

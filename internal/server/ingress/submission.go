@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -28,6 +29,8 @@ type Submission struct {
 	isKeyUnchecked bool
 	// If decidedIndex is set, the fields below may not be.
 	retrySearch
+	// refusal, if not nil, is the answer unless the search finds a decision.
+	refusal error
 	// attempt gets its panel, and attemptID its value, when the evidence is pushed.
 	attempt   *pb.Attempt
 	attemptID signing.Digest
@@ -61,30 +64,57 @@ func (in *Ingress) Prepare(request *pb.SubmitRequest) (*Submission, error) {
 		return submission, nil
 	}
 
-	opened, err := bundle.Open(request.GetEvidence(), proposal.GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
+	manifest, nowMs := request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs()
+	attestedAtMs := search.FindAttestedTimeMs(manifest)
+	if submission.encoded, submission.refusal = in.encodeEvidence(log, request); submission.refusal == nil {
+		submission.refusal = checkAttestedTime(log, attestedAtMs, signed.GetExpiresAtMs(), nowMs)
+	} else if digest := signing.HashManifest(manifest); !bytes.Equal(digest[:], proposal.GetManifestDigest()) {
+		return nil, submission.refusal
+	}
+	submission.attempt = &pb.Attempt{
+		SignedProposal: signed, ConfigurationSequence: log.Sequence, PolicyDigest: log.MatchDomain(change).GetPolicyDigest(),
+		UndecidedAtMs: request.GetUndecidedAtMs(), UndecidedSignature: request.GetUndecidedSignature(),
+	}
+	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, search.RaiseUndecidedTimeMs(log, 0, attestedAtMs, nowMs))
+	switch {
+	case err != nil:
+		return nil, err
+	case submission.refusal == nil:
+		submission.attempt.Encoding = submission.encoded.Encoding
+	case submission.isComplete() && submission.decidedIndex == nil:
+		return nil, submission.refusal
+	}
+	return submission, nil
+}
+
+// encodeEvidence applies the configuration in force, which may refuse evidence that an earlier one admitted.
+func (in *Ingress) encodeEvidence(log *genesis.Log, request *pb.SubmitRequest) (encoded *evidence.Encoded, _ error) {
+	opened, err := bundle.Open(request.GetEvidence(), request.GetSignedProposal().GetProposal().GetManifestDigest(), log.Parameters.GetMaxBundleBytes())
 	errorKind := ErrInvalid
 	if err == nil {
 		err = in.config.Finalized.GetGovernance().CheckItemsNotRedacted(opened.Manifest)
 	}
 	if err == nil {
 		errorKind = ErrInvalidAttestation
-		submission.encoded, err = in.config.Evidence.Encode(log, opened)
+		encoded, err = in.config.Evidence.Encode(log, opened)
 	}
-	if errors.Is(err, ErrTooLarge) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", errorKind, err)
+	if err == nil || errors.Is(err, ErrTooLarge) {
+		return encoded, err
 	}
-	submission.attempt = &pb.Attempt{SignedProposal: signed, Encoding: submission.encoded.Encoding, ConfigurationSequence: log.Sequence}
-	submission.attempt.PolicyDigest = log.MatchDomain(change).GetPolicyDigest()
-	submission.attempt.UndecidedAtMs, submission.attempt.UndecidedSignature = request.GetUndecidedAtMs(), request.GetUndecidedSignature()
-	attestedAtMs := search.FindAttestedTimeMs(log, request.GetEvidence().GetManifest(), in.config.Finalized.GetTimeMs())
-	undecidedAtMs, err := in.findUndecidedTimeMs(submission.attempt, submission.ProposalID, attestedAtMs)
-	if err != nil {
-		return nil, err
+	return nil, fmt.Errorf("%w: %w", errorKind, err)
+}
+
+// checkAttestedTime keeps a decision from being dated before the time at which the search of a late retry begins.
+func checkAttestedTime(log *genesis.Log, attestedAtMs, expiresAtMs, nowMs int64) error {
+	if !search.IsPostdated(log, attestedAtMs, nowMs) {
+		return nil
 	}
-	submission.retrySearch, err = in.planRetrySearch(submission.attempt, submission.ProposalID, undecidedAtMs)
-	return submission, err
+	errorKind := ErrInvalidAttestation
+	if attestedAtMs <= expiresAtMs { // The client's clock agrees with the attestor's, so ledger time may only lag.
+		errorKind = ErrUnavailable
+	}
+	return fmt.Errorf("%w: an attestation has issued_at_ms %d, which is %d ms after ledger time; the limit is %d ms, half of the idempotency window",
+		errorKind, attestedAtMs, attestedAtMs-nowMs, log.GetIdempotencyWindowMs()/2)
 }
 
 func verifyProposer(log *genesis.Log, proposal *pb.Proposal, fieldName string, message signing.Digest, signature []byte) error {

@@ -132,7 +132,7 @@ func (v *Voter) HandleShard(attemptID signing.Digest) {
 func (v *Voter) HandleBundle(attemptID, proposalID signing.Digest, attempt *pb.Attempt, received *bundle.Bundle, authenticChange *justification.Change) {
 	t := v.ensureTask(attemptID)
 	t.header, t.proposalID = attempt, proposalID
-	t.attestedAtMs = search.FindAttestedTimeMs(v.config.Log, received.Manifest, v.config.Finalized.GetTimeMs())
+	t.attestedAtMs = search.FindAttestedTimeMs(received.Manifest)
 	if v.prepareCase(t, attempt, received, authenticChange); authenticChange != nil {
 		v.markAuthentic(t)
 	}

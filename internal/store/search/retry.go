@@ -6,18 +6,22 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-// FindAttestedTimeMs returns a time before which a proposal with this manifest was not decided: the latest of genesis and the attestations.
-func FindAttestedTimeMs(log *genesis.Log, manifest *pb.Manifest, nowMs int64) int64 {
-	attestedAtMs := log.Genesis.GetCreatedAtMs()
+// FindAttestedTimeMs returns the time of the newest attestation, or 0. Validators admit the proposal only once that is not IsPostdated.
+func FindAttestedTimeMs(manifest *pb.Manifest) (attestedAtMs int64) {
 	for _, item := range manifest.GetItems() {
-		attestedAtMs = RaiseUndecidedTimeMs(log, attestedAtMs, item.GetAttestation().GetIssuedAtMs(), nowMs)
+		attestedAtMs = max(attestedAtMs, item.GetAttestation().GetIssuedAtMs())
 	}
 	return attestedAtMs
 }
 
-// RaiseUndecidedTimeMs returns the later of undecidedAtMs and timeMs, unless timeMs is too far ahead to be a time of signing or of creation.
+// IsPostdated reports whether BuildRetryQuery with timeMs would miss a decision at nowMs.
+func IsPostdated(log *genesis.Log, timeMs, nowMs int64) bool {
+	return timeMs > nowMs+log.GetIdempotencyWindowMs()/2
+}
+
+// RaiseUndecidedTimeMs returns the later of undecidedAtMs and timeMs, unless timeMs is postdated.
 func RaiseUndecidedTimeMs(log *genesis.Log, undecidedAtMs, timeMs, nowMs int64) int64 {
-	if timeMs > nowMs+log.GetIdempotencyWindowMs()/2 {
+	if IsPostdated(log, timeMs, nowMs) {
 		return undecidedAtMs
 	}
 	return max(undecidedAtMs, timeMs)

@@ -1,0 +1,59 @@
+package api_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// submitWithoutSearch returns the index of the decision that the plain API gives for request.
+func (c *testCluster) submitWithoutSearch(t *testing.T, request client.Request) (uint64, error) {
+	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
+	// The tiny hot window is full at times, and a signature is admissible only while ledger time lags by less than 2 s.
+	retryableCodes := []connect.Code{connect.CodeUnavailable, connect.CodeFailedPrecondition}
+	for {
+		response, err := service.Submit(c.ctx, require.Value(c.client.SignRequest(request, false)))
+		if !slices.Contains(retryableCodes, connect.CodeOf(err)) || !clock.Sleep(c.ctx, 50*time.Millisecond) {
+			return response.GetCertificate().GetEntry().GetIndex(), err
+		}
+	}
+}
+
+func TestPostdatedAttestationIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.generator = require.Value(workload.New(workload.Config{LogID: c.Log.ID, Signers: c.Attestors, NowMs: time.Now().Add(time.Hour).UnixMilli()}))
+	if _, err := c.client.Submit(c.ctx, c.newRequest(0, workload.Valid)); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("error is %v, expected %v", err, client.ErrInvalid)
+	}
+}
+
+func TestLateRetryGetsItsDecisionAlthoughItsEvidenceIsNoLongerAdmissible(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	request := c.newRequest(0, workload.Valid)
+	first := require.Value(c.client.Submit(c.ctx, request))
+	c.submitUntilEvicted(t, first)
+	var rotations []*pb.Operation
+	for _, attestor := range c.Log.Configuration.GetAttestors() {
+		rotated := &pb.Attestor{Name: attestor.GetName(), PublicKey: genesistest.DeriveKey("next-" + attestor.GetName()).GetPublicKey()}
+		rotations = append(rotations, &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: rotated}})
+	}
+	rotation := selectIndex(c.applyOperations(rotations...).Index)
+	rotation.WaitMs = 30_000
+	require.Value(connectAs(t, genesistest.ClientName, c.endpoints[0]).GetDecision(c.ctx, rotation))
+	if index, err := c.submitWithoutSearch(t, request); err != nil || index != first.Index {
+		t.Errorf("the retry gave index %d with error %v, expected %d", index, err, first.Index)
+	}
+	requireCode(t, "new proposal", getError(c.submitWithoutSearch(t, c.newRequest(1, workload.Valid))), connect.CodeInvalidArgument)
+}

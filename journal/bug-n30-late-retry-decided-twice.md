@@ -1,0 +1,23 @@
+# N29, N30, P3, H4, H5, N54: late retries that missed their first decision
+
+Found by models that tested the clients and the history. P3 was known before. Each showed once the first entry had left the hot window, and all but N54 as a second decision.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| N29 | A gateway without the reader role searched only its own entries, and then signed `undecided_at_ms` | The query names the proposer. After `permission_denied` the client signs nothing, so the validators search |
+| N30 | An attestation that was dated ahead was ignored at first, and later bounded the search | Ingress and checkers refuse one that is over half a window ahead of ledger time. That is the margin of the search, so the expiry need not bound it too. Validators no longer use the time of genesis |
+| P3 | The clients signed any `created_at` as `undecided_at_ms` | They sign only the end of their own search, or a time that is part of the proposal's identity |
+| H4 | Keys are evicted by the steady clock, so an entry from before a correction can be evicted although its date is recent | Validators search while such an entry may be dated within the range |
+| H5 | A proposal that was pending during a correction is dated before its attestations | The search ignores dates for ten decision deadlines after each correction |
+| N54 | A redaction or an attestor's new key refused the retry before the search | The refusal is the answer only if the search finds nothing |
+
+**Failed attempt for P3.** Validators that ignore `undecided_at_ms` search the archive for each proposal with old evidence, in the ingress and every checker.
+`TestHotWindowBoundsTheDisk`, `TestRetention` and two of four archive seeds then failed with over 5,000 outstanding jobs on a validator.
+So a program on the plain API that signs a false time can still get a second decision. The end of `TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision` shows it.
+
+**Not covered.** A postdated proposal that an earlier release decided. A proposal that stays pending for over ten deadlines after a correction, while the clocks are still behind.
+
+**Tests.** `internal/server/api/lateretry_test.go`, `TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision`, `internal/lab/sim/lateretry_test.go`.
+
+**Cost.** A request with `created_at` and no recent attestation is searched for, so it takes longer as the archive grows, and waits while that is unreadable.
+After a correction, each proposal takes a search until ledger time has passed the future dates, and the first after each start needs the archive.
