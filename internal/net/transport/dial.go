@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/clock"
@@ -21,8 +22,9 @@ const (
 // maintainConnection reconnects to peer until ctx ends.
 func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runloop.Lane) {
 	isFailureLogged := false
+	addresses := t.config.Peers[peer].ListAddresses()
 	for {
-		conn := t.dialPeer(ctx, t.config.Peers[peer])
+		conn := t.dialPeer(ctx, t.config.Peers[peer], addresses)
 		if conn == nil {
 			return
 		}
@@ -33,7 +35,9 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 		} else if !isFailureLogged && ctx.Err() == nil {
 			t.config.Logger.Warn("peer handshake failed", "peer", t.config.Peers[peer].Name, "lane", laneNames[lane], "error", err)
 		}
-		isFailureLogged = err != nil
+		if isFailureLogged = err != nil; err != nil {
+			slices.Reverse(addresses) // Another host may listen at an outdated address.
+		}
 		// A peer that accepts and closes at once must not cause a busy loop.
 		if !clock.Sleep(ctx, maxDialInterval-time.Since(connectedAt)) {
 			return
@@ -43,13 +47,13 @@ func (t *Transport) maintainConnection(ctx context.Context, peer int, lane runlo
 
 // dialPeer returns the first TCP connection that succeeds, or nil if ctx ends. Attempts overlap: the kernel
 // repeats a lost SYN only after a second or more, and a short dial timeout would exclude distant peers.
-func (t *Transport) dialPeer(ctx context.Context, peer Peer) *net.TCPConn {
+func (t *Transport) dialPeer(ctx context.Context, peer Peer, addresses []string) *net.TCPConn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connected, failed := make(chan *net.TCPConn), make(chan error, 1)
-	attempt := func() {
+	attempt := func(address string) {
 		dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-		conn, err := dialer.DialContext(ctx, "tcp", peer.Address)
+		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if err != nil {
 			select {
 			case failed <- err:
@@ -64,8 +68,9 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer) *net.TCPConn {
 		}
 	}
 	overdue := time.After(2 * dialTimeout)
-	for interval := minDialInterval; ; interval = min(2*interval, maxDialInterval) {
-		t.goroutines.Go(attempt)
+	for attemptCount, interval := 0, minDialInterval; ; attemptCount, interval = attemptCount+1, min(2*interval, maxDialInterval) {
+		address := addresses[attemptCount%len(addresses)]
+		t.goroutines.Go(func() { attempt(address) })
 		select {
 		case conn := <-connected:
 			return conn
@@ -99,12 +104,16 @@ func (t *Transport) acceptConnections(ctx context.Context, listener *net.TCPList
 		handshakeSlots <- struct{}{}
 		t.goroutines.Go(func() {
 			c, err := t.handshaker.accept(ctx, conn)
+			isForEpochs := err == nil && t.handshaker.isEpochProtocol(c.tlsConn.ConnectionState().NegotiatedProtocol)
+			if isForEpochs { // Its key may be unknown, so it keeps the slot.
+				err = t.config.EpochServer.ServeConnection(ctx, c.tlsConn)
+			}
 			<-handshakeSlots
 			if err != nil {
 				t.config.Logger.Debug("refused a peer connection", "address", conn.RemoteAddr(), "error", err)
-				return
+			} else if !isForEpochs {
+				t.serveConnection(ctx, c)
 			}
-			t.serveConnection(ctx, c)
 		})
 	}
 }

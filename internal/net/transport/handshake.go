@@ -39,6 +39,12 @@ func newHandshaker(config Config) (*handshaker, error) {
 		return nil, err
 	}
 	h.serverConfig = cloneWithProtocols(serverConfig, h.protocols...)
+	h.serverConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.ContainsFunc(hello.SupportedProtos, h.isEpochProtocol) {
+			return config.EpochServer.GetTLSConfig(), nil
+		}
+		return h.serverConfig, nil
+	}
 	for index, peer := range config.Peers {
 		if !config.shouldDial(config.Self, index) {
 			continue
@@ -57,6 +63,10 @@ func newHandshaker(config Config) (*handshaker, error) {
 		}
 	}
 	return h, nil
+}
+
+func (h *handshaker) isEpochProtocol(protocol string) bool {
+	return h.config.EpochServer != nil && slices.Contains(h.config.EpochServer.GetTLSConfig().NextProtos, protocol)
 }
 
 func cloneWithProtocols(base *tls.Config, protocols ...string) *tls.Config {
@@ -113,7 +123,7 @@ func (h *handshaker) runHandshake(
 	}
 	protocol := tlsConn.ConnectionState().NegotiatedProtocol
 	lane := slices.Index(h.protocols, protocol)
-	if lane < 0 {
+	if lane < 0 && !h.isEpochProtocol(protocol) {
 		return nil, fmt.Errorf("ALPN protocol is %q, expected one of %q", protocol, h.protocols)
 	}
 	return &connection{lane: runloop.Lane(lane), socket: socket, tlsConn: tlsConn}, nil

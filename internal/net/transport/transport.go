@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync"
@@ -45,17 +46,37 @@ type Peer struct {
 	Name      string
 	PublicKey []byte
 	Address   string
+	// FallbackAddress, if not empty, is tried in turn with Address.
+	FallbackAddress string
 	// HasDeparted marks a validator of the previous epoch only. It connects on the bulk lane and receives no broadcast.
 	HasDeparted bool
+}
+
+// ListAddresses returns Address and any FallbackAddress.
+func (p Peer) ListAddresses() []string {
+	if p.FallbackAddress == "" || p.FallbackAddress == p.Address {
+		return []string{p.Address}
+	}
+	return []string{p.Address, p.FallbackAddress}
+}
+
+// ProtocolServer takes the inbound connections that ask for the ALPN protocols of its TLS configuration.
+type ProtocolServer interface {
+	GetTLSConfig() *tls.Config
+	// ServeConnection closes conn, within a bounded time.
+	ServeConnection(ctx context.Context, conn net.Conn) error
 }
 
 // Config configures a Transport.
 type Config struct {
 	Scope signing.Scope
 	// Peers lists all validators by index and then the departed ones. It includes Self.
+	// It is empty for a node outside the committee, which serves only EpochServer.
 	Peers []Peer
 	Self  int
 	Key   signing.PrivateKey
+	// EpochServer, if not nil, is reachable from any epoch.
+	EpochServer ProtocolServer
 	// MaxBundleBytes determines the frame limit of the bulk lane.
 	MaxBundleBytes int
 	Loop           *runloop.Loop
@@ -156,11 +177,10 @@ func (t *Transport) checkFrameSize(lane runloop.Lane, f frame) bool {
 
 func (t *Transport) checkConnections(ctx context.Context) {
 	for clock.Sleep(ctx, clock.GetDelayToTick(tickInterval)) {
-		now := t.config.Loop.GetElapsed()
 		for peer := range t.connections {
 			for lane := range laneCount {
 				if c := t.connections[peer][lane].Load(); c != nil {
-					c.checkLiveness(now)
+					c.checkLiveness(t.config.Loop.GetElapsed())
 				}
 			}
 		}

@@ -11,13 +11,6 @@ import (
 )
 
 func (s *service) GetEpochs(_ context.Context, request *pb.GetEpochsRequest) (*pb.EpochChain, error) {
-	if offered := request.GetOfferedProofs(); len(offered) > 0 && s.config.OfferEpoch != nil && offered[0].GetMembership().GetEpoch() == s.config.Log.GetEpoch()+1 {
-		latest, err := s.config.Log.OpenEpochs(offered...)
-		if err != nil {
-			return nil, newError(connect.CodeInvalidArgument, "offered_proofs: %v", err)
-		}
-		s.config.OfferEpoch(latest)
-	}
 	proofs := s.config.Log.ListEpochProofs()
 	proofs = proofs[min(max(request.GetKnownEpoch(), genesis.Epoch)-genesis.Epoch, uint64(len(proofs))):]
 	return &pb.EpochChain{Proofs: proofs[:min(len(proofs), rpc.MaxEpochsPerResponse)]}, nil

@@ -63,8 +63,6 @@ type Config struct {
 	Key  signing.PrivateKey
 	// GetBackend returns nil while storage is down, and outside the committee.
 	GetBackend func() *Backend
-	// OfferEpoch, if not nil, receives a verified epoch that a caller has delivered.
-	OfferEpoch func(*genesis.Log)
 	// GetUsage returns the counters that the replica does not know: CPU, network and memory.
 	GetUsage func() *pb.ResourceUsage
 	// Escalations receives its entries from the node, which also runs its scanner.

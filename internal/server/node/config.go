@@ -48,7 +48,7 @@ type Config struct {
 	Archive        ArchiveConfig    `toml:"archive,omitempty"`
 	// Seeds lists API addresses that are asked for membership changes, beside those in the log. A joining node needs one.
 	Seeds []string `toml:"seeds,omitempty"`
-	// Peers maps names to peer addresses. It overrides those in genesis, and has no effect after a membership change.
+	// Peers maps names to peer addresses. It overrides those in genesis, and is tried in turn with those of a membership change.
 	Peers map[string]string `toml:"peers,omitempty"`
 }
 
@@ -107,21 +107,17 @@ func (c *Config) validate() error {
 // listPeers joins the configured addresses with the validators of log and the departed ones.
 func (c *Config) listPeers(log *genesis.Log, self int) ([]transport.Peer, error) {
 	var errs []error
-	for _, name := range slices.Sorted(maps.Keys(c.Peers)) {
-		if _, isFound := log.GetRoot().FindValidatorByName(name); !isFound {
-			errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, c.Genesis))
-		}
-	}
 	var peers []transport.Peer
 	for index, validator := range log.ListPeers() {
-		address, hasDeparted := validator.GetPeerAddress(), index >= len(log.Validators)
-		if log.HasGenesisCommittee() {
-			address = cmp.Or(c.Peers[validator.GetName()], address)
+		address, hasDeparted := cmp.Or(c.Peers[validator.GetName()], validator.GetPeerAddress()), index >= len(log.Validators)
+		var fallbackAddress string
+		if !log.HasGenesisCommittee() { // A membership change may have made the override obsolete.
+			fallbackAddress = validator.GetPeerAddress()
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil && index != self && !hasDeparted {
 			errs = append(errs, fmt.Errorf("peers.%s is %q, expected host:port", validator.GetName(), address))
 		}
-		peers = append(peers, transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address, HasDeparted: hasDeparted})
+		peers = append(peers, transport.Peer{Name: validator.GetName(), PublicKey: validator.GetPublicKey(), Address: address, FallbackAddress: fallbackAddress, HasDeparted: hasDeparted})
 	}
 	return peers, errors.Join(errs...)
 }

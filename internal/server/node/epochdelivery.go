@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis"
@@ -19,7 +21,7 @@ const (
 )
 
 // deliverEpochs offers the epoch proofs to one disconnected validator after another, until ctx ends.
-// A validator in an earlier epoch cannot connect on the peer port.
+// A validator in an earlier epoch cannot connect as a peer.
 func (n *node) deliverEpochs(ctx context.Context, isConnected func(peer int) bool) {
 	if n.log.GetEpoch() == genesis.Epoch {
 		return
@@ -29,7 +31,7 @@ func (n *node) deliverEpochs(ctx context.Context, isConnected func(peer int) boo
 	// A peer leaves the queue for the duration of its delivery, so an unresponsive one delays no other.
 	queue := make(chan int, len(n.log.Validators))
 	for _, peer := range rand.Perm(len(n.log.Validators)) {
-		if peer != n.self && n.log.Validators[peer].GetApiAddress() != "" {
+		if peer != n.self {
 			queue <- peer
 		}
 	}
@@ -41,15 +43,44 @@ func (n *node) deliverEpochs(ctx context.Context, isConnected func(peer int) boo
 				continue
 			}
 			deliveries.Go(func() {
-				address := n.log.Validators[peer].GetApiAddress()
-				if isCurrent, err := discovery.DeliverEpochs(ctx, n.key, address, n.log); isCurrent {
+				if n.deliverEpochsTo(ctx, peer) {
 					clock.Sleep(ctx, currentPeerInterval)
-				} else if err != nil {
-					n.logger.Debug("delivering epochs failed", "address", address, "error", err)
 				}
 				queue <- peer
 			})
 			break
 		}
 	}
+}
+
+// deliverEpochsTo tries all addresses of peer, and reports whether one of them had the current epoch.
+func (n *node) deliverEpochsTo(ctx context.Context, peer int) bool {
+	var deliveries sync.WaitGroup
+	var isAnyCurrent atomic.Bool
+	for _, address := range n.peers[peer].ListAddresses() {
+		deliveries.Go(func() {
+			if isCurrent, err := discovery.DeliverEpochs(ctx, n.key, address, n.log); isCurrent {
+				isAnyCurrent.Store(true)
+			} else if err != nil {
+				n.logger.Debug("delivering epochs failed", "address", address, "error", err)
+			}
+		})
+	}
+	deliveries.Wait()
+	return isAnyCurrent.Load()
+}
+
+// receiveEpochs serves the peer port of a node outside the committee, until ctx ends.
+func (n *node) receiveEpochs(ctx context.Context) error {
+	peerTransport, err := n.createTransport(nil)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.config.PeerListen)
+	if err != nil { // A joining node may take over the port of a validator that still runs.
+		n.logger.Warn("peer_listen is unavailable, so epochs can only be fetched", "error", err)
+		return nil
+	}
+	peerTransport.Run(ctx, listener.(*net.TCPListener), nil)
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -16,12 +17,12 @@ import (
 func TestUnresponsivePeersDoNotDelayEpochDelivery(t *testing.T) {
 	const validatorCount = 13
 	fixture, _ := genesistest.New(validatorCount, signing.Ed25519Verifier{}).ReplaceValidator(0, validatorCount, 10)
-	n := &node{log: fixture.Log, key: signing.GenerateKey(), logger: slog.New(slog.DiscardHandler)}
+	n := &node{log: fixture.Log, peers: make([]transport.Peer, 1), key: signing.GenerateKey(), logger: slog.New(slog.DiscardHandler)}
 	var listeners []*net.TCPListener
-	for _, validator := range n.log.Validators[1:] {
+	for range n.log.Validators[1:] {
 		listener := require.Value(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		defer listener.Close()
-		listeners, validator.ApiAddress = append(listeners, listener), listener.Addr().String()
+		listeners, n.peers = append(listeners, listener), append(n.peers, transport.Peer{Address: listener.Addr().String()})
 	}
 	var delivery sync.WaitGroup
 	t.Cleanup(delivery.Wait)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,7 +24,8 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 )
 
-const unknownKeyTimeout = 10 * time.Second
+// unknownMemberTimeout lets a node with an empty disk learn the epochs that have its key and its peers.
+const unknownMemberTimeout = 10 * time.Second
 
 // loadEpochs returns the start of the latest epoch whose proof is in the data directory, or genesis.
 func loadEpochs(config Config, fileSystem vfs.FS, logger *slog.Logger) (*genesis.Log, error) {
@@ -67,14 +69,22 @@ func (n *node) selectKey() (*pb.Validator, error) {
 	return n.log.FindFormerOrCurrentValidator(key.GetPublicKey()), nil
 }
 
-// checkKeyIsKnown fails after unknownKeyTimeout if the node has neither a validator's key nor seeds.
-// Until then it may learn an epoch that has its key, as does a founder that has rotated its key and lost its disk.
-func (n *node) checkKeyIsKnown(ctx context.Context) error {
-	if len(n.config.Seeds) > 0 || n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) != nil || !clock.Sleep(ctx, unknownKeyTimeout) {
-		return nil
+// checkMembersAreKnown returns an error if no known epoch has a name in peers, or the key of a node without seeds.
+func (n *node) checkMembersAreKnown() error {
+	var errs []error
+	if len(n.config.Seeds) == 0 && n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) == nil {
+		errs = append(errs, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds", n.config.KeyFile, n.config.Genesis))
 	}
-	return fmt.Errorf("key_file %s is not the key of a validator in %s, or in a later epoch that arrived within %v; a node that joins later needs seeds",
-		n.config.KeyFile, n.config.Genesis, unknownKeyTimeout)
+	unknown := maps.Clone(n.config.Peers)
+	for epoch := n.log.GetEpoch(); epoch >= genesis.Epoch; epoch-- {
+		for _, validator := range n.log.FindEpoch(epoch).Validators {
+			delete(unknown, validator.GetName())
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(unknown)) {
+		errs = append(errs, fmt.Errorf("peers lists %q, which is not a validator in %s", name, n.config.Genesis))
+	}
+	return errors.Join(errs...)
 }
 
 // isPeer reports whether the node is a validator, or was one until the last membership change.

@@ -33,6 +33,9 @@ func Inspect(ctx context.Context, config Config) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.checkMembersAreKnown(); err != nil {
+		return nil, err
+	}
 	if _, err := n.openBucket(ctx); err != nil {
 		return nil, err
 	}

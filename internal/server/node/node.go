@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
@@ -103,8 +104,15 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	defer stopServing()
 	group, serveCtx := errgroup.WithContext(serveCtx)
 	group.Go(func() error { return serveHTTP(serveCtx, n.server, apiListener) })
-	group.Go(func() error { return n.checkKeyIsKnown(serveCtx) })
-	if n.isPeer() {
+	group.Go(func() error {
+		if err := n.checkMembersAreKnown(); err != nil && clock.Sleep(serveCtx, unknownMemberTimeout) {
+			return fmt.Errorf("no later epoch arrived within %v: %w", unknownMemberTimeout, err)
+		}
+		return nil
+	})
+	if !n.isPeer() {
+		group.Go(func() error { return n.receiveEpochs(serveCtx) })
+	} else {
 		group.Go(func() error { return n.superviseSessions(serveCtx) })
 		group.Go(func() error {
 			n.escalations.Run(serveCtx, n.server)
@@ -163,7 +171,7 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 	})
 	server := api.Config{
 		Log: log, Name: record.GetName(), Key: n.key, Logger: n.logger,
-		GetBackend: n.backend.Load, OfferEpoch: n.offerEpoch, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
+		GetBackend: n.backend.Load, GetUsage: n.getUsage, JudgeShadow: n.judgeShadow,
 		ObserveRequest: n.observeRequest, ListFailingDomains: n.results.ListFailingDomains, Escalations: n.escalations,
 	}
 	if err := n.startSimulation(record, &server); err != nil {

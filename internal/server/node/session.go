@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/net/blockstream"
+	"github.com/pilgrim-cloud/declog/internal/net/discovery"
 	"github.com/pilgrim-cloud/declog/internal/net/transport"
 	"github.com/pilgrim-cloud/declog/internal/protocol/consensus"
 	"github.com/pilgrim-cloud/declog/internal/server/api"
@@ -79,10 +80,7 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 			n.logger.Error("closing the store failed", "error", err)
 		}
 	}()
-	peerTransport, err := transport.New(transport.Config{
-		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()),
-		Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
-	})
+	peerTransport, err := n.createTransport(loop)
 	if err != nil {
 		return err
 	}
@@ -115,6 +113,18 @@ func (n *node) runSession(ctx context.Context, onStart func()) error {
 	delivery.Go(func() { n.deliverEpochs(ctx, peerTransport.IsConnected) })
 	peerTransport.Run(ctx, listener.(*net.TCPListener), blockstream.WrapHandler(handler, len(n.peers)))
 	return context.Cause(ctx)
+}
+
+// createTransport takes a nil loop for a node outside the committee.
+func (n *node) createTransport(loop *runloop.Loop) (*transport.Transport, error) {
+	receiver, err := discovery.NewReceiver(n.key, n.log, n.offerEpoch)
+	if err != nil {
+		return nil, err
+	}
+	return transport.New(transport.Config{
+		Scope: n.log.Committee.Scope, Peers: n.peers, Self: n.self, Key: n.key, EpochServer: receiver,
+		MaxBundleBytes: int(n.log.Parameters.GetMaxBundleBytes()), Loop: loop, SentBytes: &n.peerSentBytes, Logger: n.logger,
+	})
 }
 
 // startReplica starts a replica with a fresh nonce on loop, and makes it the API's backend.

@@ -1450,9 +1450,7 @@ func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
 type GetEpochsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The response begins with the next epoch, and may end before the latest.
-	KnownEpoch uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	// Proofs that follow the server's latest epoch. Validators deliver them to a peer that is behind.
-	OfferedProofs []*EpochProof `protobuf:"bytes,2,rep,name=offered_proofs,json=offeredProofs,proto3" json:"offered_proofs,omitempty"`
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,13 +1490,6 @@ func (x *GetEpochsRequest) GetKnownEpoch() uint64 {
 		return x.KnownEpoch
 	}
 	return 0
-}
-
-func (x *GetEpochsRequest) GetOfferedProofs() []*EpochProof {
-	if x != nil {
-		return x.OfferedProofs
-	}
-	return nil
 }
 
 type GetStatusRequest struct {
@@ -2260,11 +2251,10 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\rjudge_version\x18\x02 \x01(\tR\fjudgeVersion\"=\n" +
 	"\x10SetFaultsRequest\x12)\n" +
 	"\x06faults\x18\x01 \x01(\v2\x11.declog.v1.FaultsR\x06faults\"\x13\n" +
-	"\x11SetFaultsResponse\"q\n" +
+	"\x11SetFaultsResponse\"3\n" +
 	"\x10GetEpochsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\x12<\n" +
-	"\x0eoffered_proofs\x18\x02 \x03(\v2\x15.declog.v1.EpochProofR\rofferedProofs\"\x12\n" +
+	"knownEpoch\"\x12\n" +
 	"\x10GetStatusRequest\"\xc1\x06\n" +
 	"\x11GetStatusResponse\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2412,15 +2402,14 @@ var file_declog_v1_api_proto_goTypes = []any{
 	(*Change)(nil),                   // 43: declog.v1.Change
 	(*Policy)(nil),                   // 44: declog.v1.Policy
 	(*Vote)(nil),                     // 45: declog.v1.Vote
-	(*EpochProof)(nil),               // 46: declog.v1.EpochProof
-	(*OutageStatus)(nil),             // 47: declog.v1.OutageStatus
-	(*DriftStatus)(nil),              // 48: declog.v1.DriftStatus
-	(*ArchiveStatus)(nil),            // 49: declog.v1.ArchiveStatus
-	(*FailingDomain)(nil),            // 50: declog.v1.FailingDomain
-	(*EscalationStatus)(nil),         // 51: declog.v1.EscalationStatus
-	(*ListEscalationsRequest)(nil),   // 52: declog.v1.ListEscalationsRequest
-	(*ListEscalationsResponse)(nil),  // 53: declog.v1.ListEscalationsResponse
-	(*EpochChain)(nil),               // 54: declog.v1.EpochChain
+	(*OutageStatus)(nil),             // 46: declog.v1.OutageStatus
+	(*DriftStatus)(nil),              // 47: declog.v1.DriftStatus
+	(*ArchiveStatus)(nil),            // 48: declog.v1.ArchiveStatus
+	(*FailingDomain)(nil),            // 49: declog.v1.FailingDomain
+	(*EscalationStatus)(nil),         // 50: declog.v1.EscalationStatus
+	(*ListEscalationsRequest)(nil),   // 51: declog.v1.ListEscalationsRequest
+	(*ListEscalationsResponse)(nil),  // 52: declog.v1.ListEscalationsResponse
+	(*EpochChain)(nil),               // 53: declog.v1.EpochChain
 }
 var file_declog_v1_api_proto_depIdxs = []int32{
 	30, // 0: declog.v1.SubmitRequest.signed_proposal:type_name -> declog.v1.SignedProposal
@@ -2447,48 +2436,47 @@ var file_declog_v1_api_proto_depIdxs = []int32{
 	44, // 21: declog.v1.JudgeCaseRequest.policy:type_name -> declog.v1.Policy
 	45, // 22: declog.v1.JudgeCaseResponse.vote:type_name -> declog.v1.Vote
 	27, // 23: declog.v1.SetFaultsRequest.faults:type_name -> declog.v1.Faults
-	46, // 24: declog.v1.GetEpochsRequest.offered_proofs:type_name -> declog.v1.EpochProof
-	26, // 25: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
-	47, // 26: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
-	48, // 27: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
-	49, // 28: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
-	50, // 29: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
-	51, // 30: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
-	28, // 31: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
-	29, // 32: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
-	1,  // 33: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
-	9,  // 34: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
-	11, // 35: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
-	13, // 36: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
-	52, // 37: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
-	15, // 38: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
-	17, // 39: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
-	3,  // 40: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
-	5,  // 41: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
-	7,  // 42: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
-	24, // 43: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
-	19, // 44: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
-	23, // 45: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
-	21, // 46: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
-	2,  // 47: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
-	10, // 48: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
-	12, // 49: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
-	14, // 50: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
-	53, // 51: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
-	16, // 52: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
-	18, // 53: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
-	4,  // 54: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
-	6,  // 55: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
-	8,  // 56: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
-	25, // 57: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
-	20, // 58: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
-	54, // 59: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
-	22, // 60: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 24: declog.v1.GetStatusResponse.usage:type_name -> declog.v1.ResourceUsage
+	46, // 25: declog.v1.GetStatusResponse.outage:type_name -> declog.v1.OutageStatus
+	47, // 26: declog.v1.GetStatusResponse.drift:type_name -> declog.v1.DriftStatus
+	48, // 27: declog.v1.GetStatusResponse.archive:type_name -> declog.v1.ArchiveStatus
+	49, // 28: declog.v1.GetStatusResponse.failing_domains:type_name -> declog.v1.FailingDomain
+	50, // 29: declog.v1.GetStatusResponse.escalations:type_name -> declog.v1.EscalationStatus
+	28, // 30: declog.v1.Faults.judge_timing:type_name -> declog.v1.JudgeTiming
+	29, // 31: declog.v1.Faults.interruption:type_name -> declog.v1.Interruption
+	1,  // 32: declog.v1.DecisionService.Submit:input_type -> declog.v1.SubmitRequest
+	9,  // 33: declog.v1.DecisionService.GetDecision:input_type -> declog.v1.GetDecisionRequest
+	11, // 34: declog.v1.DecisionService.ReadLog:input_type -> declog.v1.ReadLogRequest
+	13, // 35: declog.v1.DecisionService.Search:input_type -> declog.v1.SearchRequest
+	51, // 36: declog.v1.DecisionService.ListEscalations:input_type -> declog.v1.ListEscalationsRequest
+	15, // 37: declog.v1.DecisionService.GetEvidence:input_type -> declog.v1.GetEvidenceRequest
+	17, // 38: declog.v1.DecisionService.GetRationale:input_type -> declog.v1.GetRationaleRequest
+	3,  // 39: declog.v1.DecisionService.SubmitAction:input_type -> declog.v1.SubmitActionRequest
+	5,  // 40: declog.v1.DecisionService.SubmitClaim:input_type -> declog.v1.SubmitClaimRequest
+	7,  // 41: declog.v1.DecisionService.GetConfiguration:input_type -> declog.v1.GetConfigurationRequest
+	24, // 42: declog.v1.DecisionService.GetStatus:input_type -> declog.v1.GetStatusRequest
+	19, // 43: declog.v1.DecisionService.JudgeCase:input_type -> declog.v1.JudgeCaseRequest
+	23, // 44: declog.v1.DecisionService.GetEpochs:input_type -> declog.v1.GetEpochsRequest
+	21, // 45: declog.v1.DecisionService.SetFaults:input_type -> declog.v1.SetFaultsRequest
+	2,  // 46: declog.v1.DecisionService.Submit:output_type -> declog.v1.SubmitResponse
+	10, // 47: declog.v1.DecisionService.GetDecision:output_type -> declog.v1.GetDecisionResponse
+	12, // 48: declog.v1.DecisionService.ReadLog:output_type -> declog.v1.ReadLogResponse
+	14, // 49: declog.v1.DecisionService.Search:output_type -> declog.v1.SearchResponse
+	52, // 50: declog.v1.DecisionService.ListEscalations:output_type -> declog.v1.ListEscalationsResponse
+	16, // 51: declog.v1.DecisionService.GetEvidence:output_type -> declog.v1.GetEvidenceResponse
+	18, // 52: declog.v1.DecisionService.GetRationale:output_type -> declog.v1.GetRationaleResponse
+	4,  // 53: declog.v1.DecisionService.SubmitAction:output_type -> declog.v1.SubmitActionResponse
+	6,  // 54: declog.v1.DecisionService.SubmitClaim:output_type -> declog.v1.SubmitClaimResponse
+	8,  // 55: declog.v1.DecisionService.GetConfiguration:output_type -> declog.v1.GetConfigurationResponse
+	25, // 56: declog.v1.DecisionService.GetStatus:output_type -> declog.v1.GetStatusResponse
+	20, // 57: declog.v1.DecisionService.JudgeCase:output_type -> declog.v1.JudgeCaseResponse
+	53, // 58: declog.v1.DecisionService.GetEpochs:output_type -> declog.v1.EpochChain
+	22, // 59: declog.v1.DecisionService.SetFaults:output_type -> declog.v1.SetFaultsResponse
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_api_proto_init() }

@@ -1,0 +1,123 @@
+package discovery
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+)
+
+// A node that is behind may know no address of the current committee, so validators also deliver epochs to its
+// peer port. The receiver sends a GetEpochsRequest, and the sender answers with an EpochChain.
+// Either side may have any key, because proofs need no trust.
+
+const (
+	// deliveryBatchBytes is the size at which a delivery ends; its last proof may exceed it.
+	deliveryBatchBytes = 256 << 10
+	maxDeliveryBytes   = deliveryBatchBytes + genesis.MaxConfigurationBytes + 64<<10
+	maxRequestBytes    = 64
+	// maxConcurrentDeliveries bounds the memory and CPU time that unknown keys can use.
+	maxConcurrentDeliveries = 16
+)
+
+func formatDeliveryProtocol(logID signing.Digest) string {
+	return fmt.Sprintf("declog/%d/%s/epochs", signing.ProtocolVersion, logID)
+}
+
+func acceptAnyKey([]byte) error { return nil }
+
+// DeliverEpochs gives the peer port at address the next proofs of known that it lacks. isCurrent reports that it lacked none.
+func DeliverEpochs(ctx context.Context, key signing.PrivateKey, address string, known *genesis.Log) (isCurrent bool, err error) {
+	config, err := identity.NewClientConfig(key, acceptAnyKey)
+	if err != nil {
+		return false, err
+	}
+	config.NextProtos = []string{formatDeliveryProtocol(known.ID)}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	request := &pb.GetEpochsRequest{}
+	if err := readMessage(conn, request, maxRequestBytes); err != nil {
+		return false, err
+	}
+	receiverEpoch := max(request.GetKnownEpoch(), genesis.Epoch)
+	if receiverEpoch >= known.GetEpoch() {
+		return true, nil
+	}
+	chain, chainBytes := &pb.EpochChain{}, 0
+	for _, proof := range known.ListEpochProofs()[receiverEpoch-genesis.Epoch:] {
+		chain.Proofs = append(chain.Proofs, proof)
+		if chainBytes += proto.Size(proof); chainBytes >= deliveryBatchBytes {
+			break
+		}
+	}
+	_, err = protodelim.MarshalTo(conn, chain)
+	return false, err
+}
+
+// Receiver is the other side of DeliverEpochs. It implements transport.ProtocolServer.
+type Receiver struct {
+	known     *genesis.Log
+	onReceive func(*genesis.Log)
+	tlsConfig *tls.Config
+	slots     chan struct{}
+}
+
+// NewReceiver returns a Receiver that passes the start of the latest verified epoch of each delivery to onReceive.
+func NewReceiver(key signing.PrivateKey, known *genesis.Log, onReceive func(*genesis.Log)) (*Receiver, error) {
+	config, err := identity.NewServerConfig(key, acceptAnyKey)
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos = []string{formatDeliveryProtocol(known.ID)}
+	return &Receiver{known: known, onReceive: onReceive, tlsConfig: config, slots: make(chan struct{}, maxConcurrentDeliveries)}, nil
+}
+
+// GetTLSConfig returns the server configuration, which has one ALPN protocol.
+func (r *Receiver) GetTLSConfig() *tls.Config { return r.tlsConfig }
+
+// ServeConnection takes one delivery, and closes conn.
+func (r *Receiver) ServeConnection(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if _, err := protodelim.MarshalTo(conn, &pb.GetEpochsRequest{KnownEpoch: r.known.GetEpoch()}); err != nil {
+		return err
+	}
+	select {
+	case r.slots <- struct{}{}:
+		defer func() { <-r.slots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	chain := &pb.EpochChain{}
+	if err := readMessage(conn, chain, maxDeliveryBytes); err != nil {
+		return err
+	}
+	if proofs := chain.GetProofs(); len(proofs) == 0 || proofs[0].GetMembership().GetEpoch() != r.known.GetEpoch()+1 {
+		return fmt.Errorf("delivery does not begin with the proof of epoch %d", r.known.GetEpoch()+1)
+	}
+	latest, err := r.known.OpenEpochs(chain.GetProofs()...)
+	if err == nil {
+		r.onReceive(latest)
+	}
+	return err
+}
+
+func readMessage(conn net.Conn, message proto.Message, maxBytes int64) error {
+	options := protodelim.UnmarshalOptions{MaxSize: maxBytes, UnmarshalOptions: proto.UnmarshalOptions{DiscardUnknown: true}}
+	return options.UnmarshalFrom(bufio.NewReader(conn), message)
+}
