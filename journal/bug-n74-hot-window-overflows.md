@@ -4,8 +4,8 @@ Found by models that tested storage and the archive. The data directory grew unt
 
 **Cause.** History that only the others had archived was deleted only after the idempotency window, although its keys stay in any case.
 
-**Fix.** That rule compares heights, as the normal one does.
+**Fix.** That rule compares heights, as the normal one does. That alone did not keep a window of 64 MiB within a disk of 96 MiB, because each partition also left up to 4 MiB preallocated. The step is now at most 1/512 of the window.
 
-**Test.** `TestOwnOutageKeepsTheWindowWithinTheIdempotencyWindow`.
+**Tests.** `TestOwnOutageKeepsTheWindowWithinTheIdempotencyWindow` and `TestPreallocationStaysWithinTheMarginOfASmallWindow`.
 
 **Cost.** After such an outage the validator rebuilds those objects from peers. A disk that is full for another reason still needs free space before the store opens.

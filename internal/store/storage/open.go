@@ -115,6 +115,7 @@ func newStore(options *Options) (*Store, error) {
 		frontiers: map[uint64][][]byte{},
 		blocks:    map[signing.Digest]storedBlock{},
 	}
+	store.log.preallocationBytes = int64(min(preallocationBytes, store.hotBytes/preallocationsPerWindow))
 	for id := range tableCount {
 		store.tables[id] = slotTable{id: id, directory: root.getChild(tableNames[id]), files: files, unsyncedFiles: map[uint64]struct{}{}}
 	}

@@ -15,8 +15,10 @@ const (
 	// maxSpareBytes bounds the capacity of the append buffer that is kept for reuse.
 	maxSpareBytes = 8 << 20
 	// preallocationBytes is the step in which blocks are reserved ahead of the appends, which shortens
-	// fdatasync (journal/storage.md). Each restart leaves up to one step unused.
-	preallocationBytes = 4 << 20
+	// fdatasync (journal/storage.md). Each restart and each partition leaves up to one step unused,
+	// so a hot window holds at least preallocationsPerWindow steps.
+	preallocationBytes      = 4 << 20
+	preallocationsPerWindow = 512
 	// One read covers at most maxCombinedBytes. Copying maxSkippedBytes between two records costs as much as a system call.
 	maxCombinedBytes = 64 << 10
 	maxSkippedBytes  = 4 << 10
@@ -31,11 +33,12 @@ type chunk struct {
 // writeAheadLog appends records to numbered segment files. It never modifies a durable byte, and
 // never continues a segment of an earlier process, whose tail may be torn.
 type writeAheadLog struct {
-	directory    directory
-	files        *fileCache
-	marker       recordMarker
-	segmentBytes int64
-	observeSync  func(time.Duration)
+	directory          directory
+	files              *fileCache
+	marker             recordMarker
+	segmentBytes       int64
+	preallocationBytes int64
+	observeSync        func(time.Duration)
 
 	mutex   sync.Mutex // guards the next three fields; never held during I/O
 	current chunk
@@ -63,6 +66,16 @@ func (w *writeAheadLog) getDurableEnd() address {
 		return w.sealed[0].start
 	}
 	return w.current.start
+}
+
+// GetUnsyncedBytes returns the size of the records that are only in memory. It does not block.
+func (s *Store) GetUnsyncedBytes() (size uint64) {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	for _, pending := range s.log.sealed {
+		size += uint64(len(pending.data))
+	}
+	return size + uint64(len(s.log.current.data))
 }
 
 // appendRecord buffers a record whose payload appendPayload appends to its argument.
@@ -133,7 +146,7 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 		}
 	}
 	if end := pending.start.getOffset() + int64(len(pending.data)); end > w.allocatedBytes {
-		target := max(end, min(end+preallocationBytes, w.segmentBytes))
+		target := max(end, min(end+w.preallocationBytes, w.segmentBytes))
 		err := w.file.Preallocate(w.allocatedBytes, target-w.allocatedBytes)
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			return err
