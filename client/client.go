@@ -117,14 +117,25 @@ func (c *Client) GetCounters() Counters {
 	}
 }
 
-// GetStatus returns one validator's own account of its state, which cannot be verified. It does not retry.
+// GetStatus returns one validator's own account of its state. Only its name is verified. It does not retry.
 func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error) {
 	target, err := c.pool.getEndpoint(endpointIndex)
 	if err != nil {
 		return nil, err
 	}
+	return c.fetchStatus(ctx, target)
+}
+
+func (c *Client) fetchStatus(ctx context.Context, target *endpoint) (*pb.GetStatusResponse, error) {
+	ctx, tracked := trackResponder(ctx)
 	status, err := target.getService().GetStatus(ctx, &pb.GetStatusRequest{})
-	return status, describeFailure(target, err)
+	if err != nil {
+		return nil, describeFailure(target, err)
+	}
+	if name := c.GetLatestEpoch().FindFormerOrCurrentValidator([]byte(tracked.getKey())).GetName(); name != status.GetValidator() {
+		return nil, describeFailure(target, newVerificationError("the status names validator %q, but the server has the key of %q", status.GetValidator(), name))
+	}
+	return status, nil
 }
 
 // SetFaults replaces the faults injected into one validator of a simulation log. It does not retry.

@@ -33,7 +33,7 @@ func (c *Client) SurveyValidators(ctx context.Context) Survey {
 	answers := make([]*pb.GetStatusResponse, len(endpoints))
 	var group sync.WaitGroup
 	for index, target := range endpoints {
-		group.Go(func() { answers[index], _ = target.getService().GetStatus(requestCtx, &pb.GetStatusRequest{}) })
+		group.Go(func() { answers[index], _ = c.fetchStatus(requestCtx, target) })
 	}
 	group.Wait()
 	if c.GetLatestEpoch() != epoch { // The endpoints have changed.
