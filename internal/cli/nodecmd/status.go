@@ -19,11 +19,13 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --config C",
 		Short: "Show the leader, and the health of each validator, lineage and domain",
-		Long:  "Show the leader, and the health of each validator, lineage and domain. The validators' reports cannot be verified. The exit code is 1 unless every domain can commit.",
+		Long:  "Show the leader, and the health of each validator, lineage and domain. The validators' reports cannot be verified. The exit code is 1 unless every domain can commit and the history can be read.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.CallCluster(command, func(_ context.Context, cluster *client.Client) error {
-				report := health.Summarize(health.CollectCluster(command.Context(), cluster, flags.Timeout))
+				collected := health.CollectCluster(command.Context(), cluster, flags.Timeout)
+				collected.SampleHistory(command.Context(), cluster, flags.Timeout)
+				report := health.Summarize(collected)
 				if err := printStatus(app, report); err != nil || len(report.Problems) == 0 {
 					return err
 				}

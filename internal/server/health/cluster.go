@@ -14,7 +14,7 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// Source gives the validators' accounts of their state. A *client.Client is one.
+// Source gives the validators' accounts of their state. A *client.Client is one, and authenticates the name in each.
 type Source interface {
 	GetLatestEpoch() *genesis.Log
 	GetEndpoints() []string
@@ -42,6 +42,9 @@ type Cluster struct {
 	Report     *Report
 	Governance governance.State
 	Err        error
+
+	// observedProblems holds the problems that Endpoints do not show.
+	observedProblems []string
 }
 
 // CollectCluster asks every endpoint for its status, and then reads the configuration. Each step has the given timeout.
@@ -51,15 +54,15 @@ func CollectCluster(ctx context.Context, source Source, timeout time.Duration) *
 		c.Log = source.GetLatestEpoch()
 		c.Endpoints = collectEndpoints(ctx, source, timeout)
 	}
-	var answers, ready []*pb.GetStatusResponse
+	c.discardAliases()
+	c.demoteEarlierEpochs()
+	var answers []*pb.GetStatusResponse
 	for _, endpoint := range c.Endpoints {
 		if endpoint.Err == nil {
 			answers = append(answers, endpoint.Status)
 		}
-		if endpoint.Status.GetReady() {
-			ready = append(ready, endpoint.Status)
-		}
 	}
+	ready := c.listReady()
 	if c.ReadyCount = len(ready); len(ready) > 0 {
 		answers = ready
 	} else if len(answers) == 0 {
@@ -96,6 +99,32 @@ func collectEndpoints(ctx context.Context, source Source, timeout time.Duration)
 	return endpoints
 }
 
+// discardAliases keeps only the first status of each validator.
+func (c *Cluster) discardAliases() {
+	addresses := map[string]string{}
+	for index, endpoint := range c.Endpoints {
+		name := endpoint.Status.GetValidator()
+		if first, isAlias := addresses[name]; isAlias {
+			c.Endpoints[index] = Endpoint{Address: endpoint.Address, Err: fmt.Errorf("the endpoint leads to %s, as %s does", name, first)}
+		} else if endpoint.Err == nil {
+			addresses[name] = endpoint.Address
+		}
+	}
+}
+
+// demoteEarlierEpochs marks the validators that run in an epoch that has ended as not ready.
+func (c *Cluster) demoteEarlierEpochs() {
+	for epoch := uint64(genesis.Epoch); epoch < c.Log.GetEpoch(); epoch++ {
+		members := slices.DeleteFunc(c.listReady(), func(status *pb.GetStatusResponse) bool { return status.GetEpoch() != epoch })
+		for _, status := range members {
+			status.Ready, status.UnreadyCause = false, fmt.Sprintf("it runs in epoch %d, which has ended", epoch)
+		}
+		if len(members) >= max(c.Log.FindEpoch(epoch).Committee.GetQuorumSize(), c.Log.ByzantineCount+1) {
+			c.observedProblems = append(c.observedProblems, fmt.Sprintf("%d validators are a quorum of epoch %d, which has ended, and can certify a second history", len(members), epoch))
+		}
+	}
+}
+
 // selectMedianDomains orders the assessments of each domain as DomainStates does, so a minority cannot make it active or inactive.
 func selectMedianDomains(state governance.State, statuses []*pb.GetStatusResponse) (domains []Domain) {
 	for _, source := range state.Log.ListDomains() {
@@ -111,9 +140,9 @@ func selectMedianDomains(state governance.State, statuses []*pb.GetStatusRespons
 	return domains
 }
 
-// ListProblems returns an empty list only if every domain is known to be able to commit.
+// ListProblems returns an empty list only if every domain is known to be able to commit, and no history is known to be unreadable.
 func (c *Cluster) ListProblems() []string {
-	problems := []string{}
+	problems := append([]string{}, c.observedProblems...)
 	// A client's configuration can omit validators, which may then be ready.
 	unlistedCount := max(c.Log.Committee.GetSize()-len(c.Endpoints), 0)
 	if quorumSize := c.Log.Committee.GetQuorumSize(); c.ReadyCount == 0 {
@@ -129,16 +158,7 @@ func (c *Cluster) ListProblems() []string {
 			problems = append(problems, fmt.Sprintf("domain %s cannot commit (%s): %s", domain.Name, domain.State, domain.Cause))
 		}
 	}
-	lossReportCount := 0
-	for _, endpoint := range c.Endpoints {
-		if endpoint.Status.GetReady() && endpoint.Status.GetArchive().GetLeastRedundancy() < 0 {
-			lossReportCount++
-		}
-	}
-	if 2*lossReportCount > c.ReadyCount {
-		problems = append(problems, "too few validators hold part of the history; if that part is within the idempotency window, nothing commits")
-	}
-	return problems
+	return append(problems, c.listArchiveProblems()...)
 }
 
 // ListWarnings returns what weakens the guarantees of the commits that do occur.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
@@ -32,12 +34,14 @@ func (m mockSource) GetReportedGovernance(context.Context) (governance.State, er
 }
 
 func (m mockSource) GetStatus(_ context.Context, index int) (*pb.GetStatusResponse, error) {
+	status := &pb.GetStatusResponse{Validator: m.log.Validators[index].GetName(), Epoch: m.log.GetEpoch(), Ready: index >= m.affectedCount}
 	if index >= m.affectedCount {
-		return &pb.GetStatusResponse{Ready: true}, nil
+		return status, nil
 	} else if m.status == nil {
 		return nil, errors.New("connection refused")
 	}
-	return m.status, nil
+	proto.Merge(status, m.status)
+	return status, nil
 }
 
 func TestEachCauseIsAProblemUnlessOnlyAMinorityReportsIt(t *testing.T) {

@@ -62,7 +62,23 @@ func (a assessor) assessDomain(source *genesis.Domain) Domain {
 		}
 	}
 	domain.State, domain.Cause = a.selectState(domain, source.Rule)
+	if obligation := a.findUnattestable(source); obligation != nil && domain.State == DomainActive {
+		domain.State, domain.Cause = DomainBlocked, fmt.Sprintf("no attestor of obligation %s is registered: %s", obligation.GetName(), strings.Join(obligation.GetAttestors(), ", "))
+	}
 	return domain
+}
+
+// findUnattestable returns an obligation whose attestors are all revoked, or nil.
+func (a assessor) findUnattestable(domain *genesis.Domain) *pb.Obligation {
+	for _, obligation := range domain.Policy.Source.GetObligations() {
+		isAccepted := func(attestor *pb.Attestor) bool {
+			return slices.Contains(obligation.GetAttestors(), attestor.GetName())
+		}
+		if len(obligation.GetAttestors()) > 0 && !slices.ContainsFunc(a.state.Log.Configuration.GetAttestors(), isAccepted) {
+			return obligation
+		}
+	}
+	return nil
 }
 
 func (a assessor) isWaived(domain *genesis.Domain, lineage string) bool {

@@ -71,6 +71,8 @@ type ArchiveStatus struct {
 	HotWindowFull      bool   `json:"hot_window_full"`
 	LeastRedundancy    *int32 `json:"least_redundancy,omitempty"`
 	ObjectStoreError   string `json:"object_store_error,omitempty"`
+	ReadError          string `json:"read_error,omitempty"`
+	BuildError         string `json:"build_error,omitempty"`
 	// LostEvidence contains the entries whose evidence the validator has archived as lost.
 	LostEvidence IndexRange `json:"lost_evidence,omitzero"`
 }
@@ -83,7 +85,7 @@ func convertArchiveStatus(status *pb.ArchiveStatus) ArchiveStatus {
 		SealedLogSize: status.SealedLogSize, FirstRetainedIndex: status.FirstRetainedIndex, FirstHotIndex: status.FirstHotIndex,
 		MissingSegments: status.MissingSegments, LostEvidence: IndexRange{status.LostEvidence.GetFirst(), status.LostEvidence.GetEnd()},
 		HotBytes: status.HotBytes, HotWindowBytes: status.HotWindowBytes, HotWindowFull: status.HotWindowFull,
-		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError,
+		LeastRedundancy: status.LeastRedundancy, ObjectStoreError: status.ObjectStoreError, ReadError: status.ReadError, BuildError: status.BuildError,
 	}
 }
 
@@ -161,6 +163,10 @@ func describeValidator(validator ValidatorStatus) string {
 		state = "ready, but its judge has failed or its peers cannot reach it"
 	case validator.Archive.ObjectStoreError != "":
 		state = "ready, object store failed: " + validator.Archive.ObjectStoreError
+	case validator.Archive.ReadError != "":
+		state = "ready, cannot read the archive: " + validator.Archive.ReadError
+	case validator.Archive.BuildError != "":
+		state = "ready, cannot build its next segment: " + validator.Archive.BuildError
 	case validator.Archive.MissingSegments > 1: // The latest one is often still on its way.
 		state = fmt.Sprintf("ready, restoring history: %d segments left", validator.Archive.MissingSegments)
 	case validator.MissingShards > 0:
