@@ -13,6 +13,9 @@ const MaxWait = 30 * time.Second
 // A request with it gets certificates without epoch proofs.
 const EpochHeader = "Declog-Epoch"
 
+// LogIDHeader is in the response to a HEAD request, so that a preflight check can compare its genesis with a peer's.
+const LogIDHeader = "Declog-Log-Id"
+
 // MaxEpochsPerResponse bounds the proofs in one answer to GetEpochs.
 const MaxEpochsPerResponse = 16
 

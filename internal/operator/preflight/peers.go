@@ -99,7 +99,7 @@ func measureSkew(ctx context.Context, self *node.Identity, address string, expec
 		return 0, err
 	}
 	defer response.Body.Close()
-	if logID := response.Header.Get(logIDHeader); logID != "" && logID != self.Log.ID.String() {
+	if logID := response.Header.Get(rpc.LogIDHeader); logID != "" && logID != self.Log.ID.String() {
 		return 0, fmt.Errorf("%w, %.64q", errOtherLog, logID)
 	}
 	date, err := http.ParseTime(response.Header.Get("Date"))

@@ -7,11 +7,9 @@ import (
 	"net/http"
 
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/server/node"
 )
-
-// logIDHeader lets two preflight checks compare their genesis files.
-const logIDHeader = "Declog-Log-Id"
 
 // openPorts listens on the validator's addresses until closePorts is called, and answers probes on them.
 func openPorts(config node.Config, self *node.Identity) (results []Result, closePorts func()) {
@@ -22,7 +20,7 @@ func openPorts(config node.Config, self *node.Identity) (results []Result, close
 	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-			response.Header().Set(logIDHeader, self.Log.ID.String())
+			response.Header().Set(rpc.LogIDHeader, self.Log.ID.String())
 		}),
 		TLSConfig: tlsConfig, ReadTimeout: probeTimeout, ErrorLog: log.New(io.Discard, "", 0),
 	}

@@ -80,6 +80,9 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	if epoch := a.config.Log.GetEpoch(); epoch > genesis.Epoch {
 		response.Header().Set(rpc.EpochHeader, strconv.FormatUint(epoch, 10))
 	}
+	if request.Method == http.MethodHead {
+		response.Header().Set(rpc.LogIDHeader, a.config.Log.ID.String())
+	}
 	if err := a.serveAdmitted(response, request); err != nil {
 		err = convertError(err)
 		a.config.reportRequest(request.URL.Path, err, 0)
