@@ -19,6 +19,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
@@ -75,6 +76,7 @@ type node struct {
 // process is one run of a replica, from start to crash. It implements runloop.Scheduler, runloop.Network and signing.Signer.
 type process struct {
 	*node
+	watermarkMemory *archive.WatermarkMemory
 	// epoch is the start of the latest epoch whose proof was on the disk, and self an index in its ListPeers, or -1.
 	epoch *genesis.Log
 	self  int
@@ -109,12 +111,15 @@ func (s *simulation) addNode(validator int) *node {
 func (n *node) String() string { return fmt.Sprintf("node %d", n.index) }
 
 // start starts a process unless one runs.
-func (n *node) start() {
+func (n *node) start() { n.startSession(&archive.WatermarkMemory{}) }
+
+// startSession takes the only state that a validator keeps in memory from one epoch to the next.
+func (n *node) startSession(watermarkMemory *archive.WatermarkMemory) {
 	if n.getRunning() != nil {
 		return
 	}
 	n.tracef("%v: start", n)
-	p := &process{node: n, startedAt: n.now, observation: n.checker.observeStart()}
+	p := &process{node: n, watermarkMemory: watermarkMemory, startedAt: n.now, observation: n.checker.observeStart()}
 	if p.loadEpoch(); p.self < 0 {
 		return
 	}
@@ -131,6 +136,7 @@ func (n *node) start() {
 	config := replica.Config{
 		Log: p.epoch, Self: p.self, EndEpoch: p.handleEpochProof, Signer: p, Store: store, Recovered: recovered, Scheduler: p,
 		Bucket: n.openBucket(), ArchiveOptions: n.getArchiveOptions(), Judge: p.newJudgeFunc(), Logger: n.logger, Fail: p.handleFailure,
+		WatermarkMemory: watermarkMemory,
 	}
 	if n.editConfig != nil {
 		n.editConfig(p, &config)

@@ -111,8 +111,13 @@ func TestRecoveryBeginsAtTheFirstRetainedEntry(t *testing.T) {
 			return nil
 		})
 		status := s.nodes[0].getArchiveStatus()
-		if report := s.checkRecovery(t, listBuckets(s.nodes[:2]), 1); report.FirstIndex != status.GetFirstRetainedIndex() {
-			s.failf("the first index is %d, expected %d", report.FirstIndex, status.GetFirstRetainedIndex())
+		report := s.checkRecovery(t, listBuckets(s.nodes[:2]), 1)
+		firstIndex := report.FirstIndex
+		for _, index := range report.Expired {
+			firstIndex = index + 1
+		}
+		if firstIndex != status.GetFirstRetainedIndex() {
+			s.failf("the complete entries begin at index %d, expected %d", firstIndex, status.GetFirstRetainedIndex())
 		}
 	})
 }

@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
+)
 
 // Data of the committee of 7 needs 3 shards, although the committee of 6 codes new data for 2.
 func TestRedundancyUsesTheCodeOfAnEarlierCommittee(t *testing.T) {
@@ -24,5 +30,39 @@ func TestSealingContinuesAfterAShrinkWithObjectStoresDown(t *testing.T) {
 		s.runUntilChanged()
 		s.startSteadyLoad(archiveLoadInterval)
 		s.runUntilSealed(s.nodes[3], uint64(len(s.checker.entries)))
+	})
+}
+
+// Validators 0 and 4 hold the same shard of the data of the committee of 4.
+func TestRedundancyCountsARepeatedShardOnce(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
+		s.operator.changeMembership(spares, nil)
+		s.runUntilHandedOver()
+		s.runFor(20 * time.Second)
+		if status := s.nodes[0].getArchiveStatus(); status.GetLeastRedundancy() != 2 {
+			s.failf("the status is {%v}, expected least_redundancy 2", status)
+		}
+	})
+}
+
+func TestAnyTPlusOneObjectStoresServeHistoryAfterGrowth(t *testing.T) {
+	var readErr error
+	runScenario(t, func(s *simulation) {
+		spares := s.startGrowingCluster(committee{validatorCount: 4, retention: longRetention}, 1)
+		s.operator.changeMembership(spares, nil)
+		s.runUntilHandedOver()
+		s.stopBuckets(s.nodes[1:4])
+		_, readErr = readHistory(s.nodes[0], func(r *archive.Reader) ([]byte, error) { return r.GetPackedBundle(0) })
+	})
+	knownbug.ExpectFailure(t, "R3", readErr)
+}
+
+func TestEpochChangeDoesNotWaitForTheObjectStores(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startGrowingCluster(committee{validatorCount: 4}, 0)
+		s.stopBuckets(s.nodes[:3])
+		s.operator.changeMembership(s.nodes[:1], nil)
+		s.runUntilChanged()
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	"github.com/pilgrim-cloud/declog/internal/server/monitoring"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	"github.com/pilgrim-cloud/declog/internal/version"
 	"github.com/pilgrim-cloud/declog/judge/remote"
@@ -59,6 +60,8 @@ type node struct {
 	memoryBudgetBytes int64
 	// nextEpochs receives a later epoch from the replica or from a peer.
 	nextEpochs chan *genesis.Log
+	// watermarkMemory outlives the epoch.
+	watermarkMemory *archive.WatermarkMemory
 
 	// backend is nil while storage is down.
 	backend       atomic.Pointer[api.Backend]
@@ -76,9 +79,11 @@ func Run(ctx context.Context, config Config, fileSystem vfs.FS, logger *slog.Log
 		return err
 	}
 	defer stopMonitor()
+	watermarkMemory := &archive.WatermarkMemory{}
 	for err == nil && ctx.Err() == nil {
 		var n *node
 		if n, err = newNode(config, log, fileSystem, monitor, logger); err == nil {
+			n.watermarkMemory = watermarkMemory
 			log, err = n.runEpoch(ctx)
 		}
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Bucket archive.Bucket
 	// WatermarkBucket, if not nil, is a second location of the watermark, which does not share the fate of Bucket.
 	WatermarkBucket archive.Bucket
+	// WatermarkMemory, if not nil, is shared by the successive replicas of one process.
+	WatermarkMemory *archive.WatermarkMemory
 	// IsReadOnly makes the replica sign nothing, and serve the history that it and its peers have, however old.
 	IsReadOnly     bool
 	ArchiveOptions archive.Options

@@ -29,7 +29,7 @@ func (r *Replica) loadWatermark() {
 		}
 		r.core.SetWatermark(consensus.Watermark{Height: height, IsIncomplete: err != nil, Local: r.classifyLocalRecord(isPredated)})
 	}
-	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, func() {
+	r.watermark = archive.LoadWatermark(newArchiveConfig(r.config), r.config.WatermarkBucket, r.config.WatermarkMemory, func() {
 		updateCore()
 		r.Tick()
 	})

@@ -36,9 +36,22 @@ type Watermark struct {
 	local *watermarkCopy
 	// loadedHeight is the greatest height that was read.
 	loadedHeight uint64
+	memory       *WatermarkMemory
 	onLoad       func()
 	// waiting holds the calls of RunWhenRecorded, in their order.
 	waiting []watermarkWaiter
+}
+
+// WatermarkMemory carries the watermark from one replica of a process to the next, so that a new epoch does not wait
+// for the object store. The zero value is that of a new process.
+type WatermarkMemory struct {
+	height uint64
+	// isKnown is set once the object store's copy was read, or start-up recovery has completed without it.
+	isKnown bool
+}
+
+func (m *WatermarkMemory) raiseHeight(height uint64) {
+	m.height, m.isKnown = max(m.height, height), true
 }
 
 type watermarkWaiter struct {
@@ -64,8 +77,10 @@ func (c *watermarkCopy) coversHeight(height uint64) bool {
 }
 
 // LoadWatermark starts to read the copies in config.Bucket and, unless it is nil, in local. It calls onLoad after each.
-func LoadWatermark(config Config, local Bucket, onLoad func()) *Watermark {
-	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad}
+// memory may be nil.
+func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad func()) *Watermark {
+	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad, memory: cmp.Or(memory, &WatermarkMemory{})}
+	w.loadedHeight = w.memory.height
 	w.copies = []*watermarkCopy{{bucket: config.Bucket, pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff}}
 	if local != nil {
 		w.local = &watermarkCopy{bucket: local, pool: runloop.PoolOrdering, retryInterval: retryDelay}
@@ -97,7 +112,7 @@ func (w *Watermark) IsLocalCopyInitial() bool {
 // GetLoadedHeight returns the greatest height that earlier runs recorded, and an error while a copy is unread.
 func (w *Watermark) GetLoadedHeight() (uint64, error) {
 	for _, target := range w.copies {
-		if target.loadError != nil {
+		if target.loadError != nil && (target == w.local || !w.memory.isKnown) {
 			return w.loadedHeight, target.loadError
 		}
 	}
@@ -106,6 +121,7 @@ func (w *Watermark) GetLoadedHeight() (uint64, error) {
 
 // Raise records in the background that the block at height is finalized.
 func (w *Watermark) Raise(height uint64) {
+	w.memory.raiseHeight(height)
 	for _, target := range w.copies {
 		if height > 0 || target == w.local {
 			w.raiseCopy(target, height)
@@ -150,6 +166,9 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 			return
 		}
 		target.storedHeight, target.isStored, w.loadedHeight = height, isStored, max(w.loadedHeight, height)
+		if target != w.local {
+			w.memory.raiseHeight(height)
+		}
 		w.onLoad()
 		w.writeCopy(target)
 		w.releaseWaiting()
