@@ -71,7 +71,7 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 // The error is ErrKeyConflict if another action came first, and ErrPermission if too few operators signed.
 func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*verify.Decision, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
-		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.OmitEpochs(signed)})
+		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed)})
 		if err != nil {
 			return nil, err
 		}

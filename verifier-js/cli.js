@@ -3,6 +3,7 @@
 import {randomUUID} from 'node:crypto';
 import {existsSync, mkdirSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
 import {dirname, join} from 'node:path';
+import {parseJSON} from './protobuf.js';
 import {getLogId, verifyReceipt} from './receipt.js';
 
 /** @type {Record<string, number>} */
@@ -12,7 +13,7 @@ const exitCodes = {committed: 0, refused: 3, escalated: 4, resolved_approved: 6,
 function readJSONFile(path) {
   const bytes = readFileSync(path);
   const encoding = bytes[0] === 0xff ? 'utf-16le' : bytes[0] === 0xfe ? 'utf-16be' : 'utf-8';
-  return JSON.parse(new TextDecoder(encoding, {fatal: true}).decode(bytes)); // The decoder removes a byte order mark.
+  return parseJSON(new TextDecoder(encoding, {fatal: true}).decode(bytes)); // The decoder removes a byte order mark.
 }
 
 /**

@@ -48,6 +48,17 @@ function canonicalizeJSON(value) {
 }
 
 /**
+ * The CEL library takes the type of a value from its property "constructor", which a member of a plain object can replace.
+ * @param {any} value
+ * @returns {unknown}
+ */
+function convertObjectsToMaps(value) {
+  if (Array.isArray(value)) return value.map(convertObjectsToMaps);
+  if (typeof value !== 'object' || value === null) return value;
+  return new Map(Object.entries(value).map(([name, member]) => [name, convertObjectsToMaps(member)]));
+}
+
+/**
  * @param {Message} policy
  * @param {object} change
  */
@@ -76,6 +87,6 @@ export function matchPolicy(policies, {action, resource, content: text}) {
     return value;
   });
   requireCondition(text.startsWith('{') && canonicalizeJSON(content) === text, 'change content is not a canonical JSON object');
-  const matches = policies.filter((policy) => policy.actions.includes(action) && evaluateMatch(policy, {action, resource, content}));
+  const matches = policies.filter((policy) => policy.actions.includes(action) && evaluateMatch(policy, {action, resource, content: convertObjectsToMaps(content)}));
   return matches.length === 1 ? matches[0] : null;
 }

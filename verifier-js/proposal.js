@@ -1,6 +1,6 @@
 // Builds and signs proposals as docs/reference/formats.md defines them.
 import {createHash, sign} from 'node:crypto';
-import {buildSignedMessage, encodeUint64, hashMessage, hashParts, requireCondition} from './primitives.js';
+import {buildSignedMessage, encodeUint64, hashMessage, hashParts} from './primitives.js';
 import {decodeMessage} from './protobuf.js';
 
 /** @import {Message} from './protobuf.js' */
@@ -22,7 +22,9 @@ import {decodeMessage} from './protobuf.js';
 function canonicalizeJSON(value) {
   if (Array.isArray(value)) return `[${Array.from(value, canonicalizeJSON)}]`;
   if (value === null || ['string', 'boolean'].includes(typeof value) || typeof value === 'number' && Math.abs(value) <= Number.MAX_SAFE_INTEGER) return JSON.stringify(value);
-  requireCondition(typeof value === 'object' && [Object.prototype, null].includes(Object.getPrototypeOf(value)), `change.content holds ${String(value)}, which has no exact JSON form`);
+  if (typeof value !== 'object' || ![Object.prototype, null].includes(Object.getPrototypeOf(value))) {
+    throw new Error(`change.content holds ${String(value)}, which has no exact JSON form`);
+  }
   return `{${Object.keys(value).sort().map((name) => `${JSON.stringify(name)}:${canonicalizeJSON(value[name])}`)}}`;
 }
 

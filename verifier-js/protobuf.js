@@ -42,6 +42,25 @@ function getFields(type) {
 }
 
 /**
+ * Is JSON.parse, except that a duplicate member is an error.
+ * @param {string} text
+ */
+export function parseJSON(text) {
+  const value = JSON.parse(text);
+  /** @type {Set<string>[]} */
+  const openObjects = [];
+  for (const [token, string, colon] of text.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g)) {
+    if (token === '{') openObjects.push(new Set());
+    if (token === '}') openObjects.pop();
+    if (!colon) continue;
+    const [names, name] = [openObjects[openObjects.length - 1], JSON.parse(string)];
+    if (names.has(name)) throw new Error(`JSON object has the duplicate member ${string}`);
+    names.add(name);
+  }
+  return value;
+}
+
+/**
  * Converts the result of JSON.parse. An unknown field or a value of the wrong type is an error.
  * @param {string} type
  * @param {any} json
@@ -83,16 +102,34 @@ function getDefaultValue(type) {
  */
 function decodeValue(type, value, path) {
   if (messages.has(type)) return decodeMessage(type, value);
-  const isInteger = Number.isSafeInteger(value) || typeof value === 'string' && /^-?\d{1,20}$/.test(value);
-  const integer = isInteger ? BigInt(String(value)) : undefined;
+  const integer = parseInteger(value);
   for (const [label, number] of enums.get(type) ?? []) {
-    if (value === label || integer === number) return label;
+    if (value === label || typeof value === 'number' && integer === number) return label;
   }
   if (integer !== undefined && truncateInteger[type]?.(integer) === integer) return integer;
   if (type === 'bool' && typeof value === 'boolean') return value;
   if (type === 'string' && typeof value === 'string' && !/\p{Surrogate}/u.test(value)) return value;
-  if (type === 'bytes' && typeof value === 'string' && /^[\w+/-]*={0,2}$/.test(value)) return Buffer.from(value, 'base64');
+  if (type === 'bytes' && typeof value === 'string' && isBase64(value)) return Buffer.from(value, 'base64');
   throw new Error(`${path} is not a valid ${type}`);
+}
+
+/**
+ * Returns the integer that a JSON number denotes, also inside a string, or undefined.
+ * @param {unknown} value
+ */
+function parseInteger(value) {
+  if (typeof value === 'string' && /^-?(0|[1-9]\d{0,19})$/.test(value)) return BigInt(value);
+  const number = typeof value === 'string' && /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i.test(value) ? Number(value) : value;
+  return Number.isSafeInteger(number) ? BigInt(Number(number)) : undefined;
+}
+
+/**
+ * Accepts what the protobuf library of Go does: either alphabet, line breaks, and exact padding or none.
+ * @param {string} text
+ */
+function isBase64(text) {
+  const [, digits, padding] = /^([a-zA-Z\d+/]*|[\w-]*)(={0,2})$/.exec(text.replace(/[\r\n]/g, '')) ?? [];
+  return digits !== undefined && digits.length % 4 !== 1 && (text.length % 4 === 0 ? (digits.length + padding.length) % 4 === 0 : padding === '');
 }
 
 /** @param {bigint} value */

@@ -100,11 +100,13 @@ export function verifyReceipt(genesisJSON, receiptJSON, knownEpochsJSON = []) {
   requireCondition([1n, 2n].includes(entry.version), 'the version of the entry is neither 1 nor 2');
 
   requireCondition(genesis.configuration.protocol_version <= 2n, 'genesis has a protocol version above 2');
+  const knownProofs = knownEpochsJSON.map((proof) => decodeMessage('EpochProof', proof));
+  // A validator omits the proofs that its caller has.
+  if (certificate.epochs.length === 0) certificate.epochs = knownProofs.filter((proof) => proof.membership?.epoch <= header.epoch);
   const memberships = followEpochs(logId, genesis.configuration, certificate.epochs);
   const membership = memberships.find(({epoch}) => epoch === entry.epoch);
   requireCondition(membership, 'no proof establishes the epoch of the entry');
   verifyCheckpoint(logId, memberships[memberships.length - 1], checkpoint);
-  const knownProofs = knownEpochsJSON.map((proof) => decodeMessage('EpochProof', proof));
   followEpochs(logId, genesis.configuration, knownProofs);
   const isRetired = isCommitteeRetired(knownProofs, certificate, memberships[memberships.length - 1]);
   verifyInclusion('Entry', entry, {index: entry.index, size: header.checkpoint.log_size, path: certificate.inclusion_proof, root: header.checkpoint.log_root});

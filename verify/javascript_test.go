@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -298,6 +299,7 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	matched, unmatched := newBuilder(t, fixture, workload.Valid), newBuilder(t, fixture, workload.Uncalibrated)
 	replacements := []any{
 		nil, true, 0, -1, 1.5, 65535, 65536, "", "all", "22", "é\U0001F600", []any{}, []any{"a", 1}, map[string]any{"a": 1},
+		map[string]any{"constructor": "x"}, []any{map[string]any{"constructor": "x", "__proto__": 1, "toString": 2}},
 		"10.0.0.1/8", "10.0.0.0/33", "010.0.0.0/8", "fd00::/8", "::ffff:10.0.0.0/104", "2020-01-01", "2020-01-01T00:00:00.5+02:00", "1969-01-01T00:00:00Z",
 		"2020-01-01T00:00:00.123456789+02:00", "2020-02-30T00:00:00Z", "2020-01-01T24:00:00Z", "2020-01-01t00:00:00z", "2020-01-01T00:00:00.000",
 		"January 1, 2020 00:00:00", "2020-01-01T00:00:00+24:00", "2016-12-31T23:59:60Z", "9999-12-31T23:59:59-01:00", "fe80::1%eth0/64", "::1.2.3.4/128",
@@ -305,7 +307,7 @@ func TestJavaScriptAgreesOnDomains(t *testing.T) {
 	for action, content := range map[string]map[string]any{
 		"access.grant":      {"principal": "user/bob", "actions": []any{"a"}, "resources": []any{"b"}, "duration_hours": 8, "reason": "r"},
 		"firewall.add_rule": {"direction": "ingress", "protocol": "tcp", "cidr": "10.0.0.0/16", "from_port": 0, "to_port": 65535, "reason": "r"},
-		"data.delete":       {"created_before": "2020-01-01T00:00:00Z", "reason": "r"},
+		"data.delete":       {"created_before": "2020-01-01T00:00:00Z", "reason": "r", "terraform": map[string]any{}},
 	} {
 		for member, original := range content {
 			for _, content[member] = range append(replacements, original) {
@@ -386,5 +388,54 @@ func TestJavaScriptCommandSharesTheEpochStore(t *testing.T) {
 	}
 	if log, _, err := genesis.ReadLatestEpoch(genesisPath); err != nil || log.GetEpoch() != 2 {
 		t.Errorf("reading the store gives the error %v, expected epoch 2", err)
+	}
+}
+
+func TestJavaScriptCommandParsesFilesLikeGo(t *testing.T) {
+	first := genesistest.New(4, signing.Ed25519Verifier{})
+	second, _ := first.ReplaceValidator(0, 4, 1000)
+	genesisPath, receiptPath := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "receipt.json")
+	require.NoError(t, genesis.WriteFile(genesisPath, first.Log.Genesis))
+	receipt, verifier := recertify(newBuilder(t, first, workload.Valid).buildReceipt(), second), New(first.Log)
+	formatReceipt := func() string {
+		return string(require.Value(json.Marshal(json.RawMessage(require.Value(protojson.Marshal(receipt))))))
+	}
+	// The first text fills the epoch store, which the second needs.
+	texts := []string{formatReceipt()}
+	receipt.Epochs = nil
+	texts = append(texts, formatReceipt())
+	for pattern, replacements := range map[string][]string{
+		`^\{`:                 {`{"entry":{"index":"99"},`, `{"\u0065ntry" :null,`},
+		`"logId":"(.*?)="`:    {`"logId":"${1}=="`, `"logId":"${1}"`, `"logId":"\r\n\r\n${1}="`, `"logId":"\n${1}="`, `"logId":"${1}=","log_id":"${1}="`},
+		`"logSize":"(\d+)"`:   {`"logSize":"0${1}"`, `"logSize":"${1}.0"`, `"logSize":"${1}0e-1"`, `"logSize":${1}.0`, `"logSize":"${1}.5"`, `"logSize":1,"logSize":${1}`},
+		`"OUTCOME_COMMITTED"`: {`1`, `"1"`},
+	} {
+		for _, replacement := range replacements {
+			text := regexp.MustCompile(pattern).ReplaceAllString(texts[1], replacement)
+			if text == texts[1] {
+				t.Fatalf("pattern %s matches nothing", pattern)
+			}
+			texts = append(texts, text)
+		}
+	}
+	for _, text := range texts {
+		require.NoError(t, os.WriteFile(receiptPath, []byte(text), 0o600))
+		certificate, err := ReadCertificateFile(receiptPath)
+		if err == nil {
+			_, err = verifier.VerifyCertificate(certificate)
+		}
+		if output, commandErr := exec.Command("node", "../verifier-js/cli.js", receiptPath, genesisPath).CombinedOutput(); (commandErr == nil) != (err == nil) {
+			t.Errorf("Go gives the error %v, but JavaScript prints %.200s", err, output)
+		}
+	}
+}
+
+func TestJavaScriptBuildsContentWithTheNamesOfPrototypeMembers(t *testing.T) {
+	const content = `{"__proto__":1,"constructor":null,"toString":"x"}`
+	output, err := exec.Command("node", "--input-type=module", "--eval", `import {buildProposal} from '../verifier-js/proposal.js';
+		const change = {action: 'a', resource: 'b', content: JSON.parse(process.argv[1])};
+		process.stdout.write(buildProposal('client', {change, evidence: []}).proposal.change.content);`, content).CombinedOutput()
+	if err != nil || string(output) != content {
+		t.Errorf("output is %s with the error %v, expected %s", output, err, content)
 	}
 }
