@@ -108,7 +108,7 @@ func (r *scriptedReplica) completeSync() {
 }
 
 func wrapUpdate(certificates *pb.CertificateSet, nonce []byte) *pb.ConsensusMessage {
-	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Update{Update: &pb.CertificateUpdate{Certificates: certificates, Nonce: nonce}}}
+	return &pb.ConsensusMessage{Body: &pb.ConsensusMessage_Update{Update: &pb.CertificateUpdate{Certificates: certificates, Nonce: nonce, IsWitness: true}}}
 }
 
 func wrapProposal(block *pb.Block, certificate *pb.TimeoutCertificate) *pb.ConsensusMessage {
