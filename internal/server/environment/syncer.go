@@ -1,7 +1,17 @@
 package environment
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
+)
+
+const (
+	// stalledSyncTime is the duration of a sync beyond which the disk counts as stalled.
+	stalledSyncTime = 5 * time.Second
+	// maxStalledBytes bounds the appends that wait in memory for a stalled disk, in addition to the largest bundle.
+	maxStalledBytes = 32 << 20
 )
 
 // Syncer groups all requests for durability into consecutive fsyncs of the store.
@@ -11,6 +21,8 @@ type Syncer struct {
 	startedCount, completedCount uint64
 	callbacks                    []func()
 	isFlushing                   bool
+	// startedAt is the start of the latest sync.
+	startedAt time.Duration
 }
 
 // NewSyncer returns a Syncer for the store of environment.
@@ -32,7 +44,7 @@ func (s *Syncer) startSync() {
 	if s.startedCount != s.completedCount || len(s.callbacks) == 0 {
 		return
 	}
-	s.startedCount++
+	s.startedCount, s.startedAt = s.startedCount+1, s.environment.GetElapsed()
 	callbacks := s.callbacks
 	s.callbacks = nil
 	s.environment.RunWrite(runloop.PoolOrdering, "sync the write-ahead log", s.environment.Store.Sync, func() {
@@ -42,6 +54,22 @@ func (s *Syncer) startSync() {
 		}
 		s.startSync()
 	})
+}
+
+// CheckProgress returns an error while the disk is stalled.
+func (s *Syncer) CheckProgress() error {
+	if duration := s.environment.GetElapsed() - s.startedAt; s.startedCount != s.completedCount && duration > stalledSyncTime {
+		return fmt.Errorf("a sync of the disk has not ended after %v", duration.Round(time.Second))
+	}
+	return nil
+}
+
+// LimitUnsyncedBytes stops the replica if too many appends wait for a stalled disk. None of them was acknowledged.
+func (s *Syncer) LimitUnsyncedBytes() {
+	limit := maxStalledBytes + s.environment.Log.Parameters.GetMaxBundleBytes()
+	if size, err := s.environment.Store.GetUnsyncedBytes(), s.CheckProgress(); err != nil && size > limit {
+		s.environment.Fail(fmt.Errorf("%w, and %d bytes await it; the limit is %d", err, size, limit))
+	}
 }
 
 // FlushDerivedData writes buffered entries, tree nodes and index keys, which need no fsync.

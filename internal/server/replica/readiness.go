@@ -25,6 +25,9 @@ func (r *Replica) checkReadiness() error {
 	if err := r.checkWatermark(); err != nil {
 		return err
 	}
+	if err := r.syncer.CheckProgress(); err != nil {
+		return fmt.Errorf("%w: %w", ingress.ErrUnavailable, err)
+	}
 	if r.GetView() == nil || !r.IsParticipating() || r.finalized.GetTimeMs() == 0 {
 		return ingress.ErrCatchingUp
 	}

@@ -204,6 +204,7 @@ func (r *Replica) runMaintenance() {
 	r.prober.runTick()
 	r.mempool.RunMaintenance()
 	r.syncer.FlushDerivedData()
+	r.syncer.LimitUnsyncedBytes()
 	if r.IsParticipating() {
 		r.executor.DropPrefetched()
 	}
