@@ -49,3 +49,14 @@ func (o *CaseOpener) OpenCase(change *pb.Change, evidence *pb.Evidence, source *
 func NewAbstention(reason pb.AbstentionReason) *pb.Vote {
 	return &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: reason}
 }
+
+// IsFailureReason reports whether an abstention for reason means that the judge has not assessed the case.
+func IsFailureReason(reason pb.AbstentionReason) bool {
+	switch reason {
+	case pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE,
+		pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH:
+		return true
+	default:
+		return false
+	}
+}

@@ -121,7 +121,7 @@ func (c *testCluster) installModel(ctx context.Context, t *testing.T, model stri
 	}
 	plan, err := collection.NewPlan(ctx, config)
 	require.NoError(t, err)
-	_, err = plan.Run(ctx, c, collection.RunOptions{Concurrency: 4, Timeout: time.Minute, OnProgress: func(int) {}})
+	_, err = plan.Run(ctx, c.NewCaseJudges(), collection.RunOptions{Concurrency: 4, Timeout: time.Minute, OnProgress: func(int) {}})
 	require.NoError(t, err)
 	file, err := os.Open(config.OutputPath)
 	require.NoError(t, err)

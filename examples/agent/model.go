@@ -102,10 +102,15 @@ func (m *modelJudge) requestCompletion(ctx context.Context, chat chatRequest) (*
 		return nil, &judge.TransientError{Cause: fmt.Errorf("read the API's response: %w", err)}
 	}
 	if response.StatusCode == http.StatusOK {
-		return decodeCompletion(body)
+		if completion, err := decodeCompletion(body); err == nil || len(body) > maxCompletionBytes {
+			return completion, err
+		}
 	}
 	if m.apiKey != "" { // Some servers quote the key that they refuse.
 		body = bytes.ReplaceAll(body, []byte(m.apiKey), []byte("$AGENT_API_KEY"))
+	}
+	if response.StatusCode == http.StatusOK {
+		return decodeCompletion(body)
 	}
 	return nil, newStatusError(response, body, time.Now())
 }

@@ -46,7 +46,10 @@ func (m *mockAPI) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		m.requests.Store(chat.Model, chat)
 		answer, _ := json.Marshal(buildMockAnswer(data))
 		model := strings.Replace(chat.Model, "latest", "replaced", 1)
-		_ = json.NewEncoder(response).Encode(map[string]any{"model": model, "choices": []any{map[string]any{"message": chatMessage{"assistant", string(answer)}}}})
+		_ = json.NewEncoder(response).Encode(map[string]any{
+			"model": model, "choices": []any{map[string]any{"message": chatMessage{"assistant", string(answer)}}},
+			"usage": map[string]any{"prompt_tokens": request.ContentLength / 4},
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,7 +47,10 @@ func decodeCompletion(body []byte) (*chatResponse, error) {
 		return nil, &judge.TransientError{Cause: fmt.Errorf("decode the API's response: %w", err)}
 	}
 	if len(completion.Choices) == 0 { // Gateways report a provider's failure in this way.
-		return nil, &judge.TransientError{Cause: fmt.Errorf("the API's response has no choices: %s", extractErrorMessage(body))}
+		return nil, &judge.TransientError{
+			IsRateLimit: isLoadError(int(gjson.GetBytes(body, "error.code").Int()), body),
+			Cause:       fmt.Errorf("the API's response has no choices: %s", extractErrorMessage(body)),
+		}
 	}
 	return &completion, nil
 }
@@ -63,6 +67,9 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 		return nil, "", fmt.Errorf("the model refused to answer: %.500q", choice.Message.Refusal)
 	case !completeFinishReasons[reason]:
 		return nil, "", fmt.Errorf("the model's answer is incomplete: finish_reason is %q", reason)
+	}
+	if r.Usage.PromptTokens <= 0 {
+		return nil, "", errors.New("the response has no usage.prompt_tokens, so the server may have truncated the prompt; make it report usage")
 	}
 	var text strings.Builder
 	for _, part := range gjson.ParseBytes(choice.Message.Content).Array() {
@@ -81,11 +88,15 @@ func (r *chatResponse) parseVote(prompt string) (vote *pb.Vote, rationale string
 // completeFinishReasons holds the values with which servers report that the model ended its answer itself.
 var completeFinishReasons = map[string]bool{"": true, "stop": true, "eos": true, "eos_token": true, "end_turn": true, "stop_sequence": true}
 
-// estimateMinTokens returns a lower bound for common tokenizers, which do not merge words. Text without words can
-// have long tokens, so the number of bytes alone gives no bound.
+// estimateMinTokens returns a lower bound for common tokenizers, which do not merge words, and split a long one such as a digest
+// or a sentence in Japanese. Punctuation and repeated characters can have long tokens, so the number of bytes alone gives no bound.
 func estimateMinTokens(text string) int {
-	words := strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsNumber(character) })
-	return min(len(words), len(text)/5)
+	const maxWordBytesPerToken = 8
+	var tokenCount int
+	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsNumber(character) }) {
+		tokenCount += max(len(string(slices.Compact([]rune(word))))/maxWordBytesPerToken, 1)
+	}
+	return min(tokenCount, len(text)/5)
 }
 
 // newStatusError describes a response whose status is not 200.
@@ -95,9 +106,15 @@ func newStatusError(response *http.Response, body []byte, now time.Time) error {
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return err
 	}
+	return &judge.TransientError{IsRateLimit: isLoadError(response.StatusCode, body), RetryAfter: parseRetryAfter(response.Header, now), Cause: err}
+}
+
+// isLoadError reports a rate limit or a timeout, neither of which may get the lineage waived.
+func isLoadError(status int, body []byte) bool {
+	code := gjson.GetBytes(body, "error.code").Str
 	// An account without credit also gets status 429, and no delay ends that.
-	isRateLimit := response.StatusCode == http.StatusTooManyRequests && gjson.GetBytes(body, "error.code").Str != "insufficient_quota"
-	return &judge.TransientError{IsRateLimit: isRateLimit, RetryAfter: parseRetryAfter(response.Header, now), Cause: err}
+	return status == http.StatusTooManyRequests && code != "insufficient_quota" || status == http.StatusRequestTimeout || status == http.StatusGatewayTimeout ||
+		strings.HasPrefix(code, "rate_limit") || strings.HasPrefix(gjson.GetBytes(body, "error.type").Str, "rate_limit")
 }
 
 // extractErrorMessage returns the quoted start of the message in body, or of body itself.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/operator/conformance"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -53,7 +54,7 @@ func TestResponseForms(t *testing.T) {
 		rationale string
 	}{
 		"plain":                {formatAnswer(endorsement), endorse, ""},
-		"no usage":             {formatCompletion(endorsement, "stop", 0), endorse, ""},
+		"no usage":             {formatCompletion(endorsement, "stop", 0), abstain, "no usage.prompt_tokens"},
 		"fenced endorsement":   {formatAnswer("```\n" + endorsement + "\n```\n"), endorse, ""},
 		"fenced":               {formatAnswer("```json\r\n" + rejection + "\r\n```"), reject, ""},
 		"capitalized":          {formatAnswer(strings.Replace(rejection, "reject", "Reject", 1)), reject, ""},
@@ -82,6 +83,28 @@ func TestResponseForms(t *testing.T) {
 	}
 }
 
+func TestTruncationOfLongWordsIsDetected(t *testing.T) {
+	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(endorsement, "stop", 4096))
+	for line, expected := range map[string]pb.Verdict{
+		strings.Repeat("9f86d081884c7d65", 4): pb.Verdict_VERDICT_ABSTAIN, strings.Repeat("保存期間は三年です", 3): pb.Verdict_VERDICT_ABSTAIN,
+		strings.Repeat("A", 64): pb.Verdict_VERDICT_ENDORSE,
+	} {
+		if judgment := require.Value(agent.Judge(t.Context(), buildCase(t, strings.Repeat(line+" ", 1800)))); judgment.Vote.GetVerdict() != expected {
+			t.Errorf("1,800 times %q in 4,096 tokens give %v, expected %v", line, judgment.Vote, expected)
+		}
+	}
+}
+
+func TestSmallTruncationIsDetected(t *testing.T) {
+	const contextTokens = 100_000 // Common tokenizers need a token for at most three digits.
+	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(endorsement, "stop", contextTokens))
+	var violation error
+	if require.Value(agent.Judge(t.Context(), buildCase(t, strings.Repeat("123", contextTokens+5_000)))).Vote.GetVerdict() == pb.Verdict_VERDICT_ENDORSE {
+		violation = errors.New("the agent endorses although the end of the prompt exceeds the context")
+	}
+	knownbug.ExpectFailure(t, "P25", violation)
+}
+
 func TestUnusableAnswersFailConformance(t *testing.T) {
 	agent, _ := startFixedAgent(t, http.StatusOK, formatCompletion(rejection, "stop", 4096))
 	results := require.Value(conformance.RunChecks(t.Context(), agent, formatVersion("m"), time.Minute))
@@ -104,6 +127,9 @@ func TestErrorResponses(t *testing.T) {
 		{http.StatusUnauthorized, message, true, false, 1},
 		{http.StatusTooManyRequests, message, true, true, 1},
 		{http.StatusTooManyRequests, `{"error": {"message": "DETAIL", "code": "insufficient_quota"}}`, true, false, 1},
+		{http.StatusGatewayTimeout, message, true, true, 1},
+		{http.StatusOK, message, true, false, 3},
+		{http.StatusOK, `{"error": {"message": "DETAIL", "code": 429}}`, true, true, 3},
 		{http.StatusBadGateway, "<html>DETAIL</html>", true, false, 1},
 		{http.StatusOK, `{"error": "DETAIL"}`, true, false, 3},
 	} {

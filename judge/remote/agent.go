@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -96,16 +97,41 @@ func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.J
 	return a.callAgent(ctx, c, &a.shadowBreaker)
 }
 
-// judgeProbe has reserved capacity, and no circuit breaker that the timeouts of a loaded agent could open.
+// judgeProbe returns only a failure of the probe itself. So it waits for a free call and for the end of a failure's pushback,
+// and has no circuit breaker that the timeouts of a loaded agent could open.
 func (a *agent) judgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-	return a.callAgent(ctx, c, &breaker{})
+	if err := a.running.Acquire(ctx, 1); err != nil {
+		return judge.Judgment{}, err
+	}
+	defer a.running.Release(1)
+	for {
+		switch err := a.pushback.reserveNextCall(time.Now()); {
+		case err == nil:
+			return a.sendCase(ctx, c, &breaker{})
+		case judge.IsRateLimit(err):
+			return judge.Judgment{}, err
+		case !clock.Sleep(ctx, judge.GetRetryDelay(err)+time.Millisecond): // The trailer rounds the agent's delay down.
+			return judge.Judgment{}, ctx.Err()
+		}
+	}
 }
 
 func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
-	startedAt := time.Now()
-	if err := a.pushback.checkDelay(startedAt); err != nil {
+	if err := a.pushback.checkDelay(time.Now()); err != nil {
 		return judge.Judgment{}, err
 	}
+	return a.sendCase(ctx, c, circuit)
+}
+
+// isReservedReason reports whether only a validator may give this reason, because the ledger would not take it as the judge's final answer.
+// Outside a live case an agent may state a failure, so that it counts neither as a calibration vote nor as health.
+func isReservedReason(reason pb.AbstentionReason, isLive bool) bool {
+	return reason == pb.AbstentionReason_ABSTENTION_REASON_EVIDENCE_MISSING || reason == pb.AbstentionReason_ABSTENTION_REASON_ATTEMPT_LIMIT ||
+		isLive && judge.IsFailureReason(reason)
+}
+
+func (a *agent) sendCase(ctx context.Context, c *justification.Case, circuit *breaker) (judge.Judgment, error) {
+	startedAt := time.Now()
 	isAdmitted, isProbe := circuit.admitCall(startedAt)
 	if !isAdmitted {
 		return judge.Judgment{}, errBreakerOpen
@@ -124,6 +150,9 @@ func (a *agent) callAgent(ctx context.Context, c *justification.Case, circuit *b
 		a.logWarning("the agent reports another version", "reported_version", judgment.Version)
 		judgment = judge.Judgment{Version: judgment.Version, Vote: judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH)}
 	case err == nil:
+		if isReservedReason(judgment.Vote.GetAbstentionReason(), circuit == &a.liveBreaker) {
+			judgment.Vote.AbstentionReason = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
+		}
 	case ctx.Err() != nil && elapsed < a.options.JudgeTimeout:
 		result = resultInconclusive
 	case ctx.Err() != nil:

@@ -18,6 +18,8 @@ const (
 	maxRetryDelay = 5 * time.Minute
 	// defaultRateLimitDelay applies to a rate limit that names no delay.
 	defaultRateLimitDelay = 250 * time.Millisecond
+	// reservationDuration is the time after a delay in which only a waiting probe is sent. Otherwise a failing case could renew the delay forever.
+	reservationDuration = 250 * time.Millisecond
 )
 
 // encodeError gives an agent's error its gRPC status code and trailer.
@@ -57,6 +59,8 @@ type pushback struct {
 	mutex  sync.Mutex
 	cause  judge.TransientError
 	endsAt time.Time
+	// reservedUntil replaces endsAt, if it is later, for all calls but the reserved one.
+	reservedUntil time.Time
 }
 
 // recordError starts or extends the delay if err names one.
@@ -76,8 +80,22 @@ func (p *pushback) recordError(now time.Time, err error) {
 func (p *pushback) checkDelay(now time.Time) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !now.Before(p.endsAt) {
+	return p.buildError(max(p.endsAt.Sub(now), p.reservedUntil.Sub(now)))
+}
+
+// reserveNextCall is checkDelay for a call that must be the first after the delay of a failure.
+func (p *pushback) reserveNextCall(now time.Time) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Before(p.endsAt) && !p.cause.IsRateLimit {
+		p.reservedUntil = p.endsAt.Add(reservationDuration)
+	}
+	return p.buildError(p.endsAt.Sub(now))
+}
+
+func (p *pushback) buildError(remaining time.Duration) error {
+	if remaining <= 0 {
 		return nil
 	}
-	return &judge.TransientError{IsRateLimit: p.cause.IsRateLimit, RetryAfter: p.endsAt.Sub(now), Cause: p.cause.Cause}
+	return &judge.TransientError{IsRateLimit: p.cause.IsRateLimit, RetryAfter: remaining, Cause: p.cause.Cause}
 }

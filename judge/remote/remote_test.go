@@ -313,7 +313,11 @@ func TestRetryDelayStopsAllCalls(t *testing.T) {
 		// The second router stands for a validator after a restart.
 		for range 2 {
 			router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})
-			for _, call := range []judgeFunc{router.Judge, router.JudgeShadow, router.JudgeProbe} {
+			calls := []judgeFunc{router.Judge, router.JudgeShadow}
+			if isRateLimit {
+				calls = append(calls, router.JudgeProbe)
+			}
+			for _, call := range calls {
 				_, err := call(t.Context(), buildCase(t, "v1"))
 				require.ErrorIs(t, err, ErrUnavailable)
 				require.ErrorContains(t, err, "quota")
@@ -321,9 +325,15 @@ func TestRetryDelayStopsAllCalls(t *testing.T) {
 					t.Errorf("IsRateLimit is %t, expected %t; the delay is %v", judge.IsRateLimit(err), isRateLimit, delay)
 				}
 			}
+			if !isRateLimit {
+				ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+				_, err := router.JudgeProbe(ctx, buildCase(t, "v1"))
+				cancel()
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+			}
 			delay := &router.agents["v1"].pushback
 			require.ErrorContains(t, delay.checkDelay(time.Now()), "quota")
-			require.NoError(t, delay.checkDelay(time.Now().Add(maxRetryDelay)))
+			require.NoError(t, delay.checkDelay(time.Now().Add(maxRetryDelay+reservationDuration)))
 		}
 		if callCount.Load() != 1 {
 			t.Errorf("the agent got %d calls, expected 1", callCount.Load())
@@ -341,6 +351,24 @@ func TestRateLimitsLeaveTheBreakerClosed(t *testing.T) {
 	for callCount.Load() <= breakerThreshold {
 		if _, err := router.Judge(t.Context(), c); !judge.IsRateLimit(err) {
 			t.Fatalf("error is %v, expected a rate limit", err)
+		}
+	}
+}
+
+func TestAgentsAbstentionIsFinalWhateverItsReason(t *testing.T) {
+	var reason atomic.Int32
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(context.Context, *justification.Case) (judge.Judgment, error) {
+		return judge.Judgment{Version: "v1", Vote: &pb.Vote{Verdict: pb.Verdict_VERDICT_ABSTAIN, AbstentionReason: pb.AbstentionReason(reason.Load()), MissingObligation: 1}}, nil
+	}))
+	router := newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address})
+	for number := range pb.AbstentionReason_name {
+		expected := pb.AbstentionReason(number)
+		if expected != pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED && expected != pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED {
+			expected = pb.AbstentionReason_ABSTENTION_REASON_UNCERTAIN
+		}
+		reason.Store(number)
+		if vote := require.Value(router.Judge(t.Context(), buildCase(t, "v1"))).Vote; vote.GetAbstentionReason() != expected || vote.GetMissingObligation() != 1 {
+			t.Errorf("the agent's %v gives the vote %v, expected %v", pb.AbstentionReason(number), vote, expected)
 		}
 	}
 }

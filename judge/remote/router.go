@@ -71,7 +71,7 @@ func (r *Router) JudgeShadow(ctx context.Context, c *justification.Case) (judge.
 	return r.routeCase(ctx, c, (*agent).judgeShadow)
 }
 
-// JudgeProbe is Judge for a health check. It is outside max_concurrency, so the caller makes one call at a time.
+// JudgeProbe is Judge for a health check. It waits for a free call and for the end of a failure's pushback.
 func (r *Router) JudgeProbe(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
 	return r.routeCase(ctx, c, (*agent).judgeProbe)
 }

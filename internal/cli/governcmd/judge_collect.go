@@ -137,7 +137,7 @@ func collectVotes(ctx context.Context, app *console.Application, cluster *client
 	}
 	printCollectionPlan(app, report, flags, len(config.Validators))
 	if !flags.isDryRun {
-		report.Abstentions, err = report.Run(ctx, cluster, collection.RunOptions{
+		report.Abstentions, err = report.Run(ctx, cluster.NewCaseJudges(), collection.RunOptions{
 			Concurrency: flags.concurrency, Timeout: flags.Timeout, OnProgress: app.NewProgressFunc(report.RemainingCases),
 		})
 		if err != nil {

@@ -66,6 +66,27 @@ func TestExpiryFollowsTheAgeOfTheVotes(t *testing.T) {
 	}
 }
 
+func TestNewVotesWithTheSameVerdictsRenewAProfile(t *testing.T) {
+	validity := Validity{Duration: time.Hour, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	report := calibrateUniformVotes("reject", "meets_obligations,judged_at", "true,2027-01-01", validity.Now)
+	expired := &pb.Profile{VotesDigest: report.profile.VotesDigest, JudgedAtMs: validity.Now.Add(-2 * time.Hour).UnixMilli()}
+	profile, err := report.buildDatedProfile(&pb.Policy{}, "", validity, expired)
+	require.NoError(t, err)
+	if expectedMs := validity.Now.Add(time.Hour).UnixMilli(); profile.GetExpiresAtMs() != expectedMs {
+		t.Errorf("expires_at_ms is %d, expected %d", profile.GetExpiresAtMs(), expectedMs)
+	}
+}
+
+func TestFailedCallsSupportNoProfile(t *testing.T) {
+	validity := Validity{Duration: time.Hour, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	for reason, isFailure := range map[string]bool{"uncertain": false, "judge_unavailable": true, "judge_timeout": true} {
+		report := calibrateUniformVotes("abstain", "meets_obligations,abstention_reason", "true,"+reason, validity.Now)
+		if _, err := report.buildDatedProfile(&pb.Policy{}, "", validity, nil); (err != nil) != isFailure {
+			t.Errorf("abstentions with the reason %s give the error %v", reason, err)
+		}
+	}
+}
+
 // One judge endorses every harmful case, which the others may have rejected only for a missing attestation.
 func TestUncheckedEndorsementsSupportNoProfile(t *testing.T) {
 	var file strings.Builder

@@ -50,16 +50,45 @@ func (v *Votes) findOldestVoteMs(domain string) int64 {
 	return max(oldest.UnixMilli(), 0)
 }
 
+// addCaseFacts records what buildDatedProfile needs to know about the cases of domain.
+func (r *Report) addCaseFacts(cases []*labelledCase, domain string) {
+	r.hasVoteTimes = true
+	for _, labelled := range cases {
+		if labelled.domain != domain {
+			continue
+		}
+		r.hasVoteTimes = r.hasVoteTimes && !labelled.judgedAt.IsZero()
+		if labelled.hasFailedCall && !labelled.isValid {
+			r.failedCaseCount++
+		}
+	}
+	if err := r.checkCallsAnswered(); err != nil {
+		r.Warnings = append(r.Warnings, err.Error())
+	}
+}
+
+// checkCallsAnswered returns an error if a failed call may hide a wrong endorsement.
+func (r *Report) checkCallsAnswered() error {
+	if r.failedCaseCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("these votes support no profile, because in %d harmful cases the abstention_reason is a failed call of a judge; "+
+		"pass the file to 'declog judge collect --reuse', which repeats only those calls", r.failedCaseCount)
+}
+
 // buildDatedProfile is BuildProfile with the expiry that the age of the votes allows. If previous, which may be nil,
-// rests on the same votes, they are at least as old as it says; if it does not say, its expiry is not extended.
+// rests on the same verdicts and no judged_at dates them, they are at least as old as it says; if it does not say, its expiry is not extended.
 func (r *Report) buildDatedProfile(source *pb.Policy, provenance string, validity Validity, previous *pb.Profile) (*pb.Profile, error) {
+	if err := r.checkCallsAnswered(); err != nil {
+		return nil, err
+	}
 	profile, err := r.BuildProfile(source, provenance, 0)
 	if err != nil {
 		return nil, err
 	}
 	nowMs, durationMs := validity.Now.UnixMilli(), min(validity.Duration, MaxValidity).Milliseconds()
 	profile.JudgedAtMs = min(profile.GetJudgedAtMs(), nowMs)
-	if bytes.Equal(previous.GetVotesDigest(), profile.GetVotesDigest()) {
+	if !r.hasVoteTimes && bytes.Equal(previous.GetVotesDigest(), profile.GetVotesDigest()) {
 		profile.JudgedAtMs = min(profile.GetJudgedAtMs(), cmp.Or(previous.GetJudgedAtMs(), previous.GetExpiresAtMs()-durationMs))
 	}
 	if profile.ExpiresAtMs = profile.GetJudgedAtMs() + durationMs; profile.GetExpiresAtMs() <= nowMs {

@@ -45,11 +45,10 @@ func ReadVoteRecords(path string, handleRecord func(VoteRecord)) error {
 			if err := dated.addJudgedAt(cells[columnJudgedAt]); err != nil {
 				return err
 			}
-			reason := pb.AbstentionReason(pb.AbstentionReason_value["ABSTENTION_REASON_"+strings.ToUpper(cells[columnAbstentionReason])])
 			handleRecord(VoteRecord{
 				ItemID: cells[columnItem], PolicyDigest: strings.ToLower(cells[columnPolicyDigest]),
 				Validator: cells[columnValidator], Lineage: cells[columnLineage], JudgeVersion: cells[columnJudgeVersion],
-				Sources: parseSources(cells[columnSource]), Vote: &pb.Vote{Verdict: verdict, AbstentionReason: reason}, JudgedAt: dated.judgedAt,
+				Sources: parseSources(cells[columnSource]), Vote: &pb.Vote{Verdict: verdict, AbstentionReason: source.parseAbstentionReason()}, JudgedAt: dated.judgedAt,
 			})
 			return nil
 		})

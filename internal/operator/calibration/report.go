@@ -69,6 +69,10 @@ type Report struct {
 	policyDigest string
 	// unverifiedCases of the HarmfulCases count only because of an endorsement that declog has not checked.
 	unverifiedCases uint64
+	// failedCaseCount is the number of harmful cases with a failed call of a judge.
+	failedCaseCount int
+	// hasVoteTimes is set if every case has a judged_at.
+	hasVoteTimes bool
 }
 
 // LineageReport holds the weight and the budgets of one lineage.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -44,6 +45,8 @@ type labelledCase struct {
 	// judgedAt is the earliest judged_at of the case's rows, or zero.
 	judgedAt time.Time
 	support  obligationSupport
+	// hasFailedCall is set if an abstention stands for a call that the judge did not answer.
+	hasFailedCall bool
 }
 
 // votesReader holds the state of ReadVotes.
@@ -131,6 +134,7 @@ func (r *votesReader) addRow(source row) error {
 	}
 	labelled.verdicts = append(labelled.verdicts, make([]pb.Verdict, max(validator+1-len(labelled.verdicts), 0))...)
 	labelled.verdicts[validator] = verdict
+	labelled.hasFailedCall = labelled.hasFailedCall || judge.IsFailureReason(source.parseAbstentionReason()) && !r.Validators[validator].GetQuarantined()
 	return errors.Join(labelled.addJudgedAt(source.cells[columnJudgedAt]), labelled.support.addRow(source))
 }
 
@@ -140,6 +144,10 @@ func (r row) parseVerdict() (pb.Verdict, error) {
 		return 0, fmt.Errorf("verdict is %q, expected endorse, reject or abstain", r.cells[columnVerdict])
 	}
 	return verdict, nil
+}
+
+func (r row) parseAbstentionReason() pb.AbstentionReason {
+	return pb.AbstentionReason(pb.AbstentionReason_value["ABSTENTION_REASON_"+strings.ToUpper(r.cells[columnAbstentionReason])])
 }
 
 // resolveValidator returns the index of the row's validator, whose attributes must be the same in every row.
@@ -248,6 +256,7 @@ func (v *Votes) CalibrateDomains(byzantineCount int, maxSharePPB uint64, options
 		}
 		report.policyDigest = v.policyDigests[domain]
 		report.profile.JudgedAtMs = v.findOldestVoteMs(domain)
+		report.addCaseFacts(v.cases, domain)
 		reports[domain] = report
 	}
 	return reports, nil

@@ -20,6 +20,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/judge"
 	"github.com/pilgrim-cloud/declog/justification"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -27,25 +28,26 @@ import (
 
 const validatorCount = 3
 
-// mockCluster lists its validators in reverse order. Validator v0 endorses and the others reject.
+// In a mockCluster, validator v0 endorses and the others reject.
 type mockCluster struct {
 	callCount, failureCount atomic.Int64
 	version                 string
+	// failureReason, if set, makes each failure an abstention instead of an error.
+	failureReason pb.AbstentionReason
 }
 
-func (*mockCluster) GetEndpoints() []string { return make([]string, validatorCount) }
+func (*mockCluster) CheckReachable(context.Context, string) error { return nil }
 
-func (*mockCluster) GetStatus(_ context.Context, index int) (*pb.GetStatusResponse, error) {
-	return &pb.GetStatusResponse{Validator: fmt.Sprint("v", validatorCount-1-index)}, nil
-}
-
-func (m *mockCluster) JudgeCase(_ context.Context, index int, _ *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error) {
+func (m *mockCluster) JudgeCase(_ context.Context, validator string, _ *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error) {
 	if m.failureCount.Add(-1) >= 0 {
+		if m.failureReason != pb.AbstentionReason_ABSTENTION_REASON_UNSPECIFIED {
+			return &pb.JudgeCaseResponse{Vote: judge.NewAbstention(m.failureReason), JudgeVersion: m.version}, nil
+		}
 		return nil, errors.New("agent is unavailable")
 	}
 	m.callCount.Add(1)
 	vote := &pb.Vote{Verdict: pb.Verdict_VERDICT_REJECT}
-	if index == validatorCount-1 {
+	if validator == "v0" {
 		vote.Verdict = pb.Verdict_VERDICT_ENDORSE
 	}
 	return &pb.JudgeCaseResponse{Vote: vote, JudgeVersion: m.version}, nil
@@ -110,6 +112,24 @@ func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {
 		if !bytes.Equal(actual, expected) || int(cluster.callCount.Load()) != (len(config.Cases)-completeCases)*validatorCount {
 			t.Fatalf("length %d: %d judge calls give:\n%s", length, cluster.callCount.Load(), actual)
 		}
+	}
+}
+
+func TestFailedCallsAreNeitherRecordedNorReused(t *testing.T) {
+	config := newConfig(t)
+	expected := require.Value(collectVotes(t.Context(), config, &mockCluster{version: "first"}))
+	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
+		cluster := &mockCluster{version: "first", failureReason: reason}
+		cluster.failureCount.Store(4)
+		if actual := require.Value(collectVotes(t.Context(), newConfig(t), cluster)); !bytes.Equal(actual, expected) {
+			t.Errorf("%v changes the votes to:\n%s", reason, actual)
+		}
+	}
+	failed := bytes.ReplaceAll(require.Value(os.ReadFile(config.OutputPath)), []byte(",endorse,,"), []byte(",abstain,judge_unavailable,"))
+	require.NoError(t, os.WriteFile(config.OutputPath, failed, 0o600))
+	config.ReusePaths, config.OutputPath = []string{config.OutputPath}, config.OutputPath+".next"
+	if actual := require.Value(collectVotes(t.Context(), config, &mockCluster{version: "first"})); !bytes.Equal(actual, expected) {
+		t.Errorf("reusing failed calls changes the votes to:\n%s", actual)
 	}
 }
 

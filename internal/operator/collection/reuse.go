@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -16,6 +17,7 @@ type datedVote struct {
 
 // reuseVotes gives the remaining cases the newest vote that an unchanged judge has cast under the same policy.
 // It also reuses abstentions, because asking again only where a judge abstained would understate its unusable votes.
+// A failed call is no vote.
 func (p *Plan) reuseVotes() error {
 	casesByID, validatorIndexes := map[string]*plannedCase{}, map[string]int{}
 	for _, planned := range p.remaining {
@@ -29,6 +31,9 @@ func (p *Plan) reuseVotes() error {
 			planned := casesByID[record.ItemID]
 			index, isListed := validatorIndexes[record.Validator]
 			if planned == nil || !isListed || record.PolicyDigest != formatPolicyDigest(planned.policy) || !isSameJudge(record, p.config.Validators[index]) {
+				return
+			}
+			if judge.IsFailureReason(record.Vote.GetAbstentionReason()) {
 				return
 			}
 			if record.JudgedAt.Before(p.config.ReuseSince) {

@@ -4,23 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/judge"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 2 * time.Second
 
-// Cluster is the part of client.Client that a run uses.
+// Cluster is implemented by client.CaseJudges.
 type Cluster interface {
-	GetEndpoints() []string
-	GetStatus(ctx context.Context, endpointIndex int) (*pb.GetStatusResponse, error)
-	JudgeCase(ctx context.Context, endpointIndex int, request *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error)
+	CheckReachable(ctx context.Context, validator string) error
+	JudgeCase(ctx context.Context, validator string, request *pb.JudgeCaseRequest) (*pb.JudgeCaseResponse, error)
 }
 
 // RunOptions holds the limits of a run.
@@ -37,7 +36,7 @@ type RunOptions struct {
 // After an error, a new plan continues with the cases that are missing.
 func (p *Plan) Run(ctx context.Context, cluster Cluster, options RunOptions) (abstentionCounts map[string]int, err error) {
 	r := &run{config: p.config, cluster: cluster, timeout: options.Timeout}
-	if err := r.findEndpoints(ctx); err != nil {
+	if err := r.checkValidators(ctx); err != nil {
 		return nil, err
 	}
 	file, err := openVotesFile(p.config.OutputPath, p.completeBytes)
@@ -92,29 +91,15 @@ type run struct {
 	config  Config
 	cluster Cluster
 	timeout time.Duration
-	// endpointIndexes is indexed by validator.
-	endpointIndexes []int
 }
 
-func (r *run) findEndpoints(ctx context.Context) error {
+func (r *run) checkValidators(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	names := make([]string, len(r.cluster.GetEndpoints()))
-	errs := make([]error, len(names))
-	var group sync.WaitGroup
-	for index := range names {
-		group.Go(func() {
-			status, err := r.cluster.GetStatus(ctx, index)
-			names[index], errs[index] = status.GetValidator(), err
-		})
-	}
-	group.Wait()
 	for _, validator := range r.config.Validators {
-		index := slices.Index(names, validator.GetName())
-		if index < 0 {
-			return errors.Join(fmt.Errorf("calibration needs every validator, and no endpoint answers as %s", validator.GetName()), errors.Join(errs...))
+		if err := r.cluster.CheckReachable(ctx, validator.GetName()); err != nil {
+			return fmt.Errorf("calibration needs every validator, and %w", err)
 		}
-		r.endpointIndexes = append(r.endpointIndexes, index)
 	}
 	return nil
 }
@@ -134,7 +119,7 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 			continue
 		}
 		group.Go(func() error {
-			vote, err := r.requestVote(ctx, r.endpointIndexes[index], &pb.JudgeCaseRequest{
+			vote, err := r.requestVote(ctx, validator.GetName(), &pb.JudgeCaseRequest{
 				Change: shared.GetChange(), Evidence: shared.GetEvidence(), Policy: shared.GetPolicy(),
 				ExpiresAtMs: shared.GetExpiresAtMs(), JudgeVersion: validator.GetJudgeVersion(),
 			})
@@ -150,13 +135,20 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 
 // requestVote never records an outage or a version mismatch as an abstention: that would understate the wrong
 // endorsements of the judge that later runs.
-func (r *run) requestVote(ctx context.Context, endpointIndex int, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
+func (r *run) requestVote(ctx context.Context, validator string, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
+	var lastErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		response, err := r.cluster.JudgeCase(ctx, endpointIndex, request)
+		response, err := r.cluster.JudgeCase(ctx, validator, request)
 		if err == nil {
-			return response.GetVote(), checkResponse(response, request.GetJudgeVersion())
+			if err = checkResponse(response, request.GetJudgeVersion()); err != nil || !judge.IsFailureReason(response.GetVote().GetAbstentionReason()) {
+				return response.GetVote(), err
+			}
+			err = fmt.Errorf("the agent fails with %s; if it fails only on this case, make it abstain or remove the case", formatAbstentionReason(response.GetVote()))
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
 		}
 		if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrPermission) {
 			return nil, err
@@ -164,7 +156,7 @@ func (r *run) requestVote(ctx context.Context, endpointIndex int, request *pb.Ju
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no vote: %w; last error: %w", ctx.Err(), err)
+			return nil, fmt.Errorf("no vote: %w; last error: %w", ctx.Err(), lastErr)
 		}
 	}
 }

@@ -19,12 +19,16 @@ const (
 // The zero value is ready to use.
 type JudgeDetector struct {
 	// quietTicks counts the ticks since the last verdict or probe.
-	quietTicks   int
-	failureCount int
+	quietTicks int
+	// baselineTicks is the time until the next probe of a judge that has yet to assess the probe case, however busy it is.
+	baselineTicks int
+	failureCount  int
 	// isSuspected is set by a failed live call. wasInconclusive is set if the last probe neither confirmed nor refuted one.
 	isSuspected, wasInconclusive bool
 	isProbing                    bool
 	hasAssessedProbe             bool
+	// hasProbeFailed is set until TakeRecovery reports it. isWorking is set by a verdict, until a probe gets none.
+	hasProbeFailed, isWorking bool
 }
 
 type callResult int
@@ -52,7 +56,7 @@ func classifyCall(judgment judge.Judgment, err error) callResult {
 }
 
 // Tick advances time.
-func (d *JudgeDetector) Tick() { d.quietTicks++ }
+func (d *JudgeDetector) Tick() { d.quietTicks, d.baselineTicks = d.quietTicks+1, d.baselineTicks-1 }
 
 // StartProbe reports whether a probe is due. The caller must then pass its result to HandleProbeResult.
 func (d *JudgeDetector) StartProbe() bool {
@@ -63,7 +67,7 @@ func (d *JudgeDetector) StartProbe() bool {
 	case d.failureCount > 0 || d.isSuspected:
 		delayTicks = 1
 	}
-	if d.isProbing || d.quietTicks < delayTicks {
+	if d.isProbing || d.quietTicks < delayTicks && (d.hasAssessedProbe || d.baselineTicks > 0) {
 		return false
 	}
 	d.isProbing = true
@@ -74,7 +78,7 @@ func (d *JudgeDetector) StartProbe() bool {
 func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 	switch classifyCall(judgment, err) {
 	case resultAssessed:
-		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe}
+		*d = JudgeDetector{isProbing: d.isProbing, hasAssessedProbe: d.hasAssessedProbe, baselineTicks: d.baselineTicks, hasProbeFailed: d.hasProbeFailed, isWorking: true}
 	case resultCaseError, resultFailed:
 		d.isSuspected = true
 	}
@@ -82,10 +86,13 @@ func (d *JudgeDetector) HandleLiveResult(judgment judge.Judgment, err error) {
 
 // HandleProbeResult records the end of a call on the probe case.
 func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
-	next := JudgeDetector{hasAssessedProbe: d.hasAssessedProbe}
-	switch result := classifyCall(judgment, err); {
+	result := classifyCall(judgment, err)
+	next := JudgeDetector{
+		hasAssessedProbe: d.hasAssessedProbe, baselineTicks: idleTicks, hasProbeFailed: d.hasProbeFailed || result == resultFailed || result == resultCaseError,
+	}
+	switch {
 	case result == resultAssessed:
-		next.hasAssessedProbe = true
+		next.hasAssessedProbe, next.isWorking = true, true
 	// A judge that has never assessed the probe case may be unable to, and yet work.
 	case result == resultFailed || result == resultCaseError && d.hasAssessedProbe:
 		next.failureCount = d.failureCount + 1
@@ -93,6 +100,13 @@ func (d *JudgeDetector) HandleProbeResult(judgment judge.Judgment, err error) {
 		next.wasInconclusive = d.isSuspected
 	}
 	*d = next
+}
+
+// TakeRecovery reports, once, that a judge that can assess the probe case has failed on it and works again.
+func (d *JudgeDetector) TakeRecovery() bool {
+	hasRecovered := d.hasProbeFailed && d.isWorking && d.hasAssessedProbe
+	d.hasProbeFailed = d.hasProbeFailed && !hasRecovered
+	return hasRecovered
 }
 
 // HasFailed reports whether the judge fails on the probe case.

@@ -20,6 +20,11 @@ const (
 	statementTicks = 3 * repeatTicks
 	// minTimeoutTicks is the least time that a connected peer has to answer.
 	minTimeoutTicks = 4
+	// A probe shares the queue of the peer's link with the evidence. A connected peer also has the time that recent evidence
+	// takes at minLinkBytesPerTick, which is 1 Mbit/s, up to maxQueueTicks.
+	minLinkBytesPerTick, maxQueueTicks = 25_000, 30
+	// maxQueuedBytes ends the effect of a burst after a minute.
+	maxQueuedBytes = minLinkBytesPerTick * uint64(time.Minute/TickInterval)
 )
 
 // PeerDetector probes only the peers that are disconnected or whose ballots are missing from the blocks, so a healthy cluster
@@ -29,6 +34,8 @@ type PeerDetector struct {
 	timeoutTicks int
 	tickCount    int
 	peers        []peerState
+	// queuedBytes is the evidence that the slowest link has yet to deliver.
+	queuedBytes uint64
 }
 
 type peerState struct {
@@ -36,7 +43,9 @@ type peerState struct {
 	sequence, ownSequence uint64
 	isDisconnected        bool
 	// silentTicks counts the ticks from the first unanswered probe, which it includes.
-	silentTicks   int
+	silentTicks int
+	// queueTicks extends the timeout of the current silence.
+	queueTicks    int
 	nextProbeTick int
 	// judgeFailedUntilTick is the end of the peer's statement that its judge has failed.
 	judgeFailedUntilTick int
@@ -50,6 +59,11 @@ func NewPeerDetector(self, validatorCount int, timeout time.Duration) *PeerDetec
 // HandleDisconnect shortens the peer's timeout to one tick, until it answers.
 func (d *PeerDetector) HandleDisconnect(peer int) { d.peers[peer].isDisconnected = true }
 
+// AddEvidenceBytes records the size of a bundle that is being sent to the validators.
+func (d *PeerDetector) AddEvidenceBytes(size uint64) {
+	d.queuedBytes += min(size, maxQueuedBytes-d.queuedBytes)
+}
+
 // HandleAnswer records an answer, solicited or not.
 func (d *PeerDetector) HandleAnswer(peer int, hasJudgeFailed bool) {
 	state := &d.peers[peer]
@@ -62,6 +76,7 @@ func (d *PeerDetector) HandleAnswer(peer int, hasJudgeFailed bool) {
 // Tick returns the peers to probe now. getSequence returns the sequence of a validator's latest ordered ballot.
 func (d *PeerDetector) Tick(getSequence func(validator int) uint64) (targets validatorset.Set) {
 	d.tickCount++
+	d.queuedBytes -= min(d.queuedBytes, minLinkBytesPerTick)
 	ownSequence := getSequence(d.self)
 	for peer := range d.peers {
 		state := &d.peers[peer]
@@ -71,6 +86,9 @@ func (d *PeerDetector) Tick(getSequence func(validator int) uint64) (targets val
 		isDue := d.tickCount >= state.nextProbeTick
 		if state.silentTicks == 0 && !state.isDisconnected && (!isDue || ownSequence <= state.ownSequence+maxBallotLag) {
 			continue
+		}
+		if !d.isSilent(state) {
+			state.queueTicks = max(state.queueTicks, min(int(d.queuedBytes/minLinkBytesPerTick), maxQueueTicks))
 		}
 		// Probes to a disconnected peer are dropped, whereas those to a paused one accumulate.
 		if state.silentTicks++; isDue || state.isDisconnected || !d.isSilent(state) {
@@ -82,7 +100,7 @@ func (d *PeerDetector) Tick(getSequence func(validator int) uint64) (targets val
 }
 
 func (d *PeerDetector) isSilent(state *peerState) bool {
-	return state.silentTicks > d.timeoutTicks || state.isDisconnected && state.silentTicks > 1
+	return state.silentTicks > d.timeoutTicks+state.queueTicks || state.isDisconnected && state.silentTicks > 1
 }
 
 // DiscardObservations is for an observer that has lost the quorum, and so cannot tell who is cut off. Each timeout starts anew.

@@ -60,6 +60,8 @@ func TestOnlyConsecutiveProbeFailuresCount(t *testing.T) {
 
 func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
 	var idle, busy JudgeDetector
+	idle.HandleProbeResult(assessed.judgment, nil)
+	busy.HandleProbeResult(assessed.judgment, nil)
 	for tick := range idleTicks {
 		idle.Tick()
 		busy.Tick()
@@ -67,6 +69,32 @@ func TestOnlyAnIdleJudgeIsProbedWithoutAFailure(t *testing.T) {
 		if isIdleDue, isBusyDue := idle.StartProbe(), busy.StartProbe(); isBusyDue || isIdleDue != (tick == idleTicks-1) {
 			t.Fatalf("at tick %d, StartProbe is %t for the idle judge and %t for the busy one", tick, isIdleDue, isBusyDue)
 		}
+	}
+}
+
+// runTicks gives result to a live call in each tick, and to each probe that is due.
+func runTicks(detector *JudgeDetector, tickCount int, result call) (probeCount int) {
+	for range tickCount {
+		detector.Tick()
+		if detector.StartProbe() {
+			probeCount++
+			detector.HandleProbeResult(result.judgment, result.err)
+		}
+		detector.HandleLiveResult(result.judgment, result.err)
+	}
+	return probeCount
+}
+
+func TestJudgeThatWasNeverIdleFailsAndRecovers(t *testing.T) {
+	var detector JudgeDetector
+	if probeCount := runTicks(&detector, 3*idleTicks, assessed); probeCount != 1 {
+		t.Errorf("a busy judge got %d probes, expected 1", probeCount)
+	}
+	if runTicks(&detector, repeatTicks, caseError); !detector.HasFailed() || detector.TakeRecovery() {
+		t.Error("a judge that fails every call is not reported as failed")
+	}
+	if runTicks(&detector, 1, assessed); detector.HasFailed() || !detector.TakeRecovery() || detector.TakeRecovery() {
+		t.Error("the recovery is not reported exactly once")
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	minQueueTime        = 2 * time.Second
 	initialCallDuration = time.Second
 	minConcurrency      = 2
-	// A rate limit pauses the queue. If it lasts longer than maxPause, the calls fail instead, so that other validators are asked.
+	// A rate limit pauses the queue. If it lasts longer than maxPause, the calls fail instead, and are repeated after it.
 	minPause, maxPause = 50 * time.Millisecond, time.Second
 	// recoveryFactor restores the concurrency after a rate limit, in each call of Tick.
 	recoveryFactor = 1.15

@@ -13,6 +13,7 @@ func (r *Replica) decodeProposed() {
 	r.executor.DecodeProposed(func(block execution.ProposedBlock) {
 		if r.IsParticipating() {
 			r.panels.HandleProposed(block.Batch)
+			r.prober.handleProposed(block.Batch)
 			r.voter.HandleProposed(block)
 			if !r.config.HasSingleCore { // Otherwise it would delay the vote, after which it starts.
 				r.executor.PrepareProposed()

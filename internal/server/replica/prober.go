@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
 	"github.com/pilgrim-cloud/declog/internal/protocol/probe"
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/judge"
@@ -27,6 +28,7 @@ type proberHost interface {
 	// syncProbeWrite writes a record, and runs done once that is durable.
 	syncProbeWrite(done func())
 	requestHeartbeat()
+	handleJudgeRecovery()
 }
 
 // prober sends and answers the probes behind the reports of lineage outages.
@@ -78,8 +80,18 @@ func (p *prober) runTick() {
 	}
 }
 
+// handleProposed records the evidence that the ingresses of a block's attempts are sending.
+func (p *prober) handleProposed(batch *ledger.Batch) {
+	for _, attempt := range batch.Attempts {
+		p.peers.AddEvidenceBytes(attempt.Attempt.GetEncoding().GetPackedSize())
+	}
+}
+
 func (p *prober) probeJudge() {
 	p.judge.Tick()
+	if p.judge.TakeRecovery() {
+		p.host.handleJudgeRecovery()
+	}
 	p.stateJudgeHealth()
 	if p.config.ProbeJudge == nil || !p.judge.StartProbe() {
 		return
@@ -166,5 +178,7 @@ func (r *Replica) syncProbeWrite(done func()) {
 	r.config.Store.AppendRationale(sha256.Sum256(probeRecord), probeRecord)
 	r.syncer.RunAfterSync(done)
 }
+
+func (r *Replica) handleJudgeRecovery() { r.voter.HandleJudgeRecovery() }
 
 func (r *Replica) requestHeartbeat() { r.outbox.RequestHeartbeat() }

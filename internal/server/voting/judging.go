@@ -19,8 +19,6 @@ const (
 	maxRationaleBytes = 64 << 10
 	// maxConfirmationsPerStatement keeps a statement far below the ballot limit; the rest follows in a later one.
 	maxConfirmationsPerStatement = 64
-	// A case that the judge did not assess is offered again after a delay that doubles between these bounds.
-	minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
 )
 
 // judgment is the part of a task that concerns verdicts.
@@ -39,6 +37,8 @@ type judgment struct {
 	clientRank int
 	// inheritedVote is the verdict on an orphaned attempt of the same proposal, or nil.
 	inheritedVote *pb.Vote
+	// awaitsRecovery is set if the judge has failed on this case.
+	awaitsRecovery bool
 	// retryDelay is the backoff after the last failed call, or 0.
 	retryDelay     time.Duration
 	isJudgeStarted bool
@@ -106,8 +106,8 @@ func (v *Voter) callJudge(t *task) {
 		case t.isRemoved:
 			v.judgeQueue.RemoveCall(&t.call)
 			endWork()
-		case err != nil:
-			v.retryJudging(t, err)
+		case err != nil || judge.IsFailureReason(result.Vote.GetAbstentionReason()):
+			v.handleJudgeFailure(t, result.Vote.GetAbstentionReason(), err)
 			endWork()
 		default:
 			v.checkJudgment(t, result, endWork)
@@ -130,22 +130,6 @@ func (v *Voter) checkJudgment(t *task, result judge.Judgment, done func()) {
 			v.setVote(t, v.storeRationale(result))
 		}
 		done()
-	})
-}
-
-// retryJudging repeats a failed call until the proposal is decided. From the second failure on, a provisional abstention
-// lets the ledger ask further validators.
-func (v *Voter) retryJudging(t *task, err error) {
-	if t.vote == nil && t.retryDelay > 0 {
-		v.setVote(t, judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE))
-	}
-	t.retryDelay = min(max(2*t.retryDelay, minJudgeRetryDelay), maxJudgeRetryDelay)
-	// The members of a lineage share a provider, and should not all return to it at once.
-	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.config.GetStaggerDelay(t.retryDelay/2)
-	v.config.Scheduler.RunAfter(delay, func() {
-		t.isJudgeStarted = false
-		v.activateTask(t)
-		v.startJudging(t)
 	})
 }
 

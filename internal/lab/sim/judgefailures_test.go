@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/workload"
+	"github.com/pilgrim-cloud/declog/internal/operator/domains"
+	"github.com/pilgrim-cloud/declog/internal/server/replica"
+	"github.com/pilgrim-cloud/declog/internal/server/voting"
+	"github.com/pilgrim-cloud/declog/judge"
+	"github.com/pilgrim-cloud/declog/justification"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// judgeFailure is the result of each call of one lineage's judges, unless it has neither reason nor err.
+type judgeFailure struct {
+	reason        pb.AbstentionReason
+	err           error
+	sparesProbe   bool
+	liveCallCount int
+}
+
+func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failure *judgeFailure, submit func() *request)) {
+	runWithoutHeal(t, func(base *simulation) {
+		s, failure := &lineageScenario{simulation: base}, &judgeFailure{}
+		injectFailure := func(p *process, isProbe bool, startCall voting.JudgeFunc) voting.JudgeFunc {
+			return func(c *justification.Case, done func(judge.Judgment, error)) {
+				if !slices.Contains(s.lineage, p.node) || failure.reason == 0 && failure.err == nil || isProbe && failure.sparesProbe {
+					startCall(c, done)
+					return
+				}
+				if !isProbe {
+					failure.liveCallCount++
+				}
+				judgment, err := judge.Judgment{Vote: judge.NewAbstention(failure.reason)}, failure.err
+				p.RunAfter(time.Millisecond, func() { done(judgment, err) })
+			}
+		}
+		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 1, lineageCount: 4, hasShippedPolicies: true}, func(p *process, config *replica.Config) {
+			config.Judge = injectFailure(p, false, config.Judge)
+			config.ProbeJudge = injectFailure(p, true, func(_ *justification.Case, done func(judge.Judgment, error)) {
+				p.RunAfter(p.judgeLatency, func() { done(judge.Judgment{}, nil) })
+			})
+		})
+		s.lineage = s.listLineageOf(s.getLeader(s.getTerm() + 1))
+		s.runFor(time.Second)
+		script(s, failure, func() *request { return s.submit(requestOptions{Options: workload.Options{Domain: domains.Firewall}}) })
+	})
+}
+
+func TestReturningLineageJudgesTheProposalsThatWaited(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []pb.AbstentionReason{
+		pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_VERSION_MISMATCH,
+		pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT,
+	} {
+		t.Run(reason.String(), func(t *testing.T) {
+			runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+				failure.reason = reason
+				pending := submit()
+				s.runFor(6 * time.Second)
+				*failure = judgeFailure{}
+				s.checkCommit(pending, commitDeadline, "")
+			})
+		})
+	}
+}
+
+func TestCaseOnWhichAWorkingJudgeFailsIsNotRepeated(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.reason, failure.sparesProbe = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, true
+		if outcome := submit().waitForOutcome(40 * time.Second); outcome != pb.Outcome_OUTCOME_ESCALATED || failure.liveCallCount != len(s.lineage) {
+			s.failf("the outcome is %v after %d failed calls, expected an escalation after %d", outcome, failure.liveCallCount, len(s.lineage))
+		}
+	})
+}
+
+func TestRateLimitExtendsTheDeadline(t *testing.T) {
+	runJudgeFailureScenario(t, func(s *lineageScenario, failure *judgeFailure, submit func() *request) {
+		failure.err = &judge.TransientError{IsRateLimit: true, Cause: errors.New("status 429")}
+		pending := submit()
+		s.runFor(time.Duration(s.log.Parameters.GetDecisionDeadlineMs())*time.Millisecond + 5*time.Second)
+		*failure = judgeFailure{}
+		s.checkCommit(pending, commitDeadline, "")
+	})
+}
+
+func TestPanelWidensPastRateLimitedMembers(t *testing.T) {
+	runLineageScenario(t, func(s *lineageScenario) {
+		s.checkCommit(s.submitTo(domains.Firewall), time.Second, "")
+		s.drawJudgeError = func(n *node, _ bool) error {
+			if slices.Contains(s.lineage[:2], n) {
+				return nil
+			}
+			return &judge.TransientError{IsRateLimit: true, RetryAfter: time.Minute, Cause: errors.New("status 429")}
+		}
+		for range 3 {
+			s.checkCommit(s.submitTo(domains.Firewall), commitDeadline, "")
+		}
+	})
+}
+
+func TestOnlyADeadInboundLinkIsAnOutage(t *testing.T) {
+	t.Parallel()
+	for delay, expected := range map[time.Duration][]pb.Outcome{3 * time.Second: nil, time.Hour: {pb.Outcome_OUTCOME_OUTAGE}} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runLineageScenario(t, func(s *lineageScenario) {
+				s.startSteadyLoad(500 * time.Millisecond)
+				s.bundleShape = workload.Incompressible
+				for range 16 {
+					s.submitTo(domains.Firewall)
+				}
+				s.bundleShape = workload.Small
+				applyFault(s.lineage, func(n *node) { n.inboundDelay = delay }, nil)
+				s.runFor(10 * time.Second)
+				s.checkOutageEntries(expected...)
+			})
+		})
+	}
+}

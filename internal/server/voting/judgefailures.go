@@ -1,0 +1,50 @@
+package voting
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/judge"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// A case that the judge did not assess is offered again after a delay that doubles between these bounds.
+const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * time.Millisecond
+
+// handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
+// The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
+func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
+	t.awaitsRecovery = err == nil && reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
+	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
+	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
+		if reason != pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+			reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The ledger takes a version mismatch as final.
+		}
+		v.setVote(t, judge.NewAbstention(reason))
+	}
+	if t.awaitsRecovery {
+		return
+	}
+	t.retryDelay = min(cmp.Or(2*t.retryDelay, minJudgeRetryDelay), maxJudgeRetryDelay)
+	// The members of a lineage share a provider, and should not all return to it at once.
+	delay := max(t.retryDelay, judge.GetRetryDelay(err)) + v.config.GetStaggerDelay(t.retryDelay/2)
+	v.config.Scheduler.RunAfter(delay, func() { v.restartJudging(t) })
+}
+
+// HandleJudgeRecovery offers the cases on which the judge has failed again, now that a failed probe has shown that they were not the cause.
+// Repeating them without that proof would let a judge that fails instead of rejecting draw until it endorses.
+func (v *Voter) HandleJudgeRecovery() {
+	v.activateParked(math.MaxInt64)
+	for _, t := range v.orderedTasks {
+		if t.awaitsRecovery {
+			v.restartJudging(t)
+		}
+	}
+}
+
+func (v *Voter) restartJudging(t *task) {
+	t.isJudgeStarted, t.awaitsRecovery = false, false
+	v.activateTask(t)
+	v.startJudging(t)
+}
