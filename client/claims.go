@@ -20,8 +20,8 @@ import (
 
 const (
 	maxParallelRefreshes = 16
-	// resultSearchTime is the time after the execute-by time up to which ListExecution looks for results.
-	resultSearchTime = 24 * time.Hour
+	// grantSearchTime is the time after the execute-by time up to which ListExecution looks for a grant.
+	grantSearchTime = 24 * time.Hour
 )
 
 // ClaimChanges claims all of the verified decisions or none, and returns the entry that granted the claim.
@@ -90,16 +90,26 @@ func (c *Client) RecordResult(ctx context.Context, claimID string, isApplied boo
 }
 
 // ListExecution returns the entry that granted the claim on decision, followed by the results that its holder recorded.
-// It is empty if nobody has claimed decision. Without the reader role, it finds only the client's own claims.
+// It is empty if nobody has claimed decision. Without the reader role, the error is ErrPermission unless the claim is the client's own.
 func (c *Client) ListExecution(ctx context.Context, decision *verify.Decision) ([]*verify.Decision, error) {
-	var entries []*verify.Decision
-	query := &pb.SearchQuery{ClaimOf: &decision.Index, EndTimeMs: decision.GetExecuteBy().Add(resultSearchTime).UnixMilli()}
-	for found, err := range c.Search(ctx, query, decision.Index) {
+	grantQuery := &pb.SearchQuery{ClaimOf: &decision.Index, Outcome: pb.Outcome_OUTCOME_CLAIMED, EndTimeMs: decision.GetExecuteBy().Add(grantSearchTime).UnixMilli()}
+	for granted, err := range c.Search(ctx, grantQuery, decision.Index) {
 		if err != nil {
 			return nil, err
 		}
-		if len(entries) == 0 && found.Outcome != pb.Outcome_OUTCOME_CLAIMED ||
-			len(entries) > 0 && identifyAccepted(found.GetClaim(), pb.ClaimKind_CLAIM_KIND_ACQUIRE) != entries[0].ProposalID {
+		return c.listResults(ctx, decision.Index, granted)
+	}
+	return nil, c.requireReaderRole(ctx, "other clients' claims")
+}
+
+// listResults returns granted, followed by its results.
+func (c *Client) listResults(ctx context.Context, claimedIndex uint64, granted *verify.Decision) ([]*verify.Decision, error) {
+	entries := []*verify.Decision{granted}
+	for found, err := range c.Search(ctx, &pb.SearchQuery{ClaimOf: &claimedIndex}, granted.Index+1) {
+		if err != nil {
+			return nil, err
+		}
+		if identifyAccepted(found.GetClaim(), pb.ClaimKind_CLAIM_KIND_ACQUIRE) != granted.ProposalID {
 			continue
 		}
 		if entries = append(entries, found); found.Outcome == pb.Outcome_OUTCOME_APPLIED {
@@ -127,20 +137,35 @@ func (c *Client) checkDecisions(ctx context.Context, decisions []*verify.Decisio
 	group.SetLimit(maxParallelRefreshes)
 	for _, decision := range decisions {
 		group.Go(func() error {
-			if err := checkDecision(decision); err != nil || decision.Certificate == nil || c.verifier.CheckCommittee(decision.Certificate) == nil {
+			if err := checkDecision(decision); err != nil {
 				return err
 			}
-			current, err := c.GetByIndex(ctx, decision.Index)
-			if err != nil {
-				return err
-			}
-			if !proto.Equal(current.Entry, decision.Entry) {
-				return fmt.Errorf("%w: the log has another entry at index %d", verify.ErrRetiredEpoch, decision.Index)
-			}
-			return c.verifier.CheckCommittee(current.Certificate)
+			_, err := c.renewCertificate(ctx, decision)
+			return err
 		})
 	}
 	return group.Wait()
+}
+
+// renewCertificate returns decision once the current committee is known to certify its entry.
+// Any committee may have signed the page of a decision without a certificate.
+func (c *Client) renewCertificate(ctx context.Context, decision *verify.Decision) (*verify.Decision, error) {
+	if decision.Certificate == nil && c.GetLatestEpoch().HasGenesisCommittee() || decision.Certificate != nil && c.verifier.CheckCommittee(decision.Certificate) == nil {
+		return decision, nil
+	}
+	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}}
+	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
+		current, err := c.requestDecision(ctx, target, request)
+		if err != nil {
+			return nil, err
+		}
+		return current, c.verifier.CheckCommittee(current.Certificate)
+	}
+	current, err := execute(ctx, c.pool, operation[*verify.Decision]{send: send, hedgeDelay: baseHedgeDelay, first: c.pool.getReadSource(time.Now()), rankEndpoint: c.pool.rankWitness})
+	if err == nil && !proto.Equal(current.Entry, decision.Entry) {
+		return nil, fmt.Errorf("%w: the log has another entry at index %d", verify.ErrRetiredEpoch, decision.Index)
+	}
+	return current, err
 }
 
 // submitClaim returns the entry that answers claim. The nonce proves that it was appended during this call.
@@ -175,7 +200,7 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 	case err == nil:
 		return nil, fmt.Errorf("%w: entry %d records the claim as applied", verify.ErrClaimed, applied.Index)
 	case errors.Is(err, ErrNotFound):
-		return granted, c.verifier.CheckCommittee(granted.Certificate)
+		return c.renewCertificate(ctx, granted)
 	default:
 		return nil, err
 	}
@@ -184,7 +209,7 @@ func (c *Client) findUnappliedClaim(ctx context.Context, claim *pb.Claim, denial
 // findAccepted returns the accepted entry of the given kind with the client, claim ID and indexes of claim, or ErrNotFound.
 func (c *Client) findAccepted(ctx context.Context, claim *pb.Claim, kind pb.ClaimKind) (*verify.Decision, error) {
 	id := identifyAccepted(claim, kind)
-	for found, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: id[:]}, slices.Max(claim.GetEntryIndexes())) {
+	for found, err := range c.Search(ctx, &pb.SearchQuery{ProposalId: id[:], Client: c.name}, slices.Max(claim.GetEntryIndexes())) {
 		return found, err
 	}
 	return nil, ErrNotFound

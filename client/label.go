@@ -16,5 +16,8 @@ func (c *Client) GetLabel(ctx context.Context, decision *verify.Decision) (*veri
 	for label, err := range c.Search(ctx, &pb.SearchQuery{LabelOf: &decision.Index, EndTimeMs: endTimeMs}, decision.Index) {
 		return label, err
 	}
+	if err := c.requireReaderRole(ctx, "labels"); err != nil {
+		return nil, err
+	}
 	return nil, fmt.Errorf("%w: entry %d has no label", ErrNotFound, decision.Index)
 }

@@ -225,6 +225,9 @@ func (c *Client) requestPage(ctx context.Context, target *endpoint, request page
 	if err != nil {
 		return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
 	}
+	if err := c.verifier.CheckCommittee(&pb.Certificate{Checkpoint: response.GetCheckpoint()}); err != nil { // The validator may only be stale.
+		return logPage{}, err
+	}
 	checkpoint := response.GetCheckpoint().GetHeader().GetCheckpoint()
 	if checkpoint.GetLogSize() < request.minLogSize {
 		return logPage{}, fmt.Errorf("validator's log has %d entries, and the client has verified %d", checkpoint.GetLogSize(), request.minLogSize)

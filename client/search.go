@@ -26,16 +26,27 @@ type searchPage struct {
 	decisions           []*verify.Decision
 	nextIndex, endIndex uint64
 	firstRetainedIndex  uint64
+	// examinedIndex, in a merged page, is the index that all validators have reached.
+	examinedIndex uint64
 }
 
-// Search yields, in log order, the entries from firstIndex on that match query. The end of the searched log may be
-// stale, but it includes every entry that the client has verified. It stops after the first error.
+// Search yields, in log order, the entries from firstIndex on that match query. It covers every entry that the log had
+// when the call began, so it needs a cluster that makes progress. It stops after the first error.
 // Without the reader role, it finds only the client's own proposals.
 //
 // Each result is verified and checked against query. No proof shows that a validator has omitted none,
 // so each part of the log is searched by more validators than may lie.
 func (c *Client) Search(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return c.searchLog(ctx, query, firstIndex, 0)
+}
+
+// requireReaderRole follows an empty search, which shows that subject does not exist only if it covered other clients' entries.
+func (c *Client) requireReaderRole(ctx context.Context, subject string) error {
+	state, err := c.GetGovernance(ctx)
+	if err == nil && !state.Log.FindClientByKey(c.pool.key.GetPublicKey()).HasRole(pb.Role_ROLE_READER) {
+		return fmt.Errorf("%w: the client needs the reader role for %s", ErrPermission, subject)
+	}
+	return err
 }
 
 // searchProposal returns the first result of a query with a proposal ID, or ErrNotFound.
@@ -55,15 +66,21 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 			yield(nil, fmt.Errorf("%w: %w", ErrInvalid, err))
 			return
 		}
-		knownLogSize, endIndex, firstRetainedIndex := c.knownLogSize.Load(), uint64(math.MaxUint64), uint64(0)
+		examinedIndex, endIndex, firstRetainedIndex := firstIndex, uint64(math.MaxUint64), uint64(0)
 		// The end is not sent, because a liar may have inflated it and no other validator could then answer.
 		for nextIndex := firstIndex; nextIndex < endIndex; {
-			pages, err := c.fetchSearchPages(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs}, knownLogSize)
+			merged, err := c.fetchSearchPage(ctx, &pb.SearchRequest{Query: query, FirstIndex: nextIndex, MinLedgerTimeMs: minLedgerTimeMs})
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			merged := mergeSearchPages(pages)
+			if nextIndex == examinedIndex {
+				examinedIndex = max(examinedIndex, merged.examinedIndex)
+			}
+			// Beyond the end of one validator's log only liars may have searched, so that part is searched again before a result follows it.
+			if position := slices.IndexFunc(merged.decisions, func(decision *verify.Decision) bool { return decision.Index >= examinedIndex }); position >= 0 {
+				merged.decisions, merged.nextIndex = merged.decisions[:position], examinedIndex
+			}
 			decisions, err := c.removeOtherDomains(ctx, merged.decisions, query.GetDomain())
 			if err != nil {
 				yield(nil, err)
@@ -86,11 +103,13 @@ func (c *Client) searchLog(ctx context.Context, query *pb.SearchQuery, firstInde
 }
 
 // mergeSearchPages returns the union of pages, up to the index that all have examined or beyond which they have no log.
-func mergeSearchPages(pages []searchPage) searchPage {
-	merged := searchPage{nextIndex: math.MaxUint64, firstRetainedIndex: math.MaxUint64}
+// Its firstRetainedIndex is the lowest that quorum pages do not exceed.
+func mergeSearchPages(pages []searchPage, quorum int) searchPage {
+	slices.SortFunc(pages, func(a, b searchPage) int { return cmp.Compare(b.firstRetainedIndex, a.firstRetainedIndex) })
+	merged := searchPage{nextIndex: math.MaxUint64, examinedIndex: math.MaxUint64, firstRetainedIndex: pages[max(len(pages)-quorum, 0)].firstRetainedIndex}
 	for _, page := range pages {
 		merged.decisions, merged.endIndex = append(merged.decisions, page.decisions...), max(merged.endIndex, page.endIndex)
-		merged.firstRetainedIndex = min(merged.firstRetainedIndex, page.firstRetainedIndex)
+		merged.examinedIndex = min(merged.examinedIndex, page.nextIndex)
 		if page.nextIndex < page.endIndex {
 			merged.nextIndex = min(merged.nextIndex, page.nextIndex)
 		}
@@ -101,13 +120,24 @@ func mergeSearchPages(pages []searchPage) searchPage {
 	return merged
 }
 
-// fetchSearchPages returns the answers of more distinct validators than may lie.
-func (c *Client) fetchSearchPages(ctx context.Context, request *pb.SearchRequest, knownLogSize uint64) ([]searchPage, error) {
-	pages := &answerSet[searchPage]{}
-	err := collectAnswers(ctx, c.pool, pages, c.pool.getClaimQuorum, searchHedgeDelay, func(ctx context.Context, target *endpoint) (searchPage, error) {
+// fetchSearchPage merges the answers of more distinct validators than may lie. If they disagree on whether
+// retention has deleted entries, it asks so many that the honest ones are a majority.
+func (c *Client) fetchSearchPage(ctx context.Context, request *pb.SearchRequest) (searchPage, error) {
+	pages, knownLogSize := &answerSet[searchPage]{}, c.knownLogSize.Load()
+	getCount := func() int {
+		incomplete := slices.DeleteFunc(pages.listValues(), func(page searchPage) bool { return page.firstRetainedIndex == 0 })
+		if quorum := c.pool.getClaimQuorum(); len(incomplete) == 0 || max(len(incomplete), len(pages.byKey)-len(incomplete)) >= quorum {
+			return quorum
+		}
+		return c.pool.getMajorityQuorum()
+	}
+	err := collectAnswers(ctx, c.pool, pages, getCount, searchHedgeDelay, func(ctx context.Context, target *endpoint) (searchPage, error) {
 		return c.requestSearchPage(ctx, target, request, knownLogSize)
 	})
-	return pages.listValues(), err
+	if err != nil {
+		return searchPage{}, err
+	}
+	return mergeSearchPages(pages.listValues(), c.pool.getClaimQuorum()), nil
 }
 
 // removeOtherDomains removes the resolutions whose escalation is not in the domain, unless that is empty.
@@ -142,6 +172,9 @@ func (c *Client) requestSearchPage(ctx context.Context, target *endpoint, reques
 	page := searchPage{nextIndex: response.GetNextIndex(), endIndex: response.GetEndIndex(), firstRetainedIndex: response.GetFirstRetainedIndex()}
 	if page.nextIndex < page.endIndex && page.nextIndex <= request.GetFirstIndex() {
 		return page, newVerificationError("next_index is %d, expected more than first_index %d", page.nextIndex, request.GetFirstIndex())
+	}
+	if page.endIndex < knownLogSize {
+		return page, newVerificationError("end_index is %d, expected at least %d", page.endIndex, knownLogSize)
 	}
 	minIndex := request.GetFirstIndex()
 	for _, certificate := range response.GetCertificates() {

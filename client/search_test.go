@@ -109,3 +109,32 @@ func TestSearchReachesTheVerifiedEntriesDespiteStaleValidators(t *testing.T) {
 		t.Errorf("Search gave %v, expected all three entries", indexes)
 	}
 }
+
+func TestLyingValidatorsNeitherHideNorInventDeletedEntries(t *testing.T) {
+	t.Parallel()
+	reportDeletion := alterResponse(func(r *pb.SearchResponse) { r.FirstRetainedIndex = 1 })
+	for name, test := range map[string]struct {
+		lying, honest behavior
+		expectedErr   error
+	}{"hidden": {answerHonestly, reportDeletion, ErrIncompleteSearch}, "invented": {reportDeletion, answerHonestly, nil}} {
+		c, _ := startCluster(t, newMockLog("a"), test.lying, test.lying, test.honest, test.honest, test.honest)
+		if _, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); !errors.Is(err, test.expectedErr) {
+			t.Errorf("%s: error is %v, expected %v", name, err, test.expectedErr)
+		}
+	}
+}
+
+func TestSearchHasNoGapWhereOnlyLyingValidatorsHadEntries(t *testing.T) {
+	t.Parallel()
+	answerFirstPage := func(nextIndex, endIndex uint64) behavior {
+		return alterResponse(func(r *pb.SearchResponse) {
+			if r.NextIndex == 1 {
+				r.NextIndex, r.EndIndex = nextIndex, endIndex
+			}
+		})
+	}
+	c, _ := startCluster(t, newMockLog("a", "b", "c"), answerFirstPage(2, 3), answerFirstPage(2, 3), answerFirstPage(1, 1))
+	if resources, err := collectResources(c.Search(newContext(t, testTimeout), nil, 0)); resources != "abc" || err != nil {
+		t.Errorf("found %q with error %v, expected abc", resources, err)
+	}
+}

@@ -2,6 +2,7 @@ package readcmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,7 +45,9 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if !omitsEvidence {
 		explanation.AddRationale(ctx, cluster, decision)
 	}
-	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); err != nil {
+	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); errors.Is(err, client.ErrPermission) {
+		explanation.ExecutionError = err.Error()
+	} else if err != nil {
 		return err
 	}
 	if app.JSONOutput {
@@ -54,6 +57,9 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 		return err
 	}
 	printExecution(app, explanation.Execution)
+	if explanation.ExecutionError != "" {
+		app.PrintText("\nexecution: unknown (%s)", console.EscapeText(explanation.ExecutionError))
+	}
 	if explanation.Redaction != "" {
 		app.PrintText("\n%s", console.EscapeText(explanation.Redaction))
 	}

@@ -30,6 +30,8 @@ type Explanation struct {
 	Citations []Citation `json:"citations"`
 	// Execution has the granted claim and its results. It is nil if the entry authorizes no change.
 	Execution []Summary `json:"execution,omitzero"`
+	// ExecutionError replaces Execution if the client may not read it.
+	ExecutionError string `json:"execution_error,omitempty"`
 	// Redaction says why the citations have no excerpts, if operators have redacted evidence.
 	Redaction string `json:"redaction,omitempty"`
 }

@@ -94,7 +94,7 @@ func (s *service) findDecision(ctx context.Context, request *pb.GetDecisionReque
 		return nil, newError(connect.CodeInvalidArgument, "request has no index, proposal_id or resolution_of")
 	case *pb.GetDecisionRequest_ResolutionOf:
 		var err error
-		if index, err = s.findResolution(ctx, selector.ResolutionOf); err != nil {
+		if index, err = s.waitForResolution(ctx, selector.ResolutionOf, waitMs); err != nil {
 			return nil, err
 		}
 	case *pb.GetDecisionRequest_ProposalId:

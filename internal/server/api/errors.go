@@ -68,19 +68,19 @@ func (b *readBarrier) wrapHandler(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		response, err := next(ctx, request)
 		procedure := request.Spec().Procedure
+		// A client that was revoked while it waited gets nothing newer, not even in an error. A submitter still gets its own receipt.
+		switch procedure {
+		case declogv1connect.DecisionServiceSubmitProcedure, declogv1connect.DecisionServiceSubmitActionProcedure, declogv1connect.DecisionServiceSubmitClaimProcedure:
+		default:
+			if err := getCaller(ctx).checkAccess(ctx); err != nil {
+				return nil, convertError(err)
+			}
+		}
 		if err != nil {
 			if err = convertError(err); dependsOnGovernance(procedure, err) {
 				err = b.confirmRefusal(ctx, err, getCaller(ctx).state)
 			}
 			return nil, err
-		}
-		// A reader that was revoked while it waited gets nothing newer. A submitter still gets its own receipt.
-		switch procedure {
-		case declogv1connect.DecisionServiceReadLogProcedure, declogv1connect.DecisionServiceGetDecisionProcedure, declogv1connect.DecisionServiceSearchProcedure,
-			declogv1connect.DecisionServiceListEscalationsProcedure:
-			if err := getCaller(ctx).checkAccess(ctx); err != nil {
-				return nil, convertError(err)
-			}
 		}
 		if err := getCaller(ctx).lease.addBytes(int64(proto.Size(response.Any().(proto.Message)))); err != nil {
 			return nil, err

@@ -11,11 +11,18 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
+	"github.com/pilgrim-cloud/declog/internal/server/execution"
+	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 // cachedConfigurationCount earlier configurations stay compiled for the certificates of their entries.
 const cachedConfigurationCount = 8
+
+// actionSearchTime bounds the search of the archive that precedes the refusal of an action.
+const actionSearchTime = 10 * time.Second
 
 func newConfigurationCache() *lru.Cache[uint64, *genesis.Log] {
 	cache, _ := lru.New[uint64, *genesis.Log](cachedConfigurationCount) // Fails only for a size below 1.
@@ -75,15 +82,57 @@ func (s *service) SubmitAction(ctx context.Context, request *pb.SubmitActionRequ
 	if err == nil {
 		err = s.checkRedactedBundles(ctx, request.GetSignedAction().GetAction().GetRedaction())
 	}
-	if err != nil {
-		return nil, err
+	var index uint64
+	if err == nil {
+		index, err = callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetActionSubmitter().SubmitAction(action, done) })
 	}
-	index, err := callOnLoop(ctx, backend, func(done func(uint64, error)) { backend.Replica.GetActionSubmitter().SubmitAction(action, done) })
+	if ingress.MayFollowOwnEntry(err) {
+		index, err = s.findArchivedAction(ctx, request.GetSignedAction().GetAction(), err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	certificate, err := s.waitForReceipt(ctx, index)
 	return &pb.SubmitActionResponse{Certificate: certificate}, err
+}
+
+// findArchivedAction returns the index of the entry of an action that was refused, or else refusal.
+func (s *service) findArchivedAction(ctx context.Context, action *pb.Action, refusal error) (uint64, error) {
+	backend, view, err := getView(s.config)
+	if err != nil {
+		return 0, err
+	}
+	actionID, firstIndex := signing.HashAction(action), uint64(0)
+	query := &pb.SearchQuery{ProposalId: actionID[:]}
+	if resolution := action.GetResolution(); resolution != nil {
+		firstIndex, query = resolution.GetEscalationIndex(), &pb.SearchQuery{ResolutionOf: &resolution.EscalationIndex}
+	} else if label := action.GetLabel(); label != nil {
+		firstIndex, query = label.GetEntryIndex(), &pb.SearchQuery{LabelOf: &label.EntryIndex}
+	}
+	result, err := backend.searchFirstMatch(ctx, query, firstIndex, getLogSize(view), actionSearchTime)
+	if err == nil && len(result.Indexes) == 0 && result.NextIndex < getLogSize(view) {
+		err = fmt.Errorf("it reached index %d in %v", result.NextIndex, actionSearchTime)
+	}
+	if err != nil {
+		return 0, newError(connect.CodeUnavailable, "the search for an entry of action %s failed (%s); if it has none, %s", actionID, err.Error(), refusal.Error())
+	} else if len(result.Indexes) == 0 {
+		return 0, refusal
+	}
+	entry, err := backend.readEntry(ctx, result.Indexes[0])
+	if err == nil && signing.HashAction(entry.GetGovernance().GetAction()) != actionID {
+		err = ingress.NewSupersededError(entry.GetIndex())
+	}
+	return entry.GetIndex(), err
+}
+
+// searchFirstMatch is searchLog for one match, within the caller's scan slots.
+func (b *Backend) searchFirstMatch(ctx context.Context, query *pb.SearchQuery, firstIndex, endIndex uint64, timeout time.Duration) (archive.SearchResult, error) {
+	release, err := getCaller(ctx).lease.acquireScanSlot(ctx, getCaller(ctx).procedure)
+	if err != nil {
+		return archive.SearchResult{}, err
+	}
+	defer release()
+	return b.searchLog(ctx, query, firstIndex, endIndex, 1, time.Now().Add(timeout))
 }
 
 // waitForReceipt returns the receipt of a finalized entry, once a signed checkpoint covers it.
@@ -112,6 +161,21 @@ func (s *service) GetConfiguration(ctx context.Context, request *pb.GetConfigura
 	return &pb.GetConfigurationResponse{Version: state.Log.Version, Suspensions: state.Suspensions}, nil
 }
 
+// waitForResolution is findResolution for a resolution that may follow within waitMs.
+func (s *service) waitForResolution(ctx context.Context, escalationIndex uint64, waitMs uint32) (uint64, error) {
+	index, err := s.findResolution(ctx, escalationIndex)
+	if waitMs == 0 || connect.CodeOf(err) != connect.CodeNotFound {
+		return index, err
+	}
+	isResolved := func(*Backend, *execution.View) bool {
+		return s.hasIndexedMatch(&pb.SearchQuery{ResolutionOf: &escalationIndex})
+	}
+	if _, _, err := waitForView(ctx, s.config, waitMs, isResolved); err != nil {
+		return 0, err
+	}
+	return s.findResolution(ctx, escalationIndex)
+}
+
 // findResolution returns the index of the entry that resolves an escalation.
 func (s *service) findResolution(ctx context.Context, escalationIndex uint64) (uint64, error) {
 	backend, view, err := getView(s.config)
@@ -126,7 +190,7 @@ func (s *service) findResolution(ctx context.Context, escalationIndex uint64) (u
 		}
 		query.EndTimeMs = escalation.GetLedgerTimeMs() + governance.ResolutionWindowMs + 1
 	}
-	result, err := backend.searchLog(ctx, query, escalationIndex, getLogSize(view), 1, time.Now().Add(rpc.MaxWait))
+	result, err := backend.searchFirstMatch(ctx, query, escalationIndex, getLogSize(view), rpc.MaxWait)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("find the resolution of entry %d: %w", escalationIndex, err)

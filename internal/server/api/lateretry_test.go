@@ -10,10 +10,12 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // submitWithoutSearch returns the index of the decision that the plain API gives for request.
@@ -49,11 +51,29 @@ func TestLateRetryGetsItsDecisionAlthoughItsEvidenceIsNoLongerAdmissible(t *test
 		rotated := &pb.Attestor{Name: attestor.GetName(), PublicKey: genesistest.DeriveKey("next-" + attestor.GetName()).GetPublicKey()}
 		rotations = append(rotations, &pb.Operation{Body: &pb.Operation_RegisterAttestor{RegisterAttestor: rotated}})
 	}
-	rotation := selectIndex(c.applyOperations(rotations...).Index)
-	rotation.WaitMs = 30_000
-	require.Value(connectAs(t, genesistest.ClientName, c.endpoints[0]).GetDecision(c.ctx, rotation))
+	c.waitForEntryEverywhere(t, c.applyOperations(rotations...).Index)
 	if index, err := c.submitWithoutSearch(t, request); err != nil || index != first.Index {
 		t.Errorf("the retry gave index %d with error %v, expected %d", index, err, first.Index)
 	}
 	requireCode(t, "new proposal", getError(c.submitWithoutSearch(t, c.newRequest(1, workload.Valid))), connect.CodeInvalidArgument)
+}
+
+func TestRepeatedActionGetsItsEntryFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	escalations, state := []*verify.Decision{require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Uncalibrated)))}, governance.State{Log: c.Log}
+	submitDraft := func(draft *governance.Draft) (*verify.Decision, error) {
+		draft.Signed.Signatures = c.SignAction(draft.Signed.GetAction(), "operator-0", "operator-1").GetSignatures()
+		return c.client.SubmitAction(c.ctx, draft.Signed)
+	}
+	approval := require.Value(state.DraftResolutions("test", escalations, true))
+	resolved, registered := require.Value(submitDraft(approval)), c.applyOperations(newRegistration("added", "added", pb.Role_ROLE_READER))
+	c.submitUntilEvicted(t, registered)
+	if repeated, err := c.client.SubmitAction(c.ctx, c.SignAction(registered.GetAction(), "operator-0", "operator-1")); err != nil || repeated.Index != registered.Index {
+		t.Fatalf("the repeated change gave %v with error %v, expected entry %d", repeated, err, registered.Index)
+	}
+	if repeated, err := submitDraft(approval); err != nil || repeated.Index != resolved.Index {
+		t.Fatalf("the repeated resolution gave %v with error %v, expected entry %d", repeated, err, resolved.Index)
+	}
+	require.ErrorIs(t, getError(submitDraft(require.Value(state.DraftResolutions("test", escalations, false)))), client.ErrKeyConflict)
 }

@@ -125,11 +125,17 @@ func retrieveEvidence(ctx context.Context, backend *Backend, entry *pb.Entry) (*
 		return nil, err
 	}
 	lease := getCaller(ctx).lease
+	release, err := lease.acquireScanSlot(ctx, declogv1connect.DecisionServiceGetEvidenceProcedure)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if err := lease.addBytes(int64(entry.GetDecision().GetEncoding().GetPackedSize())); err != nil {
 		return nil, err
 	}
 	defer lease.releaseBytes()
-	restored, err := callOnLoop(ctx, backend, func(done func(*bundle.Bundle, error)) {
+	// A retrieval cannot be canceled, so it keeps the slot and the lease until it ends.
+	restored, err := callOnLoop(context.WithoutCancel(ctx), backend, func(done func(*bundle.Bundle, error)) {
 		backend.Replica.RetrieveBundle(entry, done)
 	})
 	if err != nil {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
@@ -30,6 +32,11 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			return nil, newError(connect.CodePermissionDenied, "client %q needs the reader role for another client's decisions", client.Name)
 		}
 		query.Client = client.Name
+	}
+	if request.GetEndIndex() == 0 && !s.hasIndexedMatch(query) {
+		if err := s.barrier.waitUntilCurrent(ctx); err != nil {
+			return nil, fmt.Errorf("validator's log may be outdated: %w", err)
+		}
 	}
 	backend, view, err := waitForLogSize(ctx, s.config, request.GetEndIndex(), catchUpWaitMs)
 	if err != nil {
@@ -65,11 +72,22 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 	return response, nil
 }
 
-// appendReceipts ends the page at deadline, but not before its first match, because each receipt can take several
+// hasIndexedMatch reports whether the only entry that can match query is known, so that later ones do not matter.
+func (s *service) hasIndexedMatch(query *pb.SearchQuery) bool {
+	backend, view, err := getView(s.config)
+	if err != nil {
+		return false
+	}
+	_, isFound, err := backend.Replica.GetArchive().NewReader().FindIndexed(query, getLogSize(view))
+	return err == nil && isFound
+}
+
+// appendReceipts ends the page after maxRangeBytes or at deadline, but not before its first match, because each receipt can take several
 // reads of the object stores.
 func appendReceipts(response *pb.SearchResponse, indexes []uint64, deadline time.Time, buildReceipt func(index uint64) (*pb.Certificate, error)) error {
+	byteCount := 0
 	for position, index := range indexes {
-		if position > 0 && time.Now().After(deadline) {
+		if byteCount > maxRangeBytes || position > 0 && time.Now().After(deadline) {
 			response.NextIndex = index
 			break
 		}
@@ -79,7 +97,7 @@ func appendReceipts(response *pb.SearchResponse, indexes []uint64, deadline time
 		case err != nil:
 			return err
 		default:
-			response.Certificates = append(response.Certificates, certificate)
+			response.Certificates, byteCount = append(response.Certificates, certificate), byteCount+proto.Size(certificate)
 		}
 	}
 	return nil

@@ -29,3 +29,11 @@ func TestSearchPageReportsAMatchThatRetentionHasDeleted(t *testing.T) {
 		t.Errorf("the page is {%v}, expected one certificate, first_retained_index 4 and next_index 100", response)
 	}
 }
+
+func TestSearchPageIsBoundedInBytes(t *testing.T) {
+	response, large := &pb.SearchResponse{NextIndex: 100}, &pb.Certificate{LogId: make([]byte, maxRangeBytes*2/3)}
+	require.NoError(t, appendReceipts(response, []uint64{3, 7, 9}, time.Now().Add(time.Hour), func(uint64) (*pb.Certificate, error) { return large, nil }))
+	if count := len(response.GetCertificates()); count != 2 || response.GetNextIndex() != 9 {
+		t.Errorf("the page has %d certificates and next_index %d, expected 2 and 9", count, response.GetNextIndex())
+	}
+}

@@ -75,6 +75,10 @@ func TestStaleValidatorGivesNoFinalRefusal(t *testing.T) {
 		},
 		"new entry":     func() error { return getError(gateway.GetDecision(c.ctx, selectIndex(registration.Index))) },
 		"new action ID": func() error { return getError(gateway.GetDecision(c.ctx, selectProposal(registration.ProposalID[:]))) },
+		"search":        func() error { return getError(gateway.Search(c.ctx, &pb.SearchRequest{})) },
+		"configuration": func() error {
+			return getError(gateway.GetConfiguration(c.ctx, &pb.GetConfigurationRequest{RequireCurrent: true}))
+		},
 		"evidence of a new entry": func() error {
 			return getError(gateway.GetEvidence(c.ctx, &pb.GetEvidenceRequest{Index: registration.Index}))
 		},

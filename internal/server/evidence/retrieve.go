@@ -29,16 +29,22 @@ func (s *Service) Retrieve(entry *pb.Entry, done func(*bundle.Bundle, error)) {
 				fail(err)
 				return
 			}
-			var unpacked *bundle.Bundle
-			s.computeJobs.submitJob(s.config.Self, &job{
-				cost: s.estimateMemory(input{packed: packed}),
-				work: func() { unpacked, err = s.Unpack(packed, governance.IdentifyBundle(entry).GetManifestDigest()) },
-				done: func() {
-					finish()
-					done(unpacked, err)
-				},
+			s.UnpackDecided(entry, packed, func(unpacked *bundle.Bundle, err error) {
+				finish()
+				done(unpacked, err)
 			})
 		})
+	})
+}
+
+// UnpackDecided unpacks and verifies the bundle of a decision within the memory budget, and runs done on the loop.
+func (s *Service) UnpackDecided(entry *pb.Entry, packed []byte, done func(*bundle.Bundle, error)) {
+	var unpacked *bundle.Bundle
+	var err error
+	s.computeJobs.submitJob(s.config.Self, &job{
+		cost: s.estimateMemory(input{packed: packed}),
+		work: func() { unpacked, err = s.Unpack(packed, governance.IdentifyBundle(entry).GetManifestDigest()) },
+		done: func() { done(unpacked, err) },
 	})
 }
 

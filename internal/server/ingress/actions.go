@@ -53,7 +53,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	index, isSame, lookupErr := s.config.Keys.findEntry(signing.HashActionKey(signed.GetAction()), func() signing.Digest { return action.ID })
 	if index != nil {
 		if !isSame {
-			return nil, fmt.Errorf("%w by entry %d", ErrSuperseded, *index)
+			return nil, NewSupersededError(*index)
 		}
 		action.decidedIndex = index
 		return action, nil
@@ -120,7 +120,7 @@ func (s *ActionSubmitter) HandleFinalized(result *ledger.Result) {
 	for _, rejected := range result.RejectedActions {
 		// The entry that superseded the action may be the action itself, so the retry's PrepareAction names the cause.
 		if rejected.Ingress == s.config.Self {
-			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, fmt.Errorf("%w: %s", ErrUnavailable, rejected.Err.Error()))
+			s.finishMatching(func(queued *queuedAction) bool { return queued.ID == rejected.ActionID }, 0, fmt.Errorf("%w: %s", ErrRejectedAction, rejected.Err.Error()))
 		}
 	}
 	if s.HasUnsent() {

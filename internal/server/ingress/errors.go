@@ -39,6 +39,20 @@ var (
 // ErrCatchingUp is the ErrUnavailable of a replica that is not up to date.
 var ErrCatchingUp = fmt.Errorf("%w: it is catching up", ErrUnavailable)
 
+// ErrRejectedAction is the ErrUnavailable of an action that the ledger has rejected.
+var ErrRejectedAction = fmt.Errorf("%w", ErrUnavailable)
+
+var errSupersededByEntry = fmt.Errorf("%w by entry", ErrSuperseded)
+
+// NewSupersededError returns the ErrSuperseded of an action whose key is that of another action's entry.
+func NewSupersededError(index uint64) error { return fmt.Errorf("%w %d", errSupersededByEntry, index) }
+
+// MayFollowOwnEntry reports whether an action can fail with err although it has an entry that has left the store's index.
+func MayFollowOwnEntry(err error) bool {
+	return errors.Is(err, ErrSuperseded) && !errors.Is(err, errSupersededByEntry) ||
+		errors.Is(err, ErrRejectedAction) || errors.Is(err, ErrInvalidAction) || errors.Is(err, ErrPermission)
+}
+
 var errRestoringEntries = fmt.Errorf("%w: it is restoring entries from its peers", ErrUnavailable)
 
 var errEpochEnding = fmt.Errorf("%w: %w", ErrUnavailable, ledger.ErrEpochEnding)

@@ -89,16 +89,13 @@ func (r *retrieval) askTier(isCold bool) {
 	r.retriever.environment.Scheduler.RunAfter(tierHedgeDelay, askOther)
 }
 
-func getManifestDigest(entry *pb.Entry) []byte {
-	return entry.GetDecision().GetSignedProposal().GetProposal().GetManifestDigest()
-}
-
+// retrieveCold unpacks outside the disk pool, which commits need.
 func (r *retriever) retrieveCold(entry *pb.Entry, done func(*bundle.Bundle, error)) {
-	archive.Read(r.archive, func(reader *archive.Reader) (*bundle.Bundle, error) {
-		packed, err := reader.GetPackedBundle(entry.GetIndex())
+	archive.Read(r.archive, func(reader *archive.Reader) ([]byte, error) { return reader.GetPackedBundle(entry.GetIndex()) }, func(packed []byte, err error) {
 		if err != nil {
-			return nil, err
+			done(nil, err)
+		} else {
+			r.evidence.UnpackDecided(entry, packed, done)
 		}
-		return r.evidence.Unpack(packed, getManifestDigest(entry))
-	}, done)
+	})
 }

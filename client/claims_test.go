@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func TestOnlyTheCurrentCommitteeVouchesForAClaimedEntry(t *testing.T) {
+	t.Parallel()
+	next, _ := getFixture().ReplaceValidator(23, 24, 0)
+	certifyInNextEpoch := alterResponse(func(r *pb.GetDecisionResponse) {
+		header := r.GetCertificate().GetCheckpoint().GetHeader()
+		header.Epoch = 2
+		r.Certificate.Checkpoint = next.CertifyHeader(header)
+	})
+	for name, test := range map[string]struct {
+		resource       string
+		hasCertificate bool
+		expectedErr    error
+	}{"forged entry of a page": {"forged", false, verify.ErrRetiredEpoch}, "true entry of a page": {"a", false, nil}, "true receipt": {"a", true, nil}} {
+		// The first validator is stale.
+		c, _ := startCluster(t, newMockLog("a"), answerHonestly, certifyInNextEpoch)
+		require.NoError(t, c.verifier.AddEpochs(next.Log.ListEpochProofs()...))
+		decision := require.Value(c.verifyCertificate(newMockLog(test.resource).buildReceipt(0)))
+		if !test.hasCertificate {
+			decision.Certificate = nil
+		}
+		err := c.checkDecisions(newContext(t, testTimeout), []*verify.Decision{decision}, func(*verify.Decision) error { return nil })
+		if !errors.Is(err, test.expectedErr) {
+			t.Errorf("%s: error is %v, expected %v", name, err, test.expectedErr)
+		}
+	}
+}
+
+func TestReadLogRefusesAPageOfARetiredCommittee(t *testing.T) {
+	t.Parallel()
+	next, _ := getFixture().ReplaceValidator(23, 24, 0)
+	c, _ := startCluster(t, newMockLog("forged"), answerHonestly)
+	require.NoError(t, c.verifier.AddEpochs(next.Log.ListEpochProofs()...))
+	if resources, err := collectResources(c.ReadLog(newContext(t, unansweredTimeout), 0)); resources != "" || err == nil {
+		t.Errorf("read %q with error %v, expected only an error", resources, err)
+	}
+}
