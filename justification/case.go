@@ -26,6 +26,9 @@ type Case struct {
 	ExpiresAtMs int64
 	// JudgeVersion selects the judge: the one that the profile was measured on. The check ignores it.
 	JudgeVersion string
+	// IsDecided is for the verification of a certificate. It leaves out the checks that validators of protocol versions 1 and 2
+	// did not make, because an entry does not show the version of its votes.
+	IsDecided bool
 
 	mutex     sync.Mutex
 	items     []*parsedItem // By index in the manifest; nil until parsed.
@@ -45,7 +48,9 @@ type checkedCitation struct {
 
 // WithBundle returns a copy of c that has b and no memoized results.
 func (c *Case) WithBundle(b *bundle.Bundle) *Case {
-	return &Case{ProposalID: c.ProposalID, Change: c.Change, Bundle: b, Policy: c.Policy, ExpiresAtMs: c.ExpiresAtMs, JudgeVersion: c.JudgeVersion}
+	return &Case{
+		ProposalID: c.ProposalID, Change: c.Change, Bundle: b, Policy: c.Policy, ExpiresAtMs: c.ExpiresAtMs, JudgeVersion: c.JudgeVersion, IsDecided: c.IsDecided,
+	}
 }
 
 // ParseItem returns the JSON document in the item with the given 1-based number, which must exist.
@@ -79,6 +84,9 @@ func (c *Case) checkMemoized(key citationKey) error {
 		}
 	}
 	err := c.checkLocation(key)
+	if err == nil && key.isEndorsement && !c.IsDecided {
+		err = c.checkRecord(key)
+	}
 	if err != nil {
 		err = fmt.Errorf("item %d (%q), location %q: %w", key.item, c.Bundle.Manifest.GetItems()[key.item-1].GetName(), key.location, err)
 	}
@@ -140,5 +148,6 @@ func (c *Case) checkPredicate(obligation uint32, value gjson.Result) error {
 	}
 	return predicate.evaluate(&activation{
 		policy: c.Policy, change: c.Change, value: convertValue(value, c.Change.isVersion1), valueSize: max(len(value.Raw), len(value.Str)),
+		limitsOperands: !c.IsDecided,
 	})
 }

@@ -38,7 +38,7 @@ type costLimit struct {
 }
 
 func buildCostLimit(environment *cel.Env, checked *cel.Ast, isVersion1 bool) (limit costLimit, err error) {
-	maxSize, options := MaxValueBytes, []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost)}
+	maxSize, options := MaxValueBytes, []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost), guardOperands(checked.NativeRep())}
 	if loops := ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.KindMatcher(ast.ComprehensionKind)); len(loops) > 0 && !isVersion1 {
 		maxSize, options = maxUncountedLoopSize, append(options, cel.CostTracking(operandCostEstimator{}))
 	}

@@ -20,7 +20,7 @@ const maxDiagnosedItems, maxDiagnosedElements = 5, 64
 // BreaksRule reports whether the obligation with the given 1-based number fails for change whatever the evidence.
 func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
 	predicate, err := p.predicates[obligation-1]()
-	return err == nil && errors.Is(predicate.evaluate(&activation{policy: p, change: change}), errPredicateFalse)
+	return err == nil && errors.Is(predicate.evaluate(&activation{policy: p, change: change, limitsOperands: true}), errPredicateFalse)
 }
 
 // ListFaults tells why the cited location does not satisfy the citation's obligation, or returns nil if it does.

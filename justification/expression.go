@@ -78,7 +78,7 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
 	}
-	compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
+	compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), guardOperands(checked.NativeRep()))
 	return compiled, err
 }
 
@@ -126,6 +126,9 @@ type activation struct {
 	value  ref.Val
 	// valueSize is the length of the value's text.
 	valueSize int
+	// limitsOperands is set if the evaluation is subject to operands.
+	limitsOperands bool
+	operands       operandBudget
 }
 
 func (a *activation) ResolveName(name string) (any, bool) {
@@ -138,6 +141,8 @@ func (a *activation) ResolveName(name string) (any, bool) {
 		return types.String(a.change.GetAction()), true
 	case "change.resource":
 		return types.String(a.change.GetResource()), true
+	case operandBudgetName:
+		return &a.operands, a.limitsOperands
 	case "policy.digest":
 		return a.policy.digestValue, true
 	}
@@ -168,7 +173,7 @@ func (e *expression) evaluate(variables *activation) error {
 		program = limit.counted
 	}
 	result, _, err := program.Eval(variables)
-	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled {
+	if _, isCanceled := errors.AsType[interpreter.EvalCancelledError](err); isCanceled || variables.operands.isExceeded() {
 		err = ErrCostLimit
 	}
 	if err != nil {

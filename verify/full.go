@@ -99,7 +99,7 @@ func (v *Verifier) verifyCitations(decision *Decision, opened *bundle.Bundle, ex
 	var lastFailure error
 	for _, expiresAtMs := range expiries {
 		judged := &justification.Case{
-			ProposalID: decision.ProposalID, Change: decision.change, Bundle: opened, Policy: decision.domain.Policy, ExpiresAtMs: expiresAtMs,
+			ProposalID: decision.ProposalID, Change: decision.change, Bundle: opened, Policy: decision.domain.Policy, ExpiresAtMs: expiresAtMs, IsDecided: true,
 		}
 		unverified = slices.DeleteFunc(unverified, func(row *pb.CitationRow) bool {
 			err := justification.CheckCitation(judged, row.GetVerdict(), row.GetCitation())

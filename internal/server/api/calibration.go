@@ -31,6 +31,10 @@ func (s *service) JudgeCase(ctx context.Context, request *pb.JudgeCaseRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if err := s.calibrationSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.calibrationSlot.Release(1)
 	if justification.CheckVote(judged, judgment.Vote) != nil {
 		judgment.Vote = judge.NewAbstention(pb.AbstentionReason_ABSTENTION_REASON_JUSTIFICATION_FAILED)
 	}
