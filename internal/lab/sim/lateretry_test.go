@@ -39,14 +39,9 @@ func TestRetryAfterTheIdempotencyWindowGetsTheFirstDecision(t *testing.T) {
 func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention})
-		liar, recorded := s.getLeader(s.getTerm()+3), (*pb.Push)(nil)
+		liar, recorded := s.getLeader(s.getTerm()+3), &pb.Push{}
+		liar.recordFirstPush(recorded)
 		liar.isByzantine = true
-		liar.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
-			if pushes := message.GetEvidence().GetPushBatch().GetPushes(); recorded == nil && len(pushes) > 0 {
-				recorded = proto.CloneOf(pushes[0])
-			}
-			return message
-		})
 		retried := s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
 		s.runUntilAnswered()
 		retried.runUntilKeyIsEvicted()
@@ -56,10 +51,7 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 			if attempt.SignedProposal, attempt.UndecidedAtMs = message.GetSignedProposal(), forgedTimeMs; forgedTimeMs == 0 {
 				attempt.UndecidedSignature = nil
 			}
-			batch := &pb.PushBatch{Pushes: []*pb.Push{{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Checker: true}}}
-			liar.process.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: batch}}}})
-			signed := ballot.Sign(s.log.Committee.Scope, liar.process, &pb.Ballot{Validator: uint32(liar.validator), Attempts: []*pb.Attempt{attempt}}, nil)
-			liar.process.Send(s.getLeader(s.getTerm()).validator, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
+			s.orderWithoutSearch(liar, attempt, recorded)
 			// The checker of the log fails on a second entry with the key.
 			retried.endorsedBy = validatorset.Set{}
 			if s.runFor(commitDeadline); retried.endorsedBy.IsEmpty() {
@@ -67,6 +59,24 @@ func TestLyingIngressCannotHaveALateRetryDecidedAgain(t *testing.T) {
 			}
 		}
 	})
+}
+
+// recordFirstPush fills recorded, unless it is already filled.
+func (n *node) recordFirstPush(recorded *pb.Push) {
+	n.filterMessages(func(_ int, message *pb.PeerMessage) *pb.PeerMessage {
+		if pushes := message.GetEvidence().GetPushBatch().GetPushes(); recorded.GetAttempt() == nil && len(pushes) > 0 {
+			proto.Merge(recorded, pushes[0])
+		}
+		return message
+	})
+}
+
+// orderWithoutSearch has liar push the recorded bundle with attempt to all validators, and order it.
+func (s *simulation) orderWithoutSearch(liar *node, attempt *pb.Attempt, recorded *pb.Push) {
+	batch := &pb.PushBatch{Pushes: []*pb.Push{{Attempt: signing.Marshal(attempt), Packed: recorded.GetPacked(), Checker: true}}}
+	liar.process.Broadcast(runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Evidence{Evidence: &pb.EvidenceMessage{Body: &pb.EvidenceMessage_PushBatch{PushBatch: batch}}}})
+	signed := ballot.Sign(s.log.Committee.Scope, liar.process, &pb.Ballot{Validator: uint32(liar.validator), Attempts: []*pb.Attempt{attempt}}, nil)
+	liar.process.Send(s.getLeader(s.getTerm()).validator, runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_Ballot{Ballot: signed}})
 }
 
 func (r *request) runUntilKeyIsEvicted() {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/validatorset"
 )
 
 // runWithWrongClocks runs script once with t+1 clocks that it can set, and once with all.
@@ -56,6 +58,42 @@ func TestCommitsResumeAfterClocksThatAdvancedInSmallStepsAreRepaired(t *testing.
 		setOffset(0)
 		if outcome := s.submit(requestOptions{}).waitForOutcome(commitDeadline); outcome != pb.Outcome_OUTCOME_COMMITTED {
 			s.failf("outcome is %v at %v after the repair of clocks that were 180 s ahead, expected a commit", outcome, commitDeadline)
+		}
+	})
+}
+
+func TestOnlyNewProposalsCommitWhenRealTimeReachesACorrectedPeriod(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const offset = 3 * time.Minute
+		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, retention: longRetention})
+		s.offsetAllClocks(offset)
+		s.runFor(2 * time.Second)
+		recorded, attempt := &pb.Push{}, &pb.Attempt{}
+		for _, n := range s.nodes {
+			n.recordFirstPush(recorded)
+		}
+		signedAt := s.now + offset
+		replayed := s.submitAttestedAt(startTimeMs + signedAt.Milliseconds())
+		s.runUntilAnswered()
+		s.runFor(2 * time.Duration(s.log.Parameters.GetMaxProposalLifetimeMs()) * time.Millisecond)
+		s.offsetAllClocks(0)
+		s.runFor(15 * time.Second)
+		replayed.runUntilKeyIsEvicted()
+		if s.now > signedAt {
+			s.failf("the key was evicted after the date of its signature")
+		}
+		s.runFor(signedAt - s.now)
+		liar := s.getLeader(s.getTerm() + 3)
+		liar.isByzantine = true
+		requireNoError(signing.Unmarshal(recorded.GetAttempt(), attempt))
+		s.orderWithoutSearch(liar, attempt, recorded)
+		// The checker of the log fails on a second entry with the key.
+		replayed.endorsedBy = validatorset.Set{}
+		fresh := s.submit(requestOptions{ingress: s.getLeader(s.getTerm())})
+		fresh.waitForOutcome(time.Second)
+		fresh.checkOutcome(pb.Outcome_OUTCOME_COMMITTED, 0)
+		if s.runFor(commitDeadline); replayed.endorsedBy.IsEmpty() {
+			s.failf("no validator has judged the replayed attempt")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,6 +85,9 @@ func (l *Ledger) checkExpiry(signed *pb.SignedProposal) error {
 	if expiresAtMs-l.timeMs > lifetimeMs {
 		return fmt.Errorf("%w: expires_at_ms is %d ms after ledger time, limit is %d", ErrExpiryTooLate, expiresAtMs-l.timeMs, lifetimeMs)
 	}
+	if l.hasVersion3Rules() { // Once real time reaches a corrected period, every new signature has a revoked expiry.
+		return nil
+	}
 	return l.history.checkExpiry(expiresAtMs)
 }
 
@@ -130,7 +134,7 @@ func (l *Ledger) admitAttempt(ordered *BatchAttempt, candidate *candidate, posit
 	if err := l.checkKey(signed.GetProposal(), candidate.id, candidate.keyID); err != nil {
 		return err
 	}
-	if err := l.checkExpiry(signed); err != nil {
+	if err := cmp.Or(l.checkExpiry(signed), l.checkReplay(ordered.ID, signed.GetExpiresAtMs())); err != nil {
 		return err
 	}
 	if err := l.checkAdmitting(); err != nil {

@@ -113,7 +113,7 @@ func (l *Ledger) trackApproval(resolution *pb.Resolution, index uint64) {
 func (l *Ledger) pruneAuthorizations() {
 	a := &l.authorizations
 	previousFloor := a.FloorIndex
-	for len(a.pages) > 0 && l.getMonotonicTimeMs() > max(a.pages[0].records.usedAtMs+l.log.Parameters.GetExecutionWindowMs(), a.pages[0].records.retainedUntilMs) {
+	for len(a.pages) > 0 && l.getMonotonicTimeMs() > l.getPageExpiryMs(a.pages[0]) {
 		a.FloorIndex = min(a.pages[0].getEndIndex(), l.frontier.End())
 		a.retainHolders(a.pages[0])
 		a.pages = slices.Delete(a.pages, 0, 1)
@@ -121,10 +121,33 @@ func (l *Ledger) pruneAuthorizations() {
 	if a.FloorIndex == previousFloor {
 		return
 	}
+	a.Cutoffs = slices.DeleteFunc(a.Cutoffs, func(cutoff *pb.AuthorizationCutoff) bool { return cutoff.GetEndIndex() <= a.FloorIndex })
 	for number, group := range a.Groups {
 		if number != noGroup && group.GetLastIndex() < a.FloorIndex {
 			group.Reset()
 		}
 	}
 	a.indexGroups()
+}
+
+func (l *Ledger) getPageExpiryMs(page *authorizationPage) int64 {
+	return max(page.records.usedAtMs+l.log.Parameters.GetExecutionWindowMs(), page.records.retainedUntilMs)
+}
+
+// addAuthorizationCutoff is called at a correction of ledger time. Later commits can keep a page for any time,
+// and a gate cannot tell that an entry with a future date has expired.
+func (l *Ledger) addAuthorizationCutoff() {
+	a, cutoff := &l.authorizations, &pb.AuthorizationCutoff{EndIndex: l.frontier.End()}
+	for _, page := range a.pages {
+		cutoff.ExpiresAtMs = max(cutoff.ExpiresAtMs, l.getPageExpiryMs(page))
+	}
+	if len(a.pages) > 0 && (len(a.Cutoffs) == 0 || a.Cutoffs[len(a.Cutoffs)-1].GetEndIndex() < cutoff.EndIndex) {
+		a.Cutoffs = append(a.Cutoffs, cutoff)
+	}
+}
+
+func (l *Ledger) isAuthorizationExpired(index uint64) bool {
+	return index < l.authorizations.FloorIndex || slices.ContainsFunc(l.authorizations.Cutoffs, func(cutoff *pb.AuthorizationCutoff) bool {
+		return index < cutoff.GetEndIndex() && l.getMonotonicTimeMs() > cutoff.GetExpiresAtMs()
+	})
 }

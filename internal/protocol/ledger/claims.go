@@ -160,7 +160,7 @@ func (l *Ledger) findDenial(claimant *genesis.Client, index uint64) (denial pb.C
 	a := &l.authorizations
 	number, isClaimed := a.pages.findEntry(index)
 	switch group := a.Groups[number]; {
-	case index < a.FloorIndex:
+	case l.isAuthorizationExpired(index):
 		denial = pb.ClaimDenial_CLAIM_DENIAL_EXPIRED
 	case number == noGroup:
 		denial = pb.ClaimDenial_CLAIM_DENIAL_NOT_AUTHORIZED

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 type timeHistory struct {
 	// jumpedMs is the progress of ledger time that the steady clock has not followed, minus the corrections.
 	jumpedMs int64
+	// startErrorMs is the distance by which corrections have gone below the limit that the log's first ledger time implies.
+	startErrorMs int64
 	// forgottenUntilMs bounds the signature expiries of the keys that the duplicate window has forgotten since the last correction.
 	forgottenUntilMs int64
 	// firstAdmissionMs is the ledger time of the first admission since the last jump or correction, or 0.
@@ -43,9 +47,18 @@ func (l *Ledger) ListCorrectionIndexes() []uint64 { return l.history.correctionI
 // getMonotonicTimeMs returns ledger time without its jumps and corrections. It advances with the steady clock.
 func (l *Ledger) getMonotonicTimeMs() int64 { return l.timeMs - l.history.jumpedMs }
 
-// getMinTimeMs returns the ledger time below which no correction goes. It never decreases.
+// getMinTimeMs returns the ledger time below which no correction goes, unless the log's first ledger time was ahead.
 func (l *Ledger) getMinTimeMs() int64 {
-	return l.getMonotonicTimeMs() - min(l.steadyMs, maxSteadyErrorMs)
+	return l.getMonotonicTimeMs() - min(l.steadyMs, maxSteadyErrorMs) - l.history.startErrorMs
+}
+
+// getMinCorrectionTargetMs allows for a first ledger time that was ahead, by counting from a day before the creation of genesis.
+// That ends once getMinTimeMs may have made the ledger forget a resolution.
+func (l *Ledger) getMinCorrectionTargetMs() int64 {
+	if !l.hasVersion3Rules() || l.steadyMs >= governance.ResolutionWindowMs {
+		return l.getMinTimeMs()
+	}
+	return min(l.getMinTimeMs(), max(l.log.Genesis.GetCreatedAtMs()+l.steadyMs-maxSteadyErrorMs, 1))
 }
 
 // rememberKey adds a decided proposal to the duplicate window, until all its signatures have expired.
@@ -77,8 +90,8 @@ func (l *Ledger) pruneKeys() {
 func (l *Ledger) moveTime() (stepMs int64) {
 	selectedMs, trailingMs := l.selectTimestamps()
 	if selectedMs <= l.timeMs {
-		if l.IsClockBehind(l.getMinTimeMs()) && l.IsClockBehind(selectedMs) && l.hasQuorumBehind() {
-			l.correctTime(max(selectedMs, l.getMinTimeMs()))
+		if minMs := l.getMinCorrectionTargetMs(); l.IsClockBehind(minMs) && l.IsClockBehind(selectedMs) && l.hasQuorumBehind() {
+			l.correctTime(max(selectedMs, minMs))
 		}
 		return 0
 	}
@@ -115,6 +128,10 @@ func (l *Ledger) correctTime(targetMs int64) {
 	l.closeExpiryRange()
 	h.revokeForgottenExpiries()
 	h.correctionIndexes = slices.Compact(append(slices.Clone(h.correctionIndexes), l.frontier.End()))
+	if l.hasVersion3Rules() {
+		h.startErrorMs += max(l.getMinTimeMs()-targetMs, 0)
+		l.addAuthorizationCutoff()
+	}
 	h.jumpedMs, l.timeMs = h.jumpedMs-distanceMs, targetMs
 	l.countedTimestampMs = min(l.countedTimestampMs, targetMs-maxClockStepMs)
 	for index := range l.validators {
@@ -158,8 +175,20 @@ func (h *timeHistory) checkExpiry(expiresAtMs int64) error {
 	return nil
 }
 
+// checkReplay returns an error for an attempt whose key the ledger may have forgotten, and to which a leader could still apply
+// the checks and votes of its first decision. Any other attempt needs new checks, and checkers look its key up in the log.
+func (l *Ledger) checkReplay(attemptID signing.Digest, expiresAtMs int64) error {
+	// A key is forgotten a whole lifetime after its decision, and nobody checks an attempt of it half a lifetime after that decision.
+	err := l.history.checkExpiry(expiresAtMs)
+	if err != nil && l.positions.hasAttemptBefore(attemptID, l.steadyMs-l.log.Parameters.GetMaxProposalLifetimeMs()/2) {
+		return err
+	}
+	return nil
+}
+
 func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
 	state := &pb.SnapshotTimeHistory{JumpedMs: h.jumpedMs, ForgottenUntilMs: h.forgottenUntilMs, FirstAdmissionMs: h.firstAdmissionMs, CorrectionIndexes: h.correctionIndexes}
+	state.StartErrorMs = h.startErrorMs
 	for _, r := range h.expiryRanges {
 		state.ExpiryRanges = append(state.ExpiryRanges, &pb.SnapshotExpiryRange{FirstMs: r.firstMs, LastMs: r.lastMs, Revoked: r.isRevoked})
 	}
@@ -168,6 +197,7 @@ func (h *timeHistory) buildState() *pb.SnapshotTimeHistory {
 
 func restoreTimeHistory(state *pb.SnapshotTimeHistory) timeHistory {
 	h := timeHistory{jumpedMs: state.GetJumpedMs(), forgottenUntilMs: state.GetForgottenUntilMs(), firstAdmissionMs: state.GetFirstAdmissionMs(), correctionIndexes: state.GetCorrectionIndexes()}
+	h.startErrorMs = state.GetStartErrorMs()
 	for _, r := range state.GetExpiryRanges() {
 		h.expiryRanges = append(h.expiryRanges, expiryRange{firstMs: r.GetFirstMs(), lastMs: r.GetLastMs(), isRevoked: r.GetRevoked()})
 	}

@@ -1,11 +1,16 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const yearMs = 365 * dayMs
@@ -54,6 +59,7 @@ func TestLedgerTimeReturnsFromAJump(t *testing.T) {
 
 func TestCorrectionRevokesTheExpiriesOfForgottenKeys(t *testing.T) {
 	h := newHarness(t)
+	h.blockVersion = version2
 	before := h.newAttempt(newProposal("before", "a"), 60_000)
 	h.commitAttempt(before)
 	h.advanceSteadily(180_000) // All clocks run fast, so the steady clock follows them.
@@ -62,6 +68,20 @@ func TestCorrectionRevokesTheExpiriesOfForgottenKeys(t *testing.T) {
 	requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), startTimeMs+10_000)
 	h.requireIgnored(0, before, ErrExpired)
 	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 115_000))
+}
+
+func TestRevokedExpiryIsRefusedOnlyIfOldStatementsWouldApply(t *testing.T) {
+	h := newHarness(t)
+	// This pending proposal keeps the positions of the next attempt resolvable, so a leader could replay its checks and votes.
+	h.startVoting("pending", "pending")
+	before := h.newAttempt(newProposal("before", "a"), 60_000)
+	h.commitAttempt(before)
+	h.advanceSteadily(180_000)
+	requireEqual(t, "remembered keys", h.ledger.decidedKeys.countKeys(), 0)
+	h.executeBlock(-170_000)
+	h.requireIgnored(0, before, ErrExpired)
+	h.commitAttempt(h.newAttempt(newProposal("same expiry", "b"), 50_000))
+	require.NoError(t, h.ledger.CheckClaim(signing.Digest{}, before.GetSignedProposal().GetExpiresAtMs()))
 }
 
 func TestPostdatedSignatureThatIsPendingAtACorrectionDecidesOnce(t *testing.T) {
@@ -107,15 +127,88 @@ func TestCorrectionRepeatsNoResolution(t *testing.T) {
 	require.ErrorIs(t, h.rejectAction(approval), governance.ErrSuperseded)
 }
 
-func TestCorrectionNeedsAQuorumAndStopsAtTheStartOfTheLog(t *testing.T) {
-	h := newHarness(t)
+func TestCorrectionNeedsAQuorumAndStopsADayBeforeGenesis(t *testing.T) {
+	h := newHarness(t, func(source *pb.Genesis) { source.CreatedAtMs = startTimeMs })
 	h.online = newSpan(0, 43)
 	h.executeBlock(dayMs)
 	// The other 21 validators have not been heard since the outage.
 	h.executeWithClockError(42, -yearMs)
 	requireEqual(t, "ledger time with 42 clocks behind", h.ledger.GetTimeMs(), h.nowMs)
 	h.executeWithClockError(43, -yearMs)
-	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs-maxClockStepMs)
+	requireEqual(t, "ledger time with 43 clocks behind", h.ledger.GetTimeMs(), startTimeMs+h.ledger.GetSteadyClockMs()-dayMs)
+}
+
+func TestClocksThatAreAheadAtTheFirstBlockAreCorrected(t *testing.T) {
+	// In the second case, the wrong clocks also dated genesis.
+	for errorMs, createdAtMs := range map[int64]int64{yearMs: startTimeMs - yearMs, dayMs / 2: startTimeMs} {
+		h := newHarness(t, func(source *pb.Genesis) { source.CreatedAtMs = createdAtMs })
+		h.runFor(1_000)
+		h.executeBlock(-errorMs)
+		requireEqual(t, "ledger time after the correction", h.ledger.GetTimeMs(), h.nowMs)
+		label := h.draftLabel(h.commitProposal())
+		h.applyAction(label)
+		h.runFor(1_000)
+		require.ErrorIs(t, h.rejectAction(label), governance.ErrSuperseded)
+	}
+}
+
+func TestWaiverThatAJumpExpiredIsInForceAfterTheCorrection(t *testing.T) {
+	h := newHarness(t)
+	h.applyAction(h.signWaiver("lineage-0", 60_000))
+	h.executeBlock(dayMs)
+	requireEqual(t, "waived lineage during the jump", h.ledger.GetOutageStatus().GetWaiver().GetLineage(), "")
+	h.executeBlock(-dayMs)
+	requireEqual(t, "waived lineage after the correction", h.ledger.GetOutageStatus().GetWaiver().GetLineage(), "lineage-0")
+
+	h.executeBlock(dayMs)
+	h.applyAction(h.signWaiver("", 60_000))
+	h.executeBlock(-dayMs)
+	requireEqual(t, "waived lineage after the operators ended the waiver", h.ledger.GetOutageStatus().GetWaiver().GetLineage(), "")
+}
+
+func TestWaiverFromDuringAJumpKeepsItsDuration(t *testing.T) {
+	h := newHarness(t)
+	h.executeBlock(yearMs)
+	h.applyAction(h.signWaiver("lineage-0", 2_000))
+	h.executeBlock(-yearMs)
+	h.runFor(2_000)
+	requireEqual(t, "waived lineage", h.ledger.GetOutageStatus().GetWaiver().GetLineage(), "")
+}
+
+func TestClocksThatAreSetBackReviveNoWaiver(t *testing.T) {
+	h := newHarness(t)
+	h.applyAction(h.signWaiver("lineage-0", 2_000))
+	h.runFor(15_000)
+	h.executeBlock(-15_000)
+	requireEqual(t, "ledger time", h.ledger.GetTimeMs(), h.nowMs)
+	requireEqual(t, "waived lineage", h.ledger.GetOutageStatus().GetWaiver().GetLineage(), "")
+}
+
+func TestCommitFromDuringAJumpCannotBeClaimedAtItsDate(t *testing.T) {
+	h := newClaimHarness(t)
+	earlier := h.commitProposal()
+	h.executeBlock(dayMs)
+	index := h.commitProposal()
+	h.executeBlock(-dayMs)
+	h.requireClaim(accepted, proposerName, earlier)
+	// Later commits keep the page of the first.
+	for range 48 {
+		h.advanceSteadily(dayMs / 48)
+		h.commitProposal()
+	}
+	h.requireClaim(pb.ClaimDenial_CLAIM_DENIAL_EXPIRED, proposerName, index)
+	h.requireClaim(accepted, proposerName, h.commitProposal())
+}
+
+func TestOfflineGateRefusesACommitFromDuringAJumpAtItsDate(t *testing.T) {
+	h := newClaimHarness(t)
+	h.executeBlock(dayMs)
+	receipt := h.buildReceipt(h.commitProposal())
+	var violation error
+	if require.Value(h.verifier.VerifyCertificate(receipt)).CheckExecutable(verify.GateOptions{AllowSimulation: true}, time.UnixMilli(startTimeMs+dayMs)) == nil {
+		violation = errors.New("offline gate passes a day after the commit")
+	}
+	knownbug.ExpectFailure(t, "P9", violation)
 }
 
 // After an outage, a faulty leader orders 17 new ballots, and only then those that it received before the outage.

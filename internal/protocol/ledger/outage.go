@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/drift"
 	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -25,7 +26,11 @@ type outageState struct {
 	// logged holds the latest entry of each outage that has not ended, in the order in which they began.
 	logged []*pb.Outage
 	// waiver is that of the operators, or nil.
-	waiver   *pb.Waiver
+	waiver *pb.Waiver
+	// expiredWaiver holds it from its expiry by ledger time, which a correction may undo, until waiverEndMs by the steady clock.
+	expiredWaiver *pb.Waiver
+	waiverEndMs   int64
+
 	budget   waiverBudget
 	blocking drift.Scores
 }
@@ -96,9 +101,7 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 		o.budget.addUsage(l.steadyMs, min(max(elapsedMs, 0), l.log.Parameters.GetResponsiveWindowMs()))
 	}
 	o.budget.prune(l.steadyMs)
-	if o.waiver != nil && (o.waiver.GetLineage() == "" || o.waiver.GetExpiresAtMs() <= l.timeMs) {
-		l.setWaiver(nil)
-	}
+	l.updateWaiver()
 	if unusable := l.findUnusable(); unusable != o.unusable {
 		o.unusable = unusable
 		l.markVotingChanged()
@@ -126,8 +129,30 @@ func (l *Ledger) updateOutages(elapsedMs int64) {
 }
 
 func (l *Ledger) setWaiver(waiver *pb.Waiver) {
-	l.outage.waiver = waiver
+	l.outage.waiver, l.outage.expiredWaiver, l.outage.waiverEndMs = waiver, nil, 0
 	l.markVotingChanged()
+}
+
+// updateWaiver keeps the operators' waiver in force while it has expired neither by ledger time nor by the steady clock.
+func (l *Ledger) updateWaiver() {
+	o := &l.outage
+	waiver := cmp.Or(o.waiver, o.expiredWaiver)
+	if waiver == nil {
+		return
+	}
+	remainingMs := waiver.GetExpiresAtMs() - l.timeMs
+	hasEnded := remainingMs <= 0
+	if l.hasVersion3Rules() {
+		o.waiverEndMs = cmp.Or(o.waiverEndMs, l.steadyMs+min(remainingMs, governance.MaxWaiverMs))
+		hasEnded = l.steadyMs >= o.waiverEndMs
+	}
+	switch {
+	case hasEnded || waiver.GetLineage() == "":
+		l.setWaiver(nil)
+	case remainingMs > 0 != (o.waiver != nil):
+		o.waiver, o.expiredWaiver = o.expiredWaiver, o.waiver
+		l.markVotingChanged()
+	}
 }
 
 func (l *Ledger) appendOutage(outage *pb.Outage) {
@@ -222,6 +247,7 @@ func (l *Ledger) selectWaived(observed []*pb.Outage) *pb.Outage {
 
 func (o *outageState) buildState() *pb.OutageState {
 	state := &pb.OutageState{Outages: o.logged, Waiver: o.waiver, Usage: o.budget.buildState(), BlockingScores: o.blocking.BuildState()}
+	state.ExpiredWaiver, state.WaiverEndSteadyClockMs = o.expiredWaiver, o.waiverEndMs
 	for validator, report := range o.reports {
 		if !report.IsEmpty() {
 			state.Reports = append(state.Reports, &pb.OutageReport{Validator: uint32(validator), UnusableValidators: report.Encode()})
@@ -234,6 +260,7 @@ func (o *outageState) buildState() *pb.OutageState {
 func (l *Ledger) restoreOutages(state *pb.OutageState) error {
 	o := &l.outage
 	o.logged, o.waiver, o.budget, o.blocking = state.GetOutages(), state.GetWaiver(), restoreWaiverBudget(state.GetUsage()), drift.RestoreScores(state.GetBlockingScores())
+	o.expiredWaiver, o.waiverEndMs = state.GetExpiredWaiver(), state.GetWaiverEndSteadyClockMs()
 	bitmaps := &bitmapDecoder{validatorCount: len(o.reports)}
 	for _, report := range state.GetReports() {
 		if int(report.GetValidator()) >= len(o.reports) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -103,6 +104,11 @@ func (b *blockPositions) hasOffset(offset uint32) bool {
 
 func (b *blockPositions) getAttemptID(offset uint32) *signing.Digest {
 	return (*signing.Digest)(b.bucket.data[b.start+int(offset)*digestBytes:])
+}
+
+// hasAttemptBefore reports whether a position in a bucket that was opened by timeMs resolves to id.
+func (t *positionTable) hasAttemptBefore(id signing.Digest, timeMs int64) bool {
+	return slices.ContainsFunc(t.buckets, func(b *positionBucket) bool { return b.openedAtMs <= timeMs && bytes.Contains(b.data, id[:]) })
 }
 
 func (t *positionTable) pinAttempt(attempt *Attempt) {

@@ -386,8 +386,10 @@ type AuthorizationState struct {
 	Groups []*AuthorizationGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The fingerprints of the newest unapplied claims on entries below floor_index.
 	ExpiredHolders []byte `protobuf:"bytes,4,opt,name=expired_holders,json=expiredHolders,proto3" json:"expired_holders,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 3: one for each correction of ledger time above floor_index.
+	Cutoffs       []*AuthorizationCutoff `protobuf:"bytes,5,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthorizationState) Reset() {
@@ -448,6 +450,67 @@ func (x *AuthorizationState) GetExpiredHolders() []byte {
 	return nil
 }
 
+func (x *AuthorizationState) GetCutoffs() []*AuthorizationCutoff {
+	if x != nil {
+		return x.Cutoffs
+	}
+	return nil
+}
+
+// AuthorizationCutoff ends the execution windows of the entries below end_index, whatever their dates.
+type AuthorizationCutoff struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// In ledger time without its jumps and corrections.
+	ExpiresAtMs   int64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorizationCutoff) Reset() {
+	*x = AuthorizationCutoff{}
+	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorizationCutoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorizationCutoff) ProtoMessage() {}
+
+func (x *AuthorizationCutoff) ProtoReflect() protoreflect.Message {
+	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorizationCutoff.ProtoReflect.Descriptor instead.
+func (*AuthorizationCutoff) Descriptor() ([]byte, []int) {
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AuthorizationCutoff) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *AuthorizationCutoff) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // AuthorizationGroup holds what some authorizations have in common. A withdrawal applies to all of them.
 type AuthorizationGroup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +531,7 @@ type AuthorizationGroup struct {
 
 func (x *AuthorizationGroup) Reset() {
 	*x = AuthorizationGroup{}
-	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	mi := &file_declog_v1_claim_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +543,7 @@ func (x *AuthorizationGroup) String() string {
 func (*AuthorizationGroup) ProtoMessage() {}
 
 func (x *AuthorizationGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_declog_v1_claim_proto_msgTypes[4]
+	mi := &file_declog_v1_claim_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +556,7 @@ func (x *AuthorizationGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizationGroup.ProtoReflect.Descriptor instead.
 func (*AuthorizationGroup) Descriptor() ([]byte, []int) {
-	return file_declog_v1_claim_proto_rawDescGZIP(), []int{4}
+	return file_declog_v1_claim_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuthorizationGroup) GetClient() string {
@@ -573,13 +636,17 @@ const file_declog_v1_claim_proto_rawDesc = "" +
 	"\x06denial\x18\x02 \x01(\x0e2\x16.declog.v1.ClaimDenialR\x06denial\x12!\n" +
 	"\fdenied_index\x18\x03 \x01(\x04R\vdeniedIndex\x12.\n" +
 	"\x10withdrawal_index\x18\x04 \x01(\x04H\x00R\x0fwithdrawalIndex\x88\x01\x01B\x13\n" +
-	"\x11_withdrawal_index\"\xc5\x01\n" +
+	"\x11_withdrawal_index\"\xff\x01\n" +
 	"\x12AuthorizationState\x12\x1f\n" +
 	"\vfloor_index\x18\x01 \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
 	"\x13first_tracked_index\x18\x02 \x01(\x04R\x11firstTrackedIndex\x125\n" +
 	"\x06groups\x18\x03 \x03(\v2\x1d.declog.v1.AuthorizationGroupR\x06groups\x12'\n" +
-	"\x0fexpired_holders\x18\x04 \x01(\fR\x0eexpiredHolders\"\xfa\x02\n" +
+	"\x0fexpired_holders\x18\x04 \x01(\fR\x0eexpiredHolders\x128\n" +
+	"\acutoffs\x18\x05 \x03(\v2\x1e.declog.v1.AuthorizationCutoffR\acutoffs\"V\n" +
+	"\x13AuthorizationCutoff\x12\x1b\n" +
+	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\"\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xfa\x02\n" +
 	"\x12AuthorizationGroup\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x1c\n" +
@@ -628,28 +695,30 @@ func file_declog_v1_claim_proto_rawDescGZIP() []byte {
 }
 
 var file_declog_v1_claim_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_declog_v1_claim_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_declog_v1_claim_proto_goTypes = []any{
-	(ClaimKind)(0),             // 0: declog.v1.ClaimKind
-	(ClaimDenial)(0),           // 1: declog.v1.ClaimDenial
-	(*Claim)(nil),              // 2: declog.v1.Claim
-	(*SignedClaim)(nil),        // 3: declog.v1.SignedClaim
-	(*ClaimRecord)(nil),        // 4: declog.v1.ClaimRecord
-	(*AuthorizationState)(nil), // 5: declog.v1.AuthorizationState
-	(*AuthorizationGroup)(nil), // 6: declog.v1.AuthorizationGroup
+	(ClaimKind)(0),              // 0: declog.v1.ClaimKind
+	(ClaimDenial)(0),            // 1: declog.v1.ClaimDenial
+	(*Claim)(nil),               // 2: declog.v1.Claim
+	(*SignedClaim)(nil),         // 3: declog.v1.SignedClaim
+	(*ClaimRecord)(nil),         // 4: declog.v1.ClaimRecord
+	(*AuthorizationState)(nil),  // 5: declog.v1.AuthorizationState
+	(*AuthorizationCutoff)(nil), // 6: declog.v1.AuthorizationCutoff
+	(*AuthorizationGroup)(nil),  // 7: declog.v1.AuthorizationGroup
 }
 var file_declog_v1_claim_proto_depIdxs = []int32{
 	0, // 0: declog.v1.Claim.kind:type_name -> declog.v1.ClaimKind
 	2, // 1: declog.v1.SignedClaim.claim:type_name -> declog.v1.Claim
 	2, // 2: declog.v1.ClaimRecord.claim:type_name -> declog.v1.Claim
 	1, // 3: declog.v1.ClaimRecord.denial:type_name -> declog.v1.ClaimDenial
-	6, // 4: declog.v1.AuthorizationState.groups:type_name -> declog.v1.AuthorizationGroup
-	1, // 5: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: declog.v1.AuthorizationState.groups:type_name -> declog.v1.AuthorizationGroup
+	6, // 5: declog.v1.AuthorizationState.cutoffs:type_name -> declog.v1.AuthorizationCutoff
+	1, // 6: declog.v1.AuthorizationGroup.withdrawal:type_name -> declog.v1.ClaimDenial
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_claim_proto_init() }
@@ -658,14 +727,14 @@ func file_declog_v1_claim_proto_init() {
 		return
 	}
 	file_declog_v1_claim_proto_msgTypes[2].OneofWrappers = []any{}
-	file_declog_v1_claim_proto_msgTypes[4].OneofWrappers = []any{}
+	file_declog_v1_claim_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declog_v1_claim_proto_rawDesc), len(file_declog_v1_claim_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -268,8 +268,12 @@ type OutageState struct {
 	Usage []*WaiverUsage `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty"`
 	// The nonzero scores behind OutageStatus.blocking_lineages, in ascending order of lineage.
 	BlockingScores []*LineageScore `protobuf:"bytes,5,rep,name=blocking_scores,json=blockingScores,proto3" json:"blocking_scores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 3: the operators' waiver if it has expired by ledger time, but not yet by the steady clock.
+	ExpiredWaiver *Waiver `protobuf:"bytes,20,opt,name=expired_waiver,json=expiredWaiver,proto3" json:"expired_waiver,omitempty"`
+	// Since version 3: the expiry of waiver or expired_waiver by the steady clock.
+	WaiverEndSteadyClockMs int64 `protobuf:"varint,21,opt,name=waiver_end_steady_clock_ms,json=waiverEndSteadyClockMs,proto3" json:"waiver_end_steady_clock_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OutageState) Reset() {
@@ -335,6 +339,20 @@ func (x *OutageState) GetBlockingScores() []*LineageScore {
 		return x.BlockingScores
 	}
 	return nil
+}
+
+func (x *OutageState) GetExpiredWaiver() *Waiver {
+	if x != nil {
+		return x.ExpiredWaiver
+	}
+	return nil
+}
+
+func (x *OutageState) GetWaiverEndSteadyClockMs() int64 {
+	if x != nil {
+		return x.WaiverEndSteadyClockMs
+	}
+	return 0
 }
 
 // OutageReport is Ballot.unusable_validators of a validator's ordered ballot with the highest sequence.
@@ -610,13 +628,15 @@ const file_declog_v1_outage_proto_rawDesc = "" +
 	"\x1dremaining_automatic_waiver_ms\x18\x03 \x01(\x03R\x1aremainingAutomaticWaiverMs\x12/\n" +
 	"\x13unusable_validators\x18\x04 \x03(\tR\x12unusableValidators\x12+\n" +
 	"\x11blocking_lineages\x18\x05 \x03(\tR\x10blockingLineages\x12'\n" +
-	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomains\"\x88\x02\n" +
+	"\x0fwaiting_domains\x18\x06 \x03(\tR\x0ewaitingDomains\"\xfe\x02\n" +
 	"\vOutageState\x12+\n" +
 	"\aoutages\x18\x01 \x03(\v2\x11.declog.v1.OutageR\aoutages\x12)\n" +
 	"\x06waiver\x18\x02 \x01(\v2\x11.declog.v1.WaiverR\x06waiver\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.declog.v1.OutageReportR\areports\x12,\n" +
 	"\x05usage\x18\x04 \x03(\v2\x16.declog.v1.WaiverUsageR\x05usage\x12@\n" +
-	"\x0fblocking_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0eblockingScores\"]\n" +
+	"\x0fblocking_scores\x18\x05 \x03(\v2\x17.declog.v1.LineageScoreR\x0eblockingScores\x128\n" +
+	"\x0eexpired_waiver\x18\x14 \x01(\v2\x11.declog.v1.WaiverR\rexpiredWaiver\x12:\n" +
+	"\x1awaiver_end_steady_clock_ms\x18\x15 \x01(\x03R\x16waiverEndSteadyClockMs\"]\n" +
 	"\fOutageReport\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12/\n" +
 	"\x13unusable_validators\x18\x02 \x01(\fR\x12unusableValidators\"`\n" +
@@ -666,11 +686,12 @@ var file_declog_v1_outage_proto_depIdxs = []int32{
 	4, // 4: declog.v1.OutageState.reports:type_name -> declog.v1.OutageReport
 	5, // 5: declog.v1.OutageState.usage:type_name -> declog.v1.WaiverUsage
 	6, // 6: declog.v1.OutageState.blocking_scores:type_name -> declog.v1.LineageScore
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 7: declog.v1.OutageState.expired_waiver:type_name -> declog.v1.Waiver
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_declog_v1_outage_proto_init() }

@@ -376,8 +376,10 @@ type SnapshotTimeHistory struct {
 	CorrectionIndexes []uint64 `protobuf:"varint,4,rep,packed,name=correction_indexes,json=correctionIndexes,proto3" json:"correction_indexes,omitempty"`
 	// The latest expiry that a signature of a key can have that the duplicate window has forgotten since the last correction.
 	ForgottenUntilMs int64 `protobuf:"varint,30,opt,name=forgotten_until_ms,json=forgottenUntilMs,proto3" json:"forgotten_until_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 3: by how much corrections have shown the log's first ledger time to be ahead.
+	StartErrorMs  int64 `protobuf:"varint,31,opt,name=start_error_ms,json=startErrorMs,proto3" json:"start_error_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotTimeHistory) Reset() {
@@ -441,6 +443,13 @@ func (x *SnapshotTimeHistory) GetCorrectionIndexes() []uint64 {
 func (x *SnapshotTimeHistory) GetForgottenUntilMs() int64 {
 	if x != nil {
 		return x.ForgottenUntilMs
+	}
+	return 0
+}
+
+func (x *SnapshotTimeHistory) GetStartErrorMs() int64 {
+	if x != nil {
+		return x.StartErrorMs
 	}
 	return 0
 }
@@ -1187,13 +1196,14 @@ const file_declog_v1_snapshot_proto_rawDesc = "" +
 	"\x10redacted_bundles\x18M \x03(\v2\x19.declog.v1.RedactedBundleR\x0fredactedBundles\x129\n" +
 	"\tproposals\x18d \x03(\v2\x1b.declog.v1.SnapshotProposalR\tproposals\x12/\n" +
 	"\n" +
-	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\x82\x02\n" +
+	"next_block\x18e \x01(\v2\x10.declog.v1.BlockR\tnextBlock\"\xa8\x02\n" +
 	"\x13SnapshotTimeHistory\x12\x1b\n" +
 	"\tjumped_ms\x18\x01 \x01(\x03R\bjumpedMs\x12,\n" +
 	"\x12first_admission_ms\x18\x02 \x01(\x03R\x10firstAdmissionMs\x12C\n" +
 	"\rexpiry_ranges\x18\x03 \x03(\v2\x1e.declog.v1.SnapshotExpiryRangeR\fexpiryRanges\x12-\n" +
 	"\x12correction_indexes\x18\x04 \x03(\x04R\x11correctionIndexes\x12,\n" +
-	"\x12forgotten_until_ms\x18\x1e \x01(\x03R\x10forgottenUntilMs\"c\n" +
+	"\x12forgotten_until_ms\x18\x1e \x01(\x03R\x10forgottenUntilMs\x12$\n" +
+	"\x0estart_error_ms\x18\x1f \x01(\x03R\fstartErrorMs\"c\n" +
 	"\x13SnapshotExpiryRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x18\n" +

@@ -80,6 +80,19 @@ func TestScenarioUncalibratedBeforeCorrection(t *testing.T) {
 	h.requireRejected(h.draftResolution(1, true), "the commit rule gives")
 }
 
+func TestScenarioCorrections(t *testing.T) {
+	h := startHarness(t, newFixture(4, editParameters(setShortTimeouts)))
+	h.executeBlock(60_000)
+	id := h.admitAttempt(0, h.newAttempt(newProposal("first", "a"), 3_000))
+	h.queueEvidence(id)
+	h.queueVote(h.online, id, newEndorsement(""))
+	h.runFor(8_000)
+	h.executeBlock(-dayMs)
+	requireEqual(t, "ledger time is near the start", h.ledger.GetTimeMs() >= startTimeMs-maxClockStepMs, true)
+	h.executeBlock(dayMs - 8_000)
+	h.requireIgnored(0, h.newAttempt(newProposal("second", "b"), 3_000), ErrExpired)
+}
+
 func TestScenarioUnconfirmedDissent(t *testing.T) {
 	h := newHarness(t)
 	id, rejecters := h.startVoting("key", "a"), firstLineage.Subtract(validatorset.New(0, 8))
