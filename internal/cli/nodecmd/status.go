@@ -24,7 +24,7 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.CallCluster(command, func(_ context.Context, cluster *client.Client) error {
 				collected := health.CollectCluster(command.Context(), cluster, flags.Timeout)
-				collected.SampleHistory(command.Context(), cluster, flags.Timeout)
+				collected.SampleHistory(command.Context(), func(ctx context.Context, index uint64) error { return readSample(ctx, cluster, index) }, flags.Timeout)
 				report := health.Summarize(collected)
 				if err := printStatus(app, report); err != nil || len(report.Problems) == 0 {
 					return err
@@ -35,6 +35,17 @@ func NewStatusCommand(app *console.Application) *cobra.Command {
 	}
 	flags.AddFlags(command, console.DefaultStatusTimeout)
 	return command
+}
+
+// readSample accepts ErrPermission, because a client need not be a reader, and ErrNotFound, because retention may have just deleted the entry.
+func readSample(ctx context.Context, cluster *client.Client, index uint64) error {
+	for _, err := range cluster.ReadLog(ctx, index) {
+		if errors.Is(err, client.ErrPermission) || errors.Is(err, client.ErrNotFound) {
+			break
+		}
+		return err
+	}
+	return nil
 }
 
 func printStatus(app *console.Application, report health.Summary) error {

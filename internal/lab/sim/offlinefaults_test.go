@@ -236,6 +236,15 @@ func TestSegmentsAfterTheAnchorAreReportedIfMoreThanFStoresHaveThem(t *testing.T
 			}
 		}
 		sources := s.nodes[:3]
+		s.runUntil(repairTimeout, pollInterval, func() error {
+			for _, n := range sources {
+				shards := slices.DeleteFunc(n.listSegmentObjects(), func(name string) bool { return !strings.Contains(name, "shard") })
+				if n.findStatusError() != nil || uint64(len(shards)) != sources[0].getArchiveStatus().GetSealedSegments() {
+					return fmt.Errorf("%v has %d objects, expected those of the sealed segments", n, len(shards))
+				}
+			}
+			return nil
+		})
 		for _, n := range sources {
 			backups = append(backups, storage.NewObjectDirectory(vfs.NewMem(), bucketDirectory))
 			copyObjects(n, listFiles(n.bucket.files, bucketDirectory))

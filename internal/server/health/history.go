@@ -3,16 +3,12 @@ package health
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/pilgrim-cloud/declog/client"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 const (
@@ -21,14 +17,9 @@ const (
 	minSampleTimeout = 10 * time.Second
 )
 
-// LogReader yields verified entries. A *client.Client is one.
-type LogReader interface {
-	ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error]
-}
-
 // SampleHistory reads the first, the last and a few other retained entries, and makes a failure a problem.
-// It does nothing if the cluster has a problem already, or if the client is no reader.
-func (c *Cluster) SampleHistory(ctx context.Context, reader LogReader, timeout time.Duration) {
+// It does nothing if the cluster has a problem already.
+func (c *Cluster) SampleHistory(ctx context.Context, readEntry func(ctx context.Context, index uint64) error, timeout time.Duration) {
 	if len(c.ListProblems()) > 0 {
 		return
 	}
@@ -43,24 +34,16 @@ func (c *Cluster) SampleHistory(ctx context.Context, reader LogReader, timeout t
 	var group sync.WaitGroup
 	for position := range uint64(len(errs)) {
 		group.Go(func() {
-			errs[position] = readEntry(ctx, reader, first+(end-1-first)*position/max(uint64(len(errs))-1, 1))
+			index := first + (end-1-first)*position/max(uint64(len(errs))-1, 1)
+			if err := readEntry(ctx, index); err != nil {
+				errs[position] = fmt.Errorf("the log cannot be read from entry %d: %w", index, err)
+			}
 		})
 	}
 	group.Wait()
 	if err := cmp.Or(errs...); err != nil {
 		c.observedProblems = append(c.observedProblems, err.Error())
 	}
-}
-
-// readEntry accepts ErrNotFound, because retention may have deleted the entry since the statuses.
-func readEntry(ctx context.Context, reader LogReader, index uint64) error {
-	for _, err := range reader.ReadLog(ctx, index) {
-		if err != nil && !errors.Is(err, client.ErrPermission) && !errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("the log cannot be read from entry %d: %w", index, err)
-		}
-		break
-	}
-	return nil
 }
 
 func (c *Cluster) listReady() (ready []*pb.GetStatusResponse) {

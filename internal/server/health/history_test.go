@@ -3,7 +3,6 @@ package health
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -11,11 +10,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing/signingtest"
-	"github.com/pilgrim-cloud/declog/verify"
 )
 
 func checkProblem(t *testing.T, cluster *Cluster, text string, isExpected bool) {
@@ -58,30 +55,17 @@ func TestDomainIsBlockedWithoutAnAttestorOfAnObligation(t *testing.T) {
 	checkProblem(t, CollectCluster(t.Context(), mockSource{log: &log}, time.Minute), "no attestor", true)
 }
 
-// mockReader returns err for one index.
-type mockReader struct {
-	failingIndex uint64
-	err          error
-}
-
-func (m mockReader) ReadLog(_ context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
-	return func(yield func(*verify.Decision, error) bool) {
-		if firstIndex == m.failingIndex {
-			yield(nil, m.err)
-		} else {
-			yield(&verify.Decision{}, nil)
-		}
-	}
-}
-
 func TestUnreadableSampleIsAProblem(t *testing.T) {
 	status := &pb.GetStatusResponse{Ready: true, LogSize: 100, Archive: &pb.ArchiveStatus{FirstRetainedIndex: 10}}
 	source, errInvalid := mockSource{genesistest.New(4, signingtest.Verifier{}).Log, status, 4}, errors.New("invalid entry")
-	for reader, isProblem := range map[mockReader]bool{
-		{10, errInvalid}: true, {99, errInvalid}: true, {0, errInvalid}: false, {10, client.ErrNotFound}: false, {99, client.ErrPermission}: false,
-	} {
+	for failingIndex, isProblem := range map[uint64]bool{9: false, 10: true, 99: true, 100: false} {
 		cluster := CollectCluster(t.Context(), source, time.Minute)
-		cluster.SampleHistory(t.Context(), reader, time.Minute)
+		cluster.SampleHistory(t.Context(), func(_ context.Context, index uint64) error {
+			if index == failingIndex {
+				return errInvalid
+			}
+			return nil
+		}, time.Minute)
 		checkProblem(t, cluster, errInvalid.Error(), isProblem)
 	}
 }
