@@ -19,7 +19,7 @@ const (
 	// baseHedgeDelay is the silence after which another validator is asked as well.
 	baseHedgeDelay = time.Second
 	// maxParallelRequests bounds the requests of one call, unless all of them have been silent for abandonFactor
-	// hedge delays: then the oldest is replaced.
+	// hedge delays: then the slowest, or else the oldest, is replaced.
 	maxParallelRequests = 3
 	abandonFactor       = 4
 	// The hedge delay doubles with each report that the call makes progress, up to maxProgressDelay.
@@ -86,6 +86,8 @@ type request struct {
 	startedAt time.Time
 	cancel    context.CancelFunc
 	responder *responder
+	// recentBytes arrived before the latest expiry of the hedge timer, and after the previous one.
+	recentBytes int64
 }
 
 type answer[T any] struct {
@@ -108,6 +110,9 @@ type execution[T any] struct {
 	// deferring lists the endpoints that said that the domain waits.
 	deferring []*endpoint
 	backoff   time.Duration
+	// No hedge starts before pausedUntil while a response arrives. downloadPause is the length of the latest pause.
+	pausedUntil   time.Time
+	downloadPause time.Duration
 	// isInProgress is set once a hedged request has ended with errKeepWaiting, or requests run in parallel on purpose.
 	isInProgress bool
 }
@@ -138,7 +143,13 @@ func (e *execution[T]) run(ctx context.Context) (T, error) {
 				timer.Reset(delay)
 				continue
 			}
-			e.startRequest(ctx)
+			if e.cancelSlowerDownloads() {
+				e.downloadPause = abandonFactor * max(e.downloadPause, e.hedgeDelay)
+				e.pausedUntil = time.Now().Add(e.downloadPause)
+			}
+			if time.Now().After(e.pausedUntil) || !slices.ContainsFunc(e.inFlight, func(pending *request) bool { return pending.recentBytes > 0 }) {
+				e.startRequest(ctx)
+			}
 			timer.Reset(e.hedgeDelay)
 		case <-e.earlyHedges:
 			if len(e.inFlight) > 0 { // Otherwise the timer holds a backoff.
@@ -208,9 +219,10 @@ func (e *execution[T]) startRequest(ctx context.Context) {
 		if time.Since(e.inFlight[count-1].startedAt) < abandonFactor*e.hedgeDelay {
 			return
 		}
-		e.inFlight[0].cancel()
-		e.pool.markSuspect(e.inFlight[0].target)
-		e.inFlight = e.inFlight[1:]
+		slowest := slices.MinFunc(e.inFlight, func(a, b *request) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
+		slowest.cancel()
+		e.pool.markSuspect(slowest.target)
+		e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool { return pending == slowest })
 	}
 	e.sendRequest(ctx)
 }

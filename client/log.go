@@ -21,6 +21,7 @@ import (
 
 const (
 	pageHedgeDelay = pollTime + baseHedgeDelay
+	slowPageTime   = pageHedgeDelay / 2
 	// sourceRotationTime bounds how long a reader stays with one validator, which might delay entries on purpose.
 	sourceRotationTime = 5 * time.Second
 	// entriesPerTask is the number of entries that one goroutine decodes and verifies.
@@ -128,24 +129,24 @@ func (r *logReader) readPage(ctx context.Context, wait time.Duration) bool {
 func (r *logReader) readBacklog(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		page logPage
-		err  error
-	}
-	var pending []chan result
-	next, endIndex := r.position, r.position.checkpoint.GetLogSize()
+	var pending []chan chunkPage
+	next, endIndex, maxPendingCount := r.position, r.position.checkpoint.GetLogSize(), 1
 	for ; r.position.nextIndex < endIndex; pending = pending[1:] {
-		for next.nextIndex < endIndex && len(pending) < maxPendingChunks {
-			request := pageRequest{position: next, maxCount: min(entriesPerChunk, endIndex-next.nextIndex), source: r.selectSource()}
-			done := make(chan result, 1)
-			go func() {
-				page, err := r.client.fetchChunk(ctx, request)
-				done <- result{page, err}
-			}()
-			pending, next.nextIndex = append(pending, done), next.nextIndex+request.maxCount
+		for next.nextIndex < endIndex && len(pending) < maxPendingCount {
+			// Smaller chunks keep the entries coming on a slow link.
+			request := pageRequest{position: next, maxCount: min(uint64(maxPendingCount)*headPageCount, entriesPerChunk, endIndex-next.nextIndex), source: r.selectSource()}
+			pages := make(chan chunkPage, request.maxCount)
+			go r.client.fetchChunk(ctx, request, pages)
+			pending, next.nextIndex = append(pending, pages), next.nextIndex+request.maxCount
 		}
-		if chunk := <-pending[0]; !r.yieldPage(chunk.page, chunk.err) {
-			return false
+		maxPendingCount = min(maxPendingCount+1, maxPendingChunks)
+		for received := range pending[0] {
+			if !r.yieldPage(received.page, received.err) {
+				return false
+			}
+			if received.duration > slowPageTime { // Concurrent pages would each take longer than the hedge delay.
+				maxPendingCount = max(maxPendingCount/2, 1)
+			}
 		}
 	}
 	return true
@@ -186,20 +187,29 @@ type pageRequest struct {
 	minLogSize uint64
 }
 
-// fetchChunk returns request.maxCount entries, all of which the position's checkpoint must cover,
-// or those before the first error.
-func (c *Client) fetchChunk(ctx context.Context, request pageRequest) (chunk logPage, err error) {
-	for request.maxCount > 0 {
+type chunkPage struct {
+	page     logPage
+	err      error
+	duration time.Duration
+}
+
+// fetchChunk sends the pages with request.maxCount entries, all of which the position's checkpoint must cover, or those up to
+// the first error. Then it closes pages. It leaves a validator after slowPageTime, because that may send few entries on purpose.
+func (c *Client) fetchChunk(ctx context.Context, request pageRequest, pages chan<- chunkPage) {
+	defer close(pages)
+	for sourceSince := time.Now(); request.maxCount > 0; {
+		startedAt := time.Now()
 		page, err := c.fetchPage(ctx, request)
-		if err != nil {
-			return chunk, err
-		}
 		count := min(uint64(len(page.decisions)), request.maxCount)
-		chunk.source, chunk.decisions = page.source, append(chunk.decisions, page.decisions[:count]...)
+		if page.decisions = page.decisions[:count]; time.Since(sourceSince) > slowPageTime {
+			page.source, sourceSince = nil, time.Now()
+		}
+		if pages <- (chunkPage{page, err, time.Since(startedAt)}); err != nil {
+			return
+		}
 		request.source, request.maxCount = page.source, request.maxCount-count
 		request.position.nextIndex += count
 	}
-	return chunk, nil
 }
 
 func (c *Client) fetchPage(ctx context.Context, request pageRequest) (logPage, error) {

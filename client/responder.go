@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pilgrim-cloud/declog/internal/net/identity"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 )
 
 var errResponderChanged = errors.New("the server's key changed between two calls of one request")
@@ -18,8 +19,14 @@ var errResponderChanged = errors.New("the server's key changed between two calls
 // endpoints can lead to one validator.
 type serverKey string
 
-// responder identifies the server that answers the calls of one context.
-type responder struct{ key atomic.Pointer[serverKey] }
+// responder identifies the server that answers the calls of one context, and measures their progress.
+type responder struct {
+	key atomic.Pointer[serverKey]
+	// connection is that of the latest call.
+	connection atomic.Pointer[rpc.CoalescingConnection]
+	// receivedBytes counts the bodies of the responses.
+	receivedBytes atomic.Int64
+}
 
 type responderContextKey struct{}
 
@@ -61,18 +68,27 @@ type poolTransport struct{}
 
 func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
+	tracked := getResponder(ctx)
 	var connection atomic.Pointer[tls.Conn]
 	trace := &httptrace.ClientTrace{
 		GetConn: func(string) { connection.Store(nil) },
-		GotConn: func(info httptrace.GotConnInfo) { connection.Store(info.Conn.(*tls.Conn)) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			secured := info.Conn.(*tls.Conn)
+			if connection.Store(secured); tracked != nil {
+				tracked.connection.Store(secured.NetConn().(*rpc.CoalescingConnection))
+			}
+		},
 	}
 	response, err := getPool(ctx).current.Load().transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err != nil {
-		return nil, attributeAlert(err, connection.Load(), getResponder(ctx))
+		return nil, attributeAlert(err, connection.Load(), tracked)
 	}
-	if err := getResponder(ctx).recordKey(response.TLS); err != nil {
+	if err := tracked.recordKey(response.TLS); err != nil {
 		response.Body.Close()
 		return nil, err
+	}
+	if tracked != nil {
+		response.Body = countingBody{response.Body, &tracked.receivedBytes}
 	}
 	return response, nil
 }

@@ -62,7 +62,7 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 // Submit returns the verified decision on request. A refusal or an escalation is a decision, not an error.
 // If ctx ends first, the proposal may still be decided: submit the same request again, or call WaitByID.
 func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision, error) {
-	submission, err := c.prepareSubmission(request, false)
+	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, false) })
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision,
 // SubmitDetached returns the proposal ID once the proposal is decided, or more validators than may lie report
 // that a quorum has stored its evidence.
 func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.Digest, error) {
-	submission, err := c.prepareSubmission(request, true)
+	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, true) })
 	if err != nil {
 		return signing.Digest{}, err
 	}
@@ -119,6 +119,8 @@ type submission struct {
 	sentAt atomic.Pointer[time.Time]
 	// isUnacknowledged is set from the start of an upload until a validator acknowledges one.
 	isUnacknowledged atomic.Bool
+	// upload is the latest of a large bundle.
+	upload atomic.Pointer[upload]
 	// earlyHedges receives the acknowledgement timeouts of its requests.
 	earlyHedges chan time.Time
 	// ingress is set while the submission counts against the window and against the endpoint at which it began.
@@ -290,7 +292,7 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime ti
 	} else if s.isUnacknowledged.Load() {
 		minWaitingTime /= 8
 	}
-	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime {
+	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || s.isUnacknowledged.Load() && s.upload.Load().isProgressing() {
 		return false
 	}
 	for _, ingress := range silent {
@@ -303,9 +305,16 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 	sentAt := time.Now()
 	s.sentAt.Store(&sentAt)
 	s.isUnacknowledged.Store(true)
+	isLarge := s.bundle.GetSize() > smallUploadBytes
+	if isLarge {
+		s.upload.Store(&upload{getResponder(ctx), sentAt.Add(time.Duration(s.bundle.GetSize()/minUploadRate) * time.Second)})
+	}
 	stopWatching := s.client.pool.watchEndpoint(target, s.bundle.GetSize(), s.earlyHedges)
 	response, err := target.getService().Submit(rpc.RequestAcknowledgement(ctx, func() {
 		stopWatching()
+		if isLarge { // The time of the transfer is not the ingress's delay.
+			s.sentAt.Store(new(time.Now()))
+		}
 		s.isUnacknowledged.Store(false)
 		s.client.pool.recordAcknowledgement(target, sentAt)
 	}), s.buildMessage())

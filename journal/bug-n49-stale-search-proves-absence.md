@@ -1,4 +1,4 @@
-# N49, N51, N52, N112: searches that did not prove what they said
+# N49, N51, N52, N112, G7: searches that did not prove what they said
 
 Found by models that tested the history and the clients.
 
@@ -9,8 +9,8 @@ Found by models that tested the history and the clients.
 | N52 | `explain` told a proposer that its applied change was not claimed | The search was silently restricted to the caller's entries | `ListExecution` and `GetLabel` return `ErrPermission` for an empty result without the reader role. Searches for own claims name their client |
 | N112 | The client could not decode a page | Pages were bounded only in count | A page ends after 2 MiB |
 
-Two more were found by reading. A liar could move a search past entries that the honest validator did not yet have, so later results followed a gap.
-And `ListExecution` omitted results from over 24 hours after the execute-by time.
+G7, found by a model that tested the connectors: a liar moved a search past entries that the honest validator did not yet have, so later results followed a gap.
+A result is now yielded only once `f+1` validators have searched up to it. `ListExecution` also no longer omits results from over 24 hours after the execute-by time.
 
 **Tests.** `TestStaleValidatorGivesNoFinalRefusal`, `TestRestrictedSearchProvesNoAbsence`, `TestSearchPageIsBoundedInBytes`, `client/search_test.go`.
 

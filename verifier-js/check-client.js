@@ -61,6 +61,21 @@ async function startLyingValidator(handleRequest) {
   return `127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (liar.address()).port}`;
 }
 
+// A large request gets an answer that takes longer than a small one may.
+const slow = await startLyingValidator((upload, response) => upload.resume() && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
+const largeRequest = {...request, evidence: [{name: 'large', kind: 'note', content: Buffer.alloc(2 << 20)}]};
+const slowCheck = assert.rejects(new Client({...options, endpoints: [slow]}).submit(largeRequest, 60_000), {code: 'already_exists'});
+
 // One validator with two endpoints is no quorum.
 const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));
 await assert.rejects(new Client({...options, endpoints: aliases}).getResolution(escalation, 1500), {code: 'deadline_exceeded'});
+
+// A call ends at its timeout although the validator switches protocols.
+const switching = await startLyingValidator(({socket}) => socket.write('HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n'));
+await assert.rejects(new Client({...options, endpoints: [switching]}).submit(request, 1500), {code: 'deadline_exceeded'});
+
+await slowCheck;
+
+// A client that knows only genesis learns of a shorter proposal lifetime.
+runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --key operators/operator-0.key --key operators/operator-1.key');
+assert.equal((await new Client(options).submit({...request, idempotencyKey: 'later'}, 60_000)).outcome, 'escalated');

@@ -17,6 +17,8 @@ export {APIError};
 /** These end a call once more validators than may lie have returned the same one. */
 const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found'];
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
+/** An upload extends the request's timeout by its time at this rate, up to the time after which validators end it. */
+const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
 const defaultIdempotencyWindowMs = 3_600_000;
 
 export class Client {
@@ -59,9 +61,9 @@ export class Client {
   async submit(request, timeoutMs = defaultTimeoutMs) {
     const {proposal, evidence} = buildProposal(this.#options.client, request);
     const proposalId = hashMessage('proposal', 'Proposal', proposal).toString('hex');
-    const parameters = this.#membership.parameters ?? this.#genesis.configuration.parameters;
+    const getParameters = () => this.#membership.parameters ?? this.#genesis.configuration.parameters;
     // After that time, validators would have to search the archive for each retry.
-    const lastSubmissionAtMs = request.createdAtMs + Number(parameters.archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
+    const lastSubmissionAtMs = request.createdAtMs + Number(getParameters().archive?.idempotency_window_ms ?? defaultIdempotencyWindowMs) / 2;
     requireCondition(Date.now() < lastSubmissionAtMs,
       `createdAtMs is ${request.createdAtMs}, expected a time in the last half of the idempotency window; search the log for proposal ${proposalId}`);
     // A retry with a later createdAtMs would skip the search for its first decision, unless the key makes it another proposal.
@@ -69,7 +71,7 @@ export class Client {
     const isUniqueToCreatedAt = proposal.idempotency_key.includes(String(createdAtMs));
     requireCondition(!isUniqueToCreatedAt || createdAtMs <= Date.now(), `createdAtMs is ${createdAtMs}, expected a time in the past`);
     const buildMessage = () => ({
-      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + parameters.max_proposal_lifetime_ms / 2n),
+      signed_proposal: signProposal(this.#logId, this.#key, proposal, BigInt(Date.now()) + getParameters().max_proposal_lifetime_ms / 2n),
       evidence, ...(isUniqueToCreatedAt ? signUndecidedTime(this.#logId, this.#key, proposal, createdAtMs) : {}),
     });
     return this.#requestDecision('Submit', buildMessage, proposalId, Math.min(Date.now() + timeoutMs, lastSubmissionAtMs));
@@ -91,7 +93,7 @@ export class Client {
 
   /**
    * @param {string} method
-   * @param {() => object} buildMessage
+   * @param {() => Message} buildMessage
    * @param {string} proposalId
    * @param {number} deadlineMs
    * @param {number} [escalationIndex] set if the answer must be the resolution of that entry
@@ -105,15 +107,21 @@ export class Client {
       const endpoint = endpoints[this.#endpointIndex];
       let serverKey = '';
       try {
-        const signal = AbortSignal.timeout(Math.min(requestTimeoutMs, remainingMs));
+        const message = buildMessage();
+        const uploadBytes = message.evidence?.contents.reduce((/** @type {number} */ sum, /** @type {string} */ content) => sum + content.length, 0) ?? 0;
+        const signal = AbortSignal.timeout(Math.min(requestTimeoutMs + Math.min(Math.ceil(uploadBytes / minUploadBytesPerMs), maxUploadMs), remainingMs));
         const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
         serverKey = connection.serverKey.toString('hex');
-        const {certificate: receipt} = await this.#callValidator(connection, method, buildMessage(), signal);
+        const {certificate: receipt} = await this.#callValidator(connection, method, message, signal);
         const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
         requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
         this.#adoptEpochs(receipt.epochs ?? []);
         return {...decision, receipt};
       } catch (error) {
+        if (error instanceof APIError && error.epoch > this.knownEpochs.length + 1) { // That epoch may have other parameters.
+          const signal = AbortSignal.timeout(Math.max(Math.min(handshakeTimeoutMs, deadlineMs - Date.now()), 0));
+          await openConnection(endpoint, this.#credentials, signal).then(({socket}) => this.#fetchEpochs(socket, signal)).catch(() => {});
+        }
         if (error instanceof APIError && finalCodes.includes(error.code)) {
           const {code} = error;
           codesByServerKey.set(serverKey, code);
@@ -139,10 +147,18 @@ export class Client {
     if (this.#membership.validators.some((/** @type {Message} */ validator) => serverKey.equals(validator.public_key))) {
       return callMethod(socket, method, message, signal);
     }
+    await this.#fetchEpochs(socket, signal);
+    throw new Error(`key ${serverKey.toString('base64')} was not that of a known validator; the latest epoch is ${this.knownEpochs.length + 1}`);
+  }
+
+  /**
+   * @param {import('node:tls').TLSSocket} socket
+   * @param {AbortSignal} signal
+   */
+  async #fetchEpochs(socket, signal) {
     const {knownEpochs} = this;
     const {proofs = []} = await callMethod(socket, 'GetEpochs', {known_epoch: knownEpochs.length + 1}, signal).catch(() => ({}));
     this.#adoptEpochs([...knownEpochs, ...proofs]);
-    throw new Error(`key ${serverKey.toString('base64')} is not that of a validator of epoch ${knownEpochs.length + 1}`);
   }
 
   /** @param {unknown[]} proofs from epoch 2 on */

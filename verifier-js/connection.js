@@ -13,6 +13,9 @@ const maxResponseBytes = 64 << 20;
 
 /** An error of the API. `code` is the name of a gRPC code, such as "invalid_argument". */
 export class APIError extends Error {
+  /** The latest epoch that the server claims to know. */
+  epoch = 1;
+
   /** @param {{code?: unknown, message?: unknown}} body */
   constructor({code, message}) {
     super(String(message));
@@ -72,14 +75,17 @@ export async function callMethod(socket, method, message, signal) {
     });
     const options = {method: 'POST', path: `/declog.v1.DecisionService/${method}`, headers: {'Content-Type': 'application/json'}, createConnection: () => socket, signal};
     /** @type {import('node:http').IncomingMessage} */
-    const response = await new Promise((resolve, reject) => request(options, resolve).on('error', reject).end(body));
+    const response = await new Promise((resolve, reject) => {
+      // After the status 101, Node emits only 'close', and ignores the signal.
+      request(options, resolve).on('error', reject).on('close', () => reject(new Error('connection closed without a response'))).end(body);
+    });
     const chunks = [];
     for await (const chunk of response) {
       requireCondition(socket.bytesRead <= maxResponseBytes, `response exceeds ${maxResponseBytes} bytes`);
       chunks.push(chunk);
     }
     const parsed = JSON.parse(Buffer.concat(chunks).toString());
-    if (response.statusCode !== 200) throw new APIError(parsed);
+    if (response.statusCode !== 200) throw Object.assign(new APIError(parsed), {epoch: Number(response.headers['declog-epoch'] ?? 1)});
     return parsed;
   } finally {
     socket.destroy();

@@ -132,3 +132,21 @@ func TestDamagedOrForeignCursorIsAnError(t *testing.T) {
 		t.Error("an empty cursor file is accepted")
 	}
 }
+
+func TestNoFlippedBitChangesTheCursor(t *testing.T) {
+	path, expected := filepath.Join(t.TempDir(), "cursor.json"), cursor{LogID: "a", NextIndex: 7, ClaimID: "b"}
+	require.NoError(t, writeCursor(path, expected))
+	text := require.Value(os.ReadFile(path))
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(path, text, 0o600))
+		if actual, err := readCursor(path, "a"); err == nil && actual != expected {
+			t.Fatalf("%q gives %+v, expected an error", text, actual)
+		}
+		text[bit/8] ^= 1 << (bit % 8)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(`{"log_id":"a","next_index":7,"claim_id":"b"}`), 0o600))
+	if actual, err := readCursor(path, "a"); actual != expected {
+		t.Errorf("a cursor without a checksum gives %+v with error %v, expected %+v", actual, err, expected)
+	}
+}

@@ -12,9 +12,10 @@ import (
 // WriteFile replaces the file at path atomically. A link, device or pipe, such as /dev/stdout, is written in place.
 func WriteFile(path string, content []byte, permissions fs.FileMode) error {
 	if info, err := os.Lstat(path); err == nil {
-		if permissions = info.Mode().Perm(); !info.Mode().IsRegular() {
+		if !info.Mode().IsRegular() {
 			return os.WriteFile(path, content, permissions)
 		}
+		permissions = info.Mode().Perm()
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)

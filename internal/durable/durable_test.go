@@ -24,3 +24,12 @@ func TestWriteFileKeepsPermissionsAndLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteFileCreatesTheTargetOfALinkWithTheGivenPermissions(t *testing.T) {
+	path, linkPath := filepath.Join(t.TempDir(), "file"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(path, linkPath))
+	require.NoError(t, WriteFile(linkPath, nil, 0o600))
+	if mode := require.Value(os.Stat(path)).Mode(); mode != 0o600 {
+		t.Errorf("mode is %v, expected -rw-------", mode)
+	}
+}

@@ -65,7 +65,7 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 	if err := s.certificate.CheckOutputPath(); err != nil {
 		return err
 	}
-	request, err := client.ReadProposalFileWithLimit(path, cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes())
+	request, err := cluster.ReadProposalFile(ctx, path)
 	if err != nil {
 		return err
 	}

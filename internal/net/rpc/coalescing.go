@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // maxQueuedBytes is the size of the queue at which Write blocks.
@@ -17,7 +18,8 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // See journal/client-latency.md.
 type CoalescingConnection struct {
 	net.Conn
-	isEnabled atomic.Bool
+	lastReadAtNs atomic.Int64
+	isEnabled    atomic.Bool
 
 	mutex sync.Mutex
 	// dequeued signals a change of queue or writeErr.
@@ -79,4 +81,17 @@ func (c *CoalescingConnection) flushQueue() {
 	}
 	c.isFlushing = false
 	c.dequeued.Broadcast()
+}
+
+func (c *CoalescingConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 {
+		c.lastReadAtNs.Store(time.Now().UnixNano())
+	}
+	return byteCount, err
+}
+
+// GetLastReadTime returns the time at which bytes last arrived.
+func (c *CoalescingConnection) GetLastReadTime() time.Time {
+	return time.Unix(0, c.lastReadAtNs.Load())
 }

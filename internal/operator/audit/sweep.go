@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -30,6 +32,8 @@ type Progress struct {
 	FirstIndex uint64 `json:"first_index"`
 	// NextIndex is the first entry that is neither verified nor in Failures.
 	NextIndex uint64 `json:"next_index"`
+	// LastEntryDigest is the SHA-256 of the entry before NextIndex. The states of earlier releases have none.
+	LastEntryDigest string `json:"last_entry_digest,omitempty"`
 	// Outcomes counts the verified entries.
 	Outcomes map[string]uint64 `json:"outcomes"`
 	// BallotCount and EvidenceBytes sum what their certificates held.
@@ -61,10 +65,12 @@ type Sweep struct {
 }
 
 type check struct {
-	index uint64
-	done  chan struct{}
-	full  *verify.Decision
-	err   error
+	// listed is nil in the retry of a failure.
+	listed *verify.Decision
+	index  uint64
+	done   chan struct{}
+	full   *verify.Decision
+	err    error
 }
 
 // Run tries the failed entries again, and then continues from progress.NextIndex.
@@ -72,6 +78,9 @@ type check struct {
 func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if err := s.checkContinuation(ctx, progress); err != nil {
+		return err
+	}
 	var inFlight []*check
 	finishChecks := func(remainingCount int) error {
 		for ; len(inFlight) > remainingCount; inFlight = inFlight[1:] {
@@ -116,9 +125,30 @@ func (s Sweep) Run(ctx context.Context, progress *Progress) error {
 	return finishChecks(0)
 }
 
+func hashEntry(decision *verify.Decision) string {
+	return fmt.Sprintf("%x", sha256.Sum256(signing.Marshal(decision.Entry)))
+}
+
+// checkContinuation fails unless the log still has the last entry that progress covers.
+func (s Sweep) checkContinuation(ctx context.Context, progress *Progress) error {
+	if progress.NextIndex <= progress.FirstIndex {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	last, err := s.Source.GetByIndex(ctx, progress.NextIndex-1)
+	if err == nil && progress.LastEntryDigest != "" && hashEntry(last) != progress.LastEntryDigest {
+		err = errors.New("it has another entry there")
+	}
+	if err != nil {
+		return fmt.Errorf("the log is not shown to have the audited entry at index %d: %w", progress.NextIndex-1, err)
+	}
+	return nil
+}
+
 // startCheck fetches the entry first if listed, the entry as the log has it, is nil.
 func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Decision) *check {
-	c := &check{index: index, done: make(chan struct{})}
+	c := &check{listed: listed, index: index, done: make(chan struct{})}
 	go func() {
 		defer close(c.done)
 		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
@@ -137,7 +167,9 @@ func (s Sweep) startCheck(ctx context.Context, index uint64, listed *verify.Deci
 }
 
 func (p *Progress) recordCheck(c *check) {
-	p.NextIndex = max(p.NextIndex, c.index+1)
+	if p.NextIndex = max(p.NextIndex, c.index+1); c.listed != nil {
+		p.LastEntryDigest = hashEntry(c.listed)
+	}
 	p.Failures = slices.DeleteFunc(p.Failures, func(failure Failure) bool { return failure.Index == c.index })
 	if errors.Is(c.err, client.ErrRedacted) {
 		p.Redacted = append(p.Redacted, c.index)

@@ -15,14 +15,18 @@ import (
 
 // mockSource is a log of committed entries.
 type mockSource struct {
-	size uint64
+	size   uint64
+	timeMs int64
 	// lostIndexes have no full certificate, and forkedIndexes one of another entry.
 	lostIndexes, forkedIndexes []uint64
 	isSilent                   bool
 }
 
 func (m mockSource) GetByIndex(_ context.Context, index uint64) (*verify.Decision, error) {
-	return &verify.Decision{Index: index, Outcome: pb.Outcome_OUTCOME_COMMITTED, Entry: &pb.Entry{Index: index}}, nil
+	if index >= m.size {
+		return nil, errors.New("no such entry")
+	}
+	return &verify.Decision{Index: index, Outcome: pb.Outcome_OUTCOME_COMMITTED, Entry: &pb.Entry{Index: index, LedgerTimeMs: m.timeMs}}, nil
 }
 
 func (m mockSource) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
@@ -83,5 +87,17 @@ func TestSweepEndsIfNoValidatorServesTheLog(t *testing.T) {
 	sweep.Timeout = time.Millisecond
 	if err := sweep.Run(t.Context(), progress); err == nil || !strings.Contains(err.Error(), "no validator served the log") || progress.NextIndex != 0 {
 		t.Errorf("run gave %+v and error %v, expected a timeout without progress", progress, err)
+	}
+}
+
+func TestSweepDoesNotResumeOnAShorterOrDifferentLog(t *testing.T) {
+	progress := &Progress{}
+	if err := newSweep(mockSource{size: 10}).Run(t.Context(), progress); err != nil {
+		t.Fatal(err)
+	}
+	for _, source := range []mockSource{{size: 5}, {size: 20, timeMs: 1}} {
+		if err := newSweep(source).Run(t.Context(), progress); err == nil || progress.NextIndex != 10 {
+			t.Errorf("%+v: error is %v at index %d, expected an error at index 10", source, err, progress.NextIndex)
+		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -34,4 +36,16 @@ func TestLookupOfAResolutionWaits(t *testing.T) {
 	if elapsed := time.Since(startedAt); elapsed < time.Second {
 		t.Errorf("the lookup ended after %v, expected wait_ms", elapsed)
 	}
+}
+
+func TestNewClientSubmitsABundleWithinARaisedLimit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	parameters := proto.CloneOf(c.Log.Parameters)
+	parameters.MaxBundleBytes *= 2
+	c.applyOperations(&pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: parameters}})
+	require.NoError(t, c.client.WaitForEpoch(c.ctx, 2))
+	request := c.newRequest(0, workload.Uncalibrated)
+	request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "large", Kind: "note", Content: make([]byte, maxBundleBytes+1)}}))
+	require.NoError(t, getError(c.newClient(t, "proposer", c.endpoints...).Submit(c.ctx, request)))
 }
