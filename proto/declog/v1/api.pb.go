@@ -82,7 +82,7 @@ type SubmitRequest struct {
 	Evidence       *Evidence              `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Return once a quorum has stored the evidence, without waiting for the decision.
 	Detach bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
-	// A Unix time before which the proposal was not decided, such as its creation. Keep it for all retries. Unless it or
+	// A Unix time before which the proposal was not decided; a false one can give a second decision. Unless it or
 	// an attestation is newer than half of the idempotency window, validators first search the log since then.
 	UndecidedAtMs int64 `protobuf:"varint,4,opt,name=undecided_at_ms,json=undecidedAtMs,proto3" json:"undecided_at_ms,omitempty"`
 	// The client's signature of kind "undecided". It is required unless undecided_at_ms is 0.
@@ -727,9 +727,11 @@ type ReadLogRequest struct {
 	// Log size of the reader's latest checkpoint, or 0. A validator with a smaller log answers UNAVAILABLE.
 	KnownLogSize uint64 `protobuf:"varint,3,opt,name=known_log_size,json=knownLogSize,proto3" json:"known_log_size,omitempty"`
 	// How long to wait for first_index if it does not exist yet; at most 30,000.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Answer unavailable unless the validator has confirmed that it is up to date.
+	RequireCurrent bool `protobuf:"varint,5,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadLogRequest) Reset() {
@@ -788,6 +790,13 @@ func (x *ReadLogRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *ReadLogRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 type ReadLogResponse struct {
@@ -855,7 +864,7 @@ func (x *ReadLogResponse) GetRange() *EntryRange {
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *SearchQuery           `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	// Half-open range of entries. An end_index of 0 is the end of the validator's log.
+	// Half-open range of entries. An end_index of 0 is the end of the log, for which the validator confirms that it is up to date.
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	EndIndex   uint64 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// Upper bound of the number of results; 0 leaves it to the validator, which returns at most 64.
@@ -2199,13 +2208,14 @@ const file_declog_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.declog.v1.ProposalStateR\x05state\x128\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x16.declog.v1.CertificateR\vcertificate\x129\n" +
 	"\fingress_hint\x18\x03 \x01(\v2\x16.declog.v1.IngressHintR\vingressHint\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x8d\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xb6\x01\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12$\n" +
 	"\x0eknown_log_size\x18\x03 \x01(\x04R\fknownLogSize\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa9\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12'\n" +
+	"\x0frequire_current\x18\x05 \x01(\bR\x0erequireCurrent\"\xa9\x01\n" +
 	"\x0fReadLogResponse\x12<\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1c.declog.v1.QuorumCertificateR\n" +
