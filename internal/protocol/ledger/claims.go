@@ -120,6 +120,9 @@ func (l *Ledger) applyClaim(signed *pb.SignedClaim, requestID signing.Digest) er
 		return err
 	}
 	l.decidedKeys.addDigest(requestID, l.timeMs)
+	if buckets := l.decidedKeys.buckets; l.hasVersion3Rules() {
+		buckets[len(buckets)-1].usedAtSteadyMs = l.steadyMs
+	}
 	l.history.recordAdmission(l.timeMs)
 	claim := signed.GetClaim()
 	entry := &pb.Entry{Claim: &pb.ClaimRecord{Claim: claim}}

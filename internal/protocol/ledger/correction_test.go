@@ -227,3 +227,14 @@ func TestWithheldBallotsCauseNoCorrection(t *testing.T) {
 	h.online = everyone
 	h.commitAttempt(h.newAttempt(newProposal("after", "b"), 60_000))
 }
+
+func TestJumpForgetsNoClaim(t *testing.T) {
+	h := newClaimHarness(t)
+	index := h.commitProposal()
+	h.advanceSteadily(2 * h.Log.Parameters.GetMaxProposalLifetimeMs())
+	claim := h.requireClaim(accepted, proposerName, index).GetClaim()
+	h.executeBlock(dayMs)
+	h.executeBlock(-dayMs)
+	require.ErrorIs(t, h.ledger.CheckClaim(signing.HashClaim(claim), h.nowMs+60_000), ErrDuplicateClaim)
+	h.commitProposal()
+}

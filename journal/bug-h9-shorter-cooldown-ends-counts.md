@@ -1,6 +1,6 @@
-# A shorter cooldown ended earlier counts
+# H9: a shorter cooldown ended earlier counts
 
-A model that read the ledger suspected it, and the test below confirmed it.
+A model that read the ledger suspected it, and one that tested the history confirmed it.
 
 **Symptom.** After operators lowered `cooldown_ms`, a change at its attempt limit was judged again before its cooldown had passed.
 
