@@ -3,6 +3,7 @@ package governance
 import (
 	"encoding/base64"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,6 +40,8 @@ func DescribeAction(action *pb.Action) []string {
 	for _, operation := range action.GetChange().GetOperations() {
 		if source := operation.GetSetPolicy(); source != nil {
 			lines = append(lines, describePolicy(source)...)
+		} else if profile := operation.GetInstallProfile(); profile != nil {
+			lines = append(append(lines, describeOperation(operation)), describeLineageRules(profile)...)
 		} else if change := operation.GetSetMembership(); change != nil {
 			lines = append(lines, describeMembership(change)...)
 		} else if list := operation.GetSetExemptions(); list != nil {
@@ -95,8 +98,21 @@ func describeOperation(operation *pb.Operation) string {
 	}
 }
 
+// describeLineageRules shows what the threshold does not: each lineage's veto, and whether fewer validators can decide.
+func describeLineageRules(profile *pb.Profile) (lines []string) {
+	for _, lineage := range profile.GetLineages() {
+		lines = append(lines, fmt.Sprintf("  lineage %q: minimum %d, rejection budget %d", lineage.GetLineage(), lineage.GetMinimum(), lineage.GetRejectionBudget()))
+	}
+	return append(lines, fmt.Sprintf("  panels: %d, each of which commits without the weight %d", len(profile.GetPanels().GetMembers()), profile.GetPanels().GetSlack()))
+}
+
 func describePolicy(source *pb.Policy) []string {
 	lines := []string{fmt.Sprintf("Set the policy of domain %q to revision %d, for the actions %q: %s", source.GetDomain(), source.GetRevision(), source.GetActions(), source.GetDescription())}
+	if source.GetContinueInOutage() {
+		lines = append(lines, "  in a lineage's outage: commit without its veto, under an automatic waiver")
+	} else {
+		lines = append(lines, "  in a lineage's outage: wait")
+	}
 	if source.GetMatch() != "" {
 		lines = append(lines, "  only where: "+source.GetMatch())
 	}
@@ -109,9 +125,10 @@ func describePolicy(source *pb.Policy) []string {
 			requirement += ", for the change's resource"
 		}
 		if obligation.GetMaxAgeMs() > 0 {
-			requirement += fmt.Sprintf(", at most %d s old", obligation.GetMaxAgeMs()/1000)
+			requirement += fmt.Sprintf(", at most %s s old", strconv.FormatFloat(float64(obligation.GetMaxAgeMs())/1000, 'f', -1, 64))
 		}
-		lines = append(lines, fmt.Sprintf("  obligation %q needs %s, where: %s", obligation.GetName(), requirement, obligation.GetPredicate()))
+		lines = append(lines, fmt.Sprintf("  obligation %q needs %s, where: %s", obligation.GetName(), requirement, obligation.GetPredicate()),
+			fmt.Sprintf("    judges read: %q", obligation.GetDescription()))
 	}
 	return lines
 }

@@ -57,6 +57,11 @@ func newDraft(state State, signed *pb.SignedAction, groupReceipts []*pb.Certific
 	if err != nil {
 		return nil, err
 	}
+	for _, member := range draft.ListActions() {
+		if err := state.CheckNewAction(member.GetAction()); err != nil {
+			return nil, err
+		}
+	}
 	signatures := signed.GetSignatures()
 	for index, signature := range signatures {
 		if findNamed(signatures, signature.GetOperator(), (*pb.OperatorSignature).GetOperator) != index {
@@ -81,7 +86,7 @@ func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
 	base, err := log.OpenVersion(message.GetBase())
 	var draft *Draft
 	if err == nil {
-		draft, err = newDraft(State{Log: base, Suspensions: message.GetSuspensions()}, message.GetSignedAction(), message.GetGroupReceipts())
+		draft, err = newDraft(State{Log: base, Suspensions: message.GetSuspensions()}, message.GetSignedAction(), restoreApprovals(message.GetGroupReceipts()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("draft %s is invalid: %w", path, err)
@@ -92,7 +97,7 @@ func ReadDraftFile(path string, log *genesis.Log) (*Draft, error) {
 // WriteFile stores the draft as JSON.
 func (d *Draft) WriteFile(path string) error {
 	return textfile.WriteMessage(path, &pb.Draft{
-		LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions, GroupReceipts: listReceipts(d.Group),
+		LogId: d.Before.Log.ID[:], SignedAction: d.Signed, Base: d.Before.Log.Version, Suspensions: d.Before.Suspensions, GroupReceipts: d.listStoredReceipts(),
 	}, 0o600)
 }
 

@@ -64,6 +64,41 @@ func listReceipts(decisions []*verify.Decision) (receipts []*pb.Certificate) {
 	return receipts
 }
 
+// listStoredReceipts returns the group's receipts with only the first occurrence of the proofs that grow with the log:
+// those of the epochs, and the approvals of each configuration.
+func (d *Draft) listStoredReceipts() []*pb.Certificate {
+	receipts, hasApprovals, storedEpochCount := listReceipts(d.Group), map[uint64]bool{}, 0
+	for index, original := range receipts {
+		receipt := proto.CloneOf(original)
+		if len(receipt.GetEpochs()) <= storedEpochCount { // The verifier of openGroup keeps them.
+			receipt.Epochs = nil
+		}
+		storedEpochCount = max(storedEpochCount, len(receipt.GetEpochs()))
+		if sequence := receipt.GetEntry().GetConfiguration().GetSequence(); len(receipt.GetConfiguration().GetApprovals()) > 0 {
+			if hasApprovals[sequence] {
+				receipt.Configuration.Approvals = nil
+			}
+			hasApprovals[sequence] = true
+		}
+		receipts[index] = receipt
+	}
+	return receipts
+}
+
+// restoreApprovals modifies and returns a result of listStoredReceipts.
+func restoreApprovals(receipts []*pb.Certificate) []*pb.Certificate {
+	firstExcerpts := map[uint64]*pb.ConfigurationExcerpt{}
+	for _, receipt := range receipts {
+		sequence, excerpt := receipt.GetEntry().GetConfiguration().GetSequence(), receipt.GetConfiguration()
+		if len(excerpt.GetApprovals()) > 0 {
+			firstExcerpts[sequence] = excerpt
+		} else if excerpt != nil {
+			excerpt.Approvals = firstExcerpts[sequence].GetApprovals()
+		}
+	}
+	return receipts
+}
+
 // openGroup sets d.Group. It rebuilds the tree from the receipts, so that the signed root hides no further resolution.
 func (d *Draft) openGroup(receipts []*pb.Certificate) error {
 	if len(receipts) == 0 && !signing.IsGroupMember(d.Signed.GetAction()) {

@@ -32,6 +32,16 @@ func (s State) ApplyChange(change *pb.ConfigurationChange) (State, error) {
 
 // ApplyOperations returns the state after all operations. Its configuration is not installed yet.
 func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
+	return s.applyOperations(operations, false)
+}
+
+// PreviewOperations is ApplyOperations for a change whose profiles are still to be added. With another byzantine_count,
+// the result has no profile, because the thresholds of the current ones are invalid for it.
+func (s State) PreviewOperations(operations ...*pb.Operation) (State, error) {
+	return s.applyOperations(operations, true)
+}
+
+func (s State) applyOperations(operations []*pb.Operation, isPreview bool) (State, error) {
 	if len(operations) == 0 {
 		return s, errors.New("configuration change has no operation")
 	}
@@ -47,6 +57,9 @@ func (s State) ApplyOperations(operations ...*pb.Operation) (State, error) {
 	}
 	if !slices.ContainsFunc(e.Clients, func(client *pb.Client) bool { return slices.Contains(client.GetRoles(), pb.Role_ROLE_OPERATOR) }) {
 		return s, errors.New("no client with ROLE_OPERATOR would remain to submit governance actions")
+	}
+	if isPreview && int(e.ByzantineCount) != s.Log.ByzantineCount {
+		e.Profiles = nil
 	}
 	log, err := e.deriveLog(operations)
 	if err != nil {

@@ -2,10 +2,12 @@ package governance
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -42,6 +44,62 @@ func (s State) CheckNewState(next State) error {
 	if next.Log.NeedsUpgrade() && !proto.Equal(s.Log.Parameters, next.Log.Parameters) {
 		if err := genesis.ValidateParameterCombination(next.Log.Parameters); err != nil {
 			return fmt.Errorf("set_parameters: %w", err)
+		}
+	}
+	return nil
+}
+
+// CheckNewAction is CheckNewState for what only the action shows.
+func (s State) CheckNewAction(action *pb.Action) error {
+	if resolution := action.GetResolution(); resolution.GetApproved() {
+		if err := s.checkChangeRules(resolution.GetProposal().GetChange()); err != nil {
+			return fmt.Errorf("escalation %d can only be denied: %w", resolution.GetEscalationIndex(), err)
+		}
+	}
+	return s.checkHolds(action.GetChange().GetOperations())
+}
+
+// checkChangeRules returns an error if an obligation fails for the change whatever the evidence. A change that matches
+// no domain, as with one further member in its content, is forbidden if every policy with its action forbids it.
+func (s State) checkChangeRules(source *pb.Change) (violation error) {
+	change, err := justification.ParseChange(source)
+	if err != nil {
+		return err
+	}
+	domains := s.Log.ListDomains()
+	if matched := s.Log.MatchDomain(change); matched != nil {
+		domains = []*genesis.Domain{matched}
+	}
+	for _, domain := range domains {
+		if !slices.Contains(domain.Policy.Source.GetActions(), change.GetAction()) {
+			continue
+		}
+		violation = nil
+		for index, obligation := range domain.Policy.Source.GetObligations() {
+			if domain.Policy.BreaksRule(uint32(index+1), change) {
+				violation = fmt.Errorf("its change breaks %s of domain %q, which no approval overrides", obligation.GetName(), domain.Name)
+			}
+		}
+		if violation == nil {
+			return nil
+		}
+	}
+	return violation
+}
+
+// checkHolds refuses to narrow a legal hold unless the signers also see its release.
+func (s State) checkHolds(operations []*pb.Operation) error {
+	firstIndexes := map[string]uint64{}
+	for _, hold := range s.Log.Configuration.GetLegalHolds() {
+		firstIndexes[hold.GetName()] = hold.GetFirstIndex()
+	}
+	for _, operation := range operations {
+		delete(firstIndexes, operation.GetReleaseHold())
+		if hold := operation.GetPlaceHold(); hold != nil {
+			if firstIndex, isHeld := firstIndexes[hold.GetName()]; isHeld && firstIndex < hold.GetFirstIndex() {
+				return fmt.Errorf("legal hold %q already begins at entry %d; choose another name, or release it first", hold.GetName(), firstIndex)
+			}
+			firstIndexes[hold.GetName()] = hold.GetFirstIndex()
 		}
 	}
 	return nil

@@ -52,6 +52,7 @@ func TestUpgrade(t *testing.T) {
 			t.Errorf("the upgrade changed no key, but verify prints:\n%s", output)
 		}
 		c.runCommand("audit" + clientFlags)
+		c.runCommand("governance draft --retained-votes cluster/votes.csv --output draft.json" + clientFlags)
 
 		logSize := len(c.readLog())
 		stopDev()

@@ -93,7 +93,7 @@ func (f *changeFlags) buildDraft(app *console.Application, state governance.Stat
 	}
 	next := state
 	if len(operations) > 0 {
-		if next, err = state.ApplyOperations(operations...); err != nil {
+		if next, err = state.PreviewOperations(operations...); err != nil {
 			return nil, err
 		}
 	}

@@ -25,7 +25,7 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 	var all []calibration.Recalibrated
 	for index, path := range slices.Concat(f.retainedPaths, f.votesPaths) {
 		var results []calibration.Recalibrated
-		votes, err := calibration.ReadVotesFile(path, after.Validators, f.members.departing...)
+		votes, err := calibration.ReadVotesFile(path, after.Validators, listDepartedNames(before, after)...)
 		if err != nil {
 			return nil, err
 		}
@@ -40,6 +40,18 @@ func (f *changeFlags) calibrateFiles(before, after *genesis.Log) ([]calibration.
 		all = append(all, results...)
 	}
 	return all, nil
+}
+
+// listDepartedNames returns the validators of all epochs up to that of before who are no members in after.
+func listDepartedNames(before, after *genesis.Log) (names []string) {
+	for epoch := range before.GetEpoch() {
+		for _, validator := range before.FindEpoch(epoch + 1).Validators {
+			if _, isMember := after.FindValidatorByName(validator.GetName()); !isMember && !slices.Contains(names, validator.GetName()) {
+				names = append(names, validator.GetName())
+			}
+		}
+	}
+	return names
 }
 
 // riskFlags override the choices that a new profile otherwise takes from the one that it replaces.

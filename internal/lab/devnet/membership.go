@@ -79,7 +79,8 @@ func (d *Deployment) PrepareMembershipChange(ctx context.Context, current *genes
 	return append(operations, installations...), d.writeJoiningNodes(current, members[:len(keys)], keys)
 }
 
-// recalibrate returns the operations that install a profile of the simulated judges of next for each of the policies.
+// recalibrate returns the operations that install a profile of the simulated judges of next for each of the policies,
+// and stores their votes.
 func (d *Deployment) recalibrate(ctx context.Context, next *genesis.Log, policies []*pb.Policy, maxSharePPB uint64) (operations []*pb.Operation, err error) {
 	config, err := d.readAnyNodeConfig()
 	if err != nil {
@@ -87,9 +88,12 @@ func (d *Deployment) recalibrate(ctx context.Context, next *genesis.Log, policie
 	}
 	source := &pb.Genesis{CreatedAtMs: time.Now().UnixMilli(), Configuration: proto.CloneOf(next.Configuration)}
 	source.Configuration.Policies = policies
-	profiles, _, err := measureProfiles(ctx, source, config.SimulatedJudge, maxSharePPB, policy.HasPanels(d.Log.Configuration.GetProfiles()), calibration.PanelOptions{})
+	profiles, cases, err := measureProfiles(ctx, source, config.SimulatedJudge, maxSharePPB, policy.HasPanels(d.Log.Configuration.GetProfiles()), calibration.PanelOptions{})
 	for _, profile := range profiles {
 		operations = append(operations, &pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}})
+	}
+	if err == nil && len(cases) > 0 {
+		err = d.replaceVotes(next, cases)
 	}
 	return operations, err
 }

@@ -3,9 +3,13 @@ package devnet
 import (
 	"encoding/csv"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
+	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -22,7 +26,20 @@ type judgedCase struct {
 	verdicts   []pb.Verdict
 }
 
-// writeVotes stores the votes behind the profiles of genesis, from which a quarantine derives new ones.
+// replaceVotes keeps the previous votes file under the sequence of the configuration before next, which may never be installed.
+func (d *Deployment) replaceVotes(next *genesis.Log, cases []judgedCase) error {
+	path := filepath.Join(d.ClientDirectory, votesFile)
+	err := os.Link(path, filepath.Join(d.ClientDirectory, fmt.Sprintf("votes-%d.csv", next.Sequence-1)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := writeVotes(path+".tmp", next.Validators, cases); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+// writeVotes stores the votes behind the profiles, from which a quarantine derives new ones.
 func writeVotes(path string, validators []*pb.Validator, cases []judgedCase) error {
 	file, err := os.Create(path)
 	if err != nil {

@@ -12,11 +12,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/internal/net/wire"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 const (
 	// maxRequestFields leaves room for a manifest of bundle.MaxItems attested items.
 	maxRequestFields = 8192
+	// maxActionFields leaves room for a governance action of 256 KiB, in which a field takes at least two bytes.
+	maxActionFields = 128 << 10
 	// maxResponseFields leaves room for a full certificate that consists of attempt IDs.
 	maxResponseFields = MaxBallotProofBytes / 32
 )
@@ -37,6 +40,14 @@ func NewClientOptions() connect.ClientOption {
 	return connect.WithClientOptions(connect.WithCodec(binaryCodec{maxResponseFields}), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
+// getFieldLimit returns limit, or more for a request that only an operator may send.
+func getFieldLimit(message any, limit int) int {
+	if _, isAction := message.(*pb.SubmitActionRequest); isAction {
+		return max(limit, maxActionFields)
+	}
+	return limit
+}
+
 // The codecs assert proto.Message because Connect passes them only the generated types and gRPC's status.
 
 type binaryCodec struct{ maxFieldCount int }
@@ -51,7 +62,7 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 }
 
 func (c binaryCodec) Unmarshal(encoded []byte, message any) error {
-	return wire.Unmarshal(encoded, message.(proto.Message), c.maxFieldCount)
+	return wire.Unmarshal(encoded, message.(proto.Message), getFieldLimit(message, c.maxFieldCount))
 }
 
 type jsonCodec struct{ name string }
@@ -63,7 +74,8 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (jsonCodec) Unmarshal(encoded []byte, message any) error {
-	const maxTokenCount = 2 * maxRequestFields // A field is a name and a value.
+	maxFieldCount := getFieldLimit(message, maxRequestFields)
+	maxTokenCount := 2 * maxFieldCount // A field is a name and a value.
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded))
 	for range maxTokenCount {
 		if _, err := decoder.ReadToken(); errors.Is(err, io.EOF) {
@@ -72,5 +84,5 @@ func (jsonCodec) Unmarshal(encoded []byte, message any) error {
 			return err
 		}
 	}
-	return fmt.Errorf("message has more than %d fields", maxRequestFields)
+	return fmt.Errorf("message has more than %d fields", maxFieldCount)
 }

@@ -96,3 +96,12 @@ func BenchmarkSubmit(b *testing.B) {
 		})
 	}
 }
+
+func TestActionWithManyFieldsIsDecoded(t *testing.T) {
+	operation := &pb.Operation{Body: &pb.Operation_RevokeClient{RevokeClient: "a"}}
+	change := &pb.ConfigurationChange{Operations: slices.Repeat([]*pb.Operation{operation}, 19_000)} // 95 KB.
+	request := &pb.SubmitActionRequest{SignedAction: &pb.SignedAction{Action: &pb.Action{Body: &pb.Action_Change{Change: change}}}}
+	for _, codec := range []connect.Codec{binaryCodec{maxRequestFields}, jsonCodec{"json"}} {
+		require.NoError(t, codec.Unmarshal(require.Value(codec.Marshal(request)), &pb.SubmitActionRequest{}))
+	}
+}

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	}
 	next, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
 	if err == nil {
-		err = state.CheckNewState(next)
+		err = cmp.Or(state.CheckNewState(next), state.CheckNewAction(signed.GetAction()))
 	}
 	switch {
 	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.

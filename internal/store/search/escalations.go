@@ -2,13 +2,13 @@ package search
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 	"strings"
 	"unique"
 
 	"github.com/pilgrim-cloud/declog/genesis"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
 // lineageSeparator is a character that no name contains.
@@ -41,15 +41,10 @@ func makeGroupKey(group *pb.EscalationGroup) unique.Handle[groupKey] {
 
 // GetPlanID returns the member terraform.plan of the change's content, or "" unless that is a short string.
 func GetPlanID(change *pb.Change) string {
-	var content struct {
-		Terraform struct {
-			Plan string `json:"plan"`
-		} `json:"terraform"`
+	if planID, _ := verify.FindPlanID(change); len(planID) <= genesis.MaxNameLength {
+		return planID
 	}
-	if json.Unmarshal([]byte(change.GetContent()), &content) != nil || len(content.Terraform.Plan) > genesis.MaxNameLength {
-		return ""
-	}
-	return content.Terraform.Plan
+	return ""
 }
 
 // GroupEscalations keeps the order of escalations within each group, and orders the groups by their first member.

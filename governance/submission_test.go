@@ -1,0 +1,80 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+func TestHoldIsNarrowedOnlyWithItsRelease(t *testing.T) {
+	state := require.Value(applyChange(State{Log: fixture.Log}, 20, parseOperations(`place_hold {name: "case" first_index: 5}`)...))
+	for text, isRefused := range map[string]bool{
+		`place_hold {name: "case" first_index: 9}`:                       true,
+		`place_hold {name: "case" first_index: 1}`:                       false,
+		`place_hold {name: "other" first_index: 9}`:                      false,
+		`release_hold: "case"; place_hold {name: "case" first_index: 9}`: false,
+	} {
+		if _, err := NewDraft(state, require.Value(state.DraftChange("", parseOperations(text)...))); (err != nil) != isRefused {
+			t.Errorf("%s: error is %v, expected refused = %t", text, err, isRefused)
+		}
+	}
+}
+
+func TestNoApprovalOverridesARuleOnTheChange(t *testing.T) {
+	const format = `{"cidr":%q,"direction":"ingress","from_port":22,"protocol":"tcp","reason":"","to_port":22%s}`
+	for _, test := range []struct {
+		cidr, suffix          string
+		isApproved, isRefused bool
+	}{
+		{"0.0.0.0/0", "", true, true}, {"0.0.0.0/0", `,"zone":"a"`, true, true}, {"0.0.0.0/0", "", false, false},
+		{"10.0.0.0/16", "", true, false}, {"10.0.0.0/16", `,"zone":"a"`, true, false},
+	} {
+		change := &pb.Change{Action: "firewall.add_rule", Resource: "firewall/web", Content: fmt.Sprintf(format, test.cidr, test.suffix)}
+		action := &pb.Action{Body: &pb.Action_Resolution{Resolution: &pb.Resolution{Approved: test.isApproved, Proposal: &pb.Proposal{Change: change}}}}
+		if err := (State{Log: fixture.Log}).CheckNewAction(action); (err != nil) != test.isRefused {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestDescriptionShowsEveryFieldOfAPolicy(t *testing.T) {
+	source := proto.CloneOf(fixture.Log.Configuration.GetPolicies()[0])
+	source.ContinueInOutage = true
+	complete := describePolicy(source)
+	for _, message := range []protoreflect.Message{source.ProtoReflect(), source.GetObligations()[0].ProtoReflect()} {
+		for index := range message.Descriptor().Fields().Len() {
+			field := message.Descriptor().Fields().Get(index)
+			value := message.Get(field)
+			if message.Clear(field); slices.Equal(describePolicy(source), complete) {
+				t.Errorf("the description does not depend on %s", field.FullName())
+			}
+			message.Set(field, value)
+		}
+	}
+}
+
+func TestDraftStoresSharedProofsOnce(t *testing.T) {
+	draft := &Draft{Before: State{Log: fixture.Log}}
+	for _, sequence := range []uint64{1, 2, 1} {
+		draft.Group = append(draft.Group, &verify.Decision{Certificate: &pb.Certificate{
+			Entry: &pb.Entry{Configuration: &pb.ConfigurationReference{Sequence: sequence}}, Epochs: []*pb.EpochProof{{}},
+			Configuration: &pb.ConfigurationExcerpt{Approvals: slices.Repeat([]*pb.Approval{{}}, int(sequence))},
+		}})
+	}
+	stored := draft.listStoredReceipts()
+	if len(stored[0].GetEpochs()) != 1 || len(stored[1].GetEpochs()) > 0 || len(stored[2].GetConfiguration().GetApprovals()) > 0 {
+		t.Errorf("the stored receipts repeat proofs: %v", stored)
+	}
+	for index, receipt := range restoreApprovals(stored) {
+		if expected := draft.Group[index].Certificate.GetConfiguration(); !proto.Equal(receipt.GetConfiguration(), expected) {
+			t.Errorf("receipt %d has the excerpt %v, expected %v", index, receipt.GetConfiguration(), expected)
+		}
+	}
+}
