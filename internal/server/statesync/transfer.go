@@ -16,7 +16,6 @@ const (
 	maxResponseBytes      = 2 << 20
 	maxBlocksPerResponse  = 128
 	maxEntriesPerResponse = 2048
-	transferTimeout       = 1500 * time.Millisecond
 	// failedRequestDelay paces requests that peers answer at once with nothing.
 	failedRequestDelay = 20 * time.Millisecond
 )
@@ -34,6 +33,7 @@ type Transfer struct {
 	// reads paces sync requests, and blockReads those of consensus.
 	reads, blockReads *readPacer
 	offers            snapshotOffers
+	responseTimes     responseTimes
 }
 
 type sentRequest struct {
@@ -74,11 +74,12 @@ func (t *Transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) 
 		t.config.Scheduler.RunAfter(failedRequestDelay, func() { done(false) })
 	}
 	t.requestID++
-	requestID := t.requestID
+	requestID, sentAt := t.requestID, t.config.GetElapsed()
 	t.requests[requestID] = sentRequest{peer: peer, done: func(response *pb.SyncResponse) {
-		var isAccepted bool
+		isAccepted, responseTime := false, t.config.GetElapsed()-sentAt
 		t.config.Scheduler.RunJob(runloop.PoolDisk, func() { isAccepted = accept(response) }, func() {
 			if isAccepted {
+				t.responseTimes.recordAccepted(responseTime)
 				done(true)
 			} else {
 				fail()
@@ -87,9 +88,10 @@ func (t *Transfer) fetch(request *pb.SyncRequest, accept func(*pb.SyncResponse) 
 	}}
 	request.RequestId = requestID
 	t.config.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_SyncRequest{SyncRequest: request}})
-	t.config.Scheduler.RunAfter(transferTimeout, func() {
+	t.config.Scheduler.RunAfter(t.responseTimes.getTimeout(t.config.Log.ByzantineCount), func() {
 		if _, isOutstanding := t.requests[requestID]; isOutstanding {
 			delete(t.requests, requestID)
+			t.responseTimes.recordTimeout(overdueRequest{requestID, peer, sentAt})
 			fail()
 		}
 	})
@@ -112,6 +114,7 @@ func (t *Transfer) selectPeer() (peer int, isFound bool) {
 
 // HandleResponse completes the request that response answers.
 func (t *Transfer) HandleResponse(peer int, response *pb.SyncResponse) {
+	t.responseTimes.recordLate(response.GetRequestId(), peer, t.config.GetElapsed())
 	if request, isOutstanding := t.requests[response.GetRequestId()]; isOutstanding && request.peer == peer {
 		delete(t.requests, response.GetRequestId())
 		t.offers.addOffer(peer, response.GetLaterSnapshot(), t.config.Log.Committee.GetFaultTolerance())
