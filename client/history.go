@@ -15,7 +15,7 @@ func (c *Client) CheckHistory(ctx context.Context, saved *pb.Certificate) error 
 	}
 	checkpoint := saved.GetCheckpoint().GetHeader().GetCheckpoint()
 	// Lying validators could replay a checkpoint of a history that the others have lost.
-	if _, err := c.findLogSize(ctx, checkpoint); err != nil {
+	if _, err := c.findLogSize(ctx, pageRequest{position: logPosition{checkpoint: checkpoint}}); err != nil {
 		return fmt.Errorf("the log is not shown to continue the %d entries that the certificate covers: %w", checkpoint.GetLogSize(), err)
 	}
 	return nil

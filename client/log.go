@@ -33,9 +33,9 @@ const (
 	maxPendingChunks = 8
 )
 
-// ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
-// log size among more validators than may lie. It may be stale, but it includes every entry that the client has verified.
-// An error ends the sequence, also if too few validators confirm the end. The decisions have no Certificate.
+// ReadLog yields the verified entries of all kinds from firstIndex on, without a gap, and includes every entry that the log
+// had when the call began. An error ends the sequence. One follows the last entry unless more validators than may lie
+// confirm that they are up to date, which needs a cluster that makes progress. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
@@ -43,7 +43,7 @@ func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*veri
 		if !reader.readPage(ctx, 0) || !reader.readBacklog(ctx) {
 			return
 		}
-		logSize, err := c.findLogSize(ctx, nil)
+		logSize, err := c.findLogSize(ctx, pageRequest{requiresCurrent: true})
 		latest := logPage{checkpoint: reader.position.checkpoint}
 		if logSize = max(logSize, knownSize); err == nil && logSize > latest.checkpoint.GetLogSize() {
 			latest, err = c.fetchPage(ctx, pageRequest{position: reader.position, maxCount: headPageCount, minLogSize: logSize})
@@ -72,17 +72,18 @@ func (c *Client) FollowLog(ctx context.Context, firstIndex uint64) iter.Seq2[*ve
 }
 
 // GetLogSize returns the largest verified log size among more validators than may lie.
-// It includes every entry that the client has verified.
+// It may be stale, but it includes every entry that the client has verified.
 func (c *Client) GetLogSize(ctx context.Context) (logSize uint64, err error) {
-	if logSize, err = c.findLogSize(ctx, nil); err != nil {
+	if logSize, err = c.findLogSize(ctx, pageRequest{}); err != nil {
 		return 0, err
 	}
 	return max(logSize, c.knownLogSize.Load()), nil
 }
 
-// findLogSize returns the largest log size among more validators than may lie. Each must prove that its log extends known, unless that is nil.
-func (c *Client) findLogSize(ctx context.Context, known *pb.Checkpoint) (uint64, error) {
-	request, sizes := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: known}}, &answerSet[uint64]{}
+// findLogSize returns the largest log size among more validators than may lie. Each must prove that its log extends the checkpoint of request, unless that is nil.
+func (c *Client) findLogSize(ctx context.Context, request pageRequest) (uint64, error) {
+	request.position.nextIndex = math.MaxInt64
+	sizes := &answerSet[uint64]{}
 	err := collectAnswers(ctx, c.pool, sizes, c.pool.getClaimQuorum, pageHedgeDelay, func(ctx context.Context, target *endpoint) (uint64, error) {
 		page, err := c.requestPage(ctx, target, request)
 		return page.checkpoint.GetLogSize(), err
@@ -184,7 +185,8 @@ type pageRequest struct {
 	// source, if not nil, is asked first.
 	source *endpoint
 	// minLogSize is the size below which a validator's checkpoint counts as a failure.
-	minLogSize uint64
+	minLogSize      uint64
+	requiresCurrent bool
 }
 
 type chunkPage struct {
@@ -223,7 +225,7 @@ func (c *Client) requestPage(ctx context.Context, target *endpoint, request page
 	position := request.position
 	response, err := target.getService().ReadLog(ctx, &pb.ReadLogRequest{
 		FirstIndex: position.nextIndex, KnownLogSize: position.checkpoint.GetLogSize(),
-		MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()),
+		MaxCount: uint32(request.maxCount), WaitMs: uint32(request.wait.Milliseconds()), RequireCurrent: request.requiresCurrent,
 	})
 	if err != nil {
 		return logPage{}, err

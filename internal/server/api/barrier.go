@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -43,6 +44,14 @@ func (b *readBarrier) waitUntilCurrent(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// requireCurrent is waitUntilCurrent with an error that names the subject of the answer.
+func (b *readBarrier) requireCurrent(ctx context.Context, subject string) error {
+	if err := b.waitUntilCurrent(ctx); err != nil {
+		return fmt.Errorf("validator's %s may be outdated: %w", subject, err)
+	}
+	return nil
 }
 
 // runRound returns the number of the round, from 1.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/pilgrim-cloud/declog/internal/server/escalations"
 	"github.com/pilgrim-cloud/declog/internal/store/archive"
@@ -11,8 +10,8 @@ import (
 )
 
 func (s *service) ListEscalations(ctx context.Context, _ *pb.ListEscalationsRequest) (*pb.ListEscalationsResponse, error) {
-	if err := s.barrier.waitUntilCurrent(ctx); err != nil {
-		return nil, fmt.Errorf("validator's list of escalations may be outdated: %w", err)
+	if err := s.barrier.requireCurrent(ctx, "list of escalations"); err != nil {
+		return nil, err
 	}
 	bounds, err := getLogBounds(s.config)
 	if err != nil {

@@ -149,8 +149,8 @@ func (s *service) waitForReceipt(ctx context.Context, index uint64) (*pb.Certifi
 
 func (s *service) GetConfiguration(ctx context.Context, request *pb.GetConfigurationRequest) (*pb.GetConfigurationResponse, error) {
 	if request.GetRequireCurrent() {
-		if err := s.barrier.waitUntilCurrent(ctx); err != nil {
-			return nil, fmt.Errorf("validator's configuration may be outdated: %w", err)
+		if err := s.barrier.requireCurrent(ctx, "configuration"); err != nil {
+			return nil, err
 		}
 	}
 	backend, _, err := getView(s.config)

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -48,4 +49,18 @@ func TestNewClientSubmitsABundleWithinARaisedLimit(t *testing.T) {
 	request := c.newRequest(0, workload.Uncalibrated)
 	request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "large", Kind: "note", Content: make([]byte, maxBundleBytes+1)}}))
 	require.NoError(t, getError(c.newClient(t, "proposer", c.endpoints...).Submit(c.ctx, request)))
+}
+
+func TestReadLogDoesNotEndWithAStaleValidatorsLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.cutOffValidator(t)
+	require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Uncalibrated)))
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	var lastErr error
+	for _, err := range c.newClient(t, "reader", c.endpoints[staleIndex]).ReadLog(ctx, 0) {
+		lastErr = err
+	}
+	require.ErrorIs(t, lastErr, context.DeadlineExceeded)
 }

@@ -24,6 +24,11 @@ const (
 const catchUpWaitMs = 250
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	if request.GetRequireCurrent() {
+		if err := s.barrier.requireCurrent(ctx, "log"); err != nil {
+			return nil, err
+		}
+	}
 	firstIndex, knownSize := request.GetFirstIndex(), request.GetKnownLogSize()
 	backend, view, err := waitForLogSize(ctx, s.config, max(firstIndex+1, knownSize), request.GetWaitMs())
 	if err == nil && getLogSize(view) < knownSize {

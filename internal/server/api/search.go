@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,8 +33,8 @@ func (s *service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		query.Client = client.Name
 	}
 	if request.GetEndIndex() == 0 && !s.hasIndexedMatch(query) {
-		if err := s.barrier.waitUntilCurrent(ctx); err != nil {
-			return nil, fmt.Errorf("validator's log may be outdated: %w", err)
+		if err := s.barrier.requireCurrent(ctx, "log"); err != nil {
+			return nil, err
 		}
 	}
 	backend, view, err := waitForLogSize(ctx, s.config, request.GetEndIndex(), catchUpWaitMs)
