@@ -31,11 +31,26 @@ func (m stateModule) listResources() []stateResource {
 	return resources
 }
 
+// objectKey identifies the current or a deposed object of a resource instance.
+type objectKey struct{ address, deposed string }
+
+// collectUnplanned sets p.unplanned.
+func (p *Plan) collectUnplanned(priorResources []stateResource) {
+	isMentioned := map[string]bool{}
+	for _, change := range p.document.ResourceChanges {
+		isMentioned[change.Address], isMentioned[change.PreviousAddress] = true, true
+	}
+	for _, prior := range priorResources {
+		if prior.isManaged() && !isMentioned[prior.Address] {
+			change := valueChange{Actions: []string{"no-op"}, Before: prior.Values, After: prior.Values, BeforeSensitive: prior.SensitiveValues}
+			p.unplanned = append(p.unplanned, resourceChange{resourceIdentity: prior.resourceIdentity, Change: change})
+		}
+	}
+}
+
 // checkConsistency compares resource_changes with the rest of the plan, which reveals a filter or an edit.
-// It also sets p.unplanned.
-func (p *Plan) checkConsistency(priorResources []stateResource) error {
+func (p *Plan) checkConsistency() error {
 	d := &p.document
-	type objectKey struct{ address, deposed string }
 	changes, isMentioned := map[objectKey]*resourceChange{}, map[string]bool{}
 	for index, change := range d.ResourceChanges {
 		key := objectKey{change.Address, change.Deposed}
@@ -58,8 +73,8 @@ func (p *Plan) checkConsistency(priorResources []stateResource) error {
 		}
 	}
 	isTargeted := d.Complete != nil && !*d.Complete
-	for _, prior := range priorResources {
-		if !prior.isManaged() || isMentioned[prior.Address] {
+	for _, prior := range p.unplanned {
+		if isMentioned[prior.Address] {
 			continue
 		}
 		// OpenTofu does not mark a targeted plan, so there only a missing deletion shows.
@@ -67,9 +82,6 @@ func (p *Plan) checkConsistency(priorResources []stateResource) error {
 		if !isTargeted && (!isConfigured || d.Complete != nil && len(changes) > 0 || len(changes)+len(d.ResourceDrift) == 0) {
 			return fmt.Errorf("resource_changes lacks %.200s of prior_state", prior.Address)
 		}
-		unchanged := resourceChange{resourceIdentity: prior.resourceIdentity}
-		unchanged.Change = valueChange{Actions: []string{"no-op"}, Before: prior.Values, After: prior.Values, BeforeSensitive: prior.SensitiveValues}
-		p.unplanned = append(p.unplanned, unchanged)
 	}
 	if d.Applyable && !isApplyable {
 		return errors.New("applyable is true, but resource_changes lacks a change")

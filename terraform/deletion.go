@@ -52,6 +52,7 @@ func addDeletionChange(m *resourceMapper) {
 	}
 	checkDeletedCopies(m)
 	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
+		m.checkRegion(arn)
 		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, false)
 	}
 }

@@ -87,7 +87,7 @@ func (m *resourceMapper) setDigest(isUnmapped bool) {
 
 func (p *Plan) startDigest(digestKey []byte) hash.Hash {
 	digest := hmac.New(sha256.New, digestKey)
-	fmt.Fprintf(digest, "%x%x%q", p.digest, p.savedPlanDigest, p.Account)
+	fmt.Fprintf(digest, "%x%q", p.digest, p.Account)
 	return digest
 }
 

@@ -24,7 +24,7 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 		isBound              bool
 	}{
 		{``, "", false},
-		{``, "111122223333", true},
+		{``, "111122223333", false},
 		{localRole, "", false},
 		{localRole, "111122223333", false},
 		{`"profile":{"constant_value":"deploy"}`, "111122223333", false},
@@ -32,7 +32,7 @@ func TestGrantCommitsOnlyWithABoundAccount(t *testing.T) {
 		{`"allowed_account_ids":{"references":["local.accounts"]}`, "", false},
 		{`"allowed_account_ids":{"constant_value":["111122223333","444455556666"]}`, "", false},
 		{localRole + "," + allowedAccount, "", true},
-		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", true},
+		{`"assume_role":[{"role_arn":{"references":["var.role"]}}]`, "", false},
 	} {
 		plan := require.Value(terraform.ParsePlan(strings.NewReader(addMembers(formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(readGrant)),
 			`"variables":{"role":{"value":"arn:aws:iam::111122223333:role/a"}},"configuration":{"provider_config":{"aws":{"name":"aws","expressions":{`+test.expressions+`}}}}`))))

@@ -96,6 +96,10 @@ func findResourceType(resource *resourceChange) (resourceType, bool) {
 type planMapper struct {
 	*Plan
 	digestKey []byte
+	// providers caches listProviderBlocks.
+	providers map[string]map[providerAddress]*providerBlock
+	// stateAccounts are those of all ARNs and caller identities in the state.
+	stateAccounts []string
 	// firewalls and principals list the resources that affect a security group or a principal, changed or not.
 	firewalls, principals map[string][]*resourceMapper
 	// publicRules caches listPublicRules by security group.
@@ -109,7 +113,9 @@ func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	shared := &planMapper{
 		Plan: p, digestKey: digestKey, publicRules: map[string][]firewallRule{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
+		providers: map[string]map[providerAddress]*providerBlock{},
 	}
+	shared.observeAccounts()
 	var mappers []*resourceMapper
 	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() && p.findExemption(&resource) == nil {
@@ -161,6 +167,8 @@ func hasRegularValues(actions string, before, after attributes) bool {
 type resourceMapper struct {
 	plan     *planMapper
 	resource *resourceChange
+	// providers is the result of findProviderBlocks.
+	providers []*providerBlock
 	// mapping is zero if the resource's type or actions have none.
 	mapping resourceType
 	// before and after have placeholders. They are nil if the resource does not exist at that time.
@@ -175,7 +183,7 @@ type resourceMapper struct {
 }
 
 func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
-	m := &resourceMapper{plan: p, resource: resource}
+	m := &resourceMapper{plan: p, resource: resource, providers: p.findProviderBlocks(resource.resourceIdentity, resource.Deposed)}
 	before, after := resource.redactValues()
 	m.before, m.after = readValue[attributes](m, "before", before), readValue[attributes](m, "after", after)
 	mapping, isFound := findResourceType(resource)

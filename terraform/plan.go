@@ -35,19 +35,21 @@ type Plan struct {
 	Exemptions *pb.ExemptionList
 
 	document planDocument
-	// digest covers the whole document. savedPlanDigest is zero, or covers the file from which that was made.
-	digest, savedPlanDigest [sha256.Size]byte
+	// digest covers the saved plan, or without one the whole document.
+	digest [sha256.Size]byte
 	// hasConfiguration is set for every plan that Terraform or OpenTofu wrote.
 	hasConfiguration bool
 	// configuredResources is indexed by the address without instance keys.
 	configuredResources map[string]*resourceConfiguration
 	// sources are the configuration files. They are nil without an unencrypted saved plan.
-	sources []string
+	sources      []string
+	declarations declarations
+	// resolvedProviders has the provider configuration that an unencrypted saved plan records for each object.
+	resolvedProviders map[objectKey]providerAddress
 	// unplanned has a no-op for each resource of the state that a targeted plan leaves out.
-	unplanned                     []resourceChange
-	callerAccounts, stateAccounts []string
-	hasSensitiveProviderTags      bool
-	sensitiveTexts                map[string]bool
+	unplanned                []resourceChange
+	hasSensitiveProviderTags bool
+	sensitiveTexts           map[string]bool
 	// scanResults caches holdsSecret, because the resources of a plan repeat names and values.
 	scanResults sync.Map
 }
@@ -113,6 +115,7 @@ type moduleConfiguration struct {
 	} `json:"module_calls"`
 	Variables map[string]struct {
 		Sensitive bool `json:"sensitive"`
+		Ephemeral bool `json:"ephemeral"`
 	} `json:"variables"`
 }
 
@@ -124,13 +127,15 @@ type resourceConfiguration struct {
 }
 
 // ReadPlanFile is ParsePlan for a file.
-func ReadPlanFile(path string) (*Plan, error) {
+func ReadPlanFile(path string) (*Plan, error) { return readPlanFile(path, false) }
+
+func readPlanFile(path string, isFromSavedPlan bool) (*Plan, error) {
 	file, err := textfile.OpenFile(path, maxPlanBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read plan: %w", err)
 	}
 	defer file.Close()
-	plan, err := ParsePlan(file)
+	plan, err := parsePlan(file, isFromSavedPlan)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -139,7 +144,10 @@ func ReadPlanFile(path string) (*Plan, error) {
 
 // ParsePlan reads a plan in UTF-8 or UTF-16. It refuses a state, a failed plan and every other JSON document,
 // each of which would otherwise look like a plan without changes. Its errors quote no attribute value.
-func ParsePlan(source io.Reader) (*Plan, error) {
+func ParsePlan(source io.Reader) (*Plan, error) { return parsePlan(source, false) }
+
+// parsePlan looks for signs of a filter or an edit, unless isFromSavedPlan rules those out.
+func parsePlan(source io.Reader, isFromSavedPlan bool) (*Plan, error) {
 	const advice = "expected the output of 'terraform show -json PLANFILE'"
 	var document planDocument
 	limited := &io.LimitedReader{R: textfile.NewReader(source), N: maxPlanBytes}
@@ -178,24 +186,17 @@ func ParsePlan(source io.Reader) (*Plan, error) {
 	plan := &Plan{ReferenceTime: time.Now().UTC().Truncate(time.Second), document: document}
 	plan.hasConfiguration = gjson.GetBytes(text, "configuration").Exists()
 	priorResources := document.PriorState.Values.RootModule.listResources()
-	plan.readTargets(priorResources)
+	plan.configuredResources = map[string]*resourceConfiguration{}
+	document.Configuration.RootModule.indexResources("", plan.configuredResources)
+	plan.collectUnplanned(priorResources)
 	if err := plan.computeDigest(text); err != nil {
 		return nil, err
 	}
-	if err := plan.checkConsistency(priorResources); err != nil {
+	if err := plan.checkConsistency(); err != nil && !isFromSavedPlan {
 		return nil, fmt.Errorf("%w, so the plan may be filtered or edited; %s", err, advice)
 	}
 	plan.collectSensitiveTexts()
 	return plan, nil
-}
-
-// computeDigest overwrites text. The digest does not depend on white space, escapes or the order of members.
-func (p *Plan) computeDigest(text jsontext.Value) error {
-	if err := text.Canonicalize(jsontext.CanonicalizeRawInts(false), jsontext.CanonicalizeRawFloats(false)); err != nil {
-		return err
-	}
-	p.digest = sha256.Sum256(text)
-	return nil
 }
 
 func (m *moduleConfiguration) indexResources(prefix string, index map[string]*resourceConfiguration) {

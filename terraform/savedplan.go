@@ -3,6 +3,7 @@ package terraform
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,12 +15,23 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/pilgrim-cloud/declog/internal/textfile"
 )
 
 const (
 	sourceDirectory = "tfconfig/"
 	maxSourceBytes  = 64 << 20
+	// planMember is a protobuf message, and stateMember the prior state.
+	planMember, stateMember = "tfplan", "tfstate"
+)
+
+// Field numbers of planfile.proto, which Terraform and OpenTofu share.
+const (
+	resourceChangesField                      protowire.Number = 3
+	deposedField, providerField, addressField protowire.Number = 7, 8, 13
 )
 
 var letterEscape = compileLazily(`\\(u|U0000)00[3-7]`)
@@ -42,6 +54,46 @@ func IsSavedPlan(path string) bool {
 
 // ReadPlan parses the output of `show -json`, and binds the result to the file.
 func (s SavedPlan) ReadPlan(ctx context.Context) (*Plan, error) {
+	return s.readPlan(ctx, func(*Plan) error { return nil })
+}
+
+// ReadMatchingPlan is ReadPlan, and fails unless the file at jsonPath is the JSON of that plan.
+func (s SavedPlan) ReadMatchingPlan(ctx context.Context, jsonPath string) (*Plan, error) {
+	expected, err := readPlanFile(jsonPath, true)
+	if err != nil {
+		return nil, err
+	}
+	return s.readPlan(ctx, func(plan *Plan) error {
+		if plan.digest != expected.digest {
+			return fmt.Errorf("%s is not the output of 'show -json' for saved plan %s", jsonPath, s.Path)
+		}
+		return nil
+	})
+}
+
+// readPlan calls checkDocument while the plan still has the digest of its JSON.
+func (s SavedPlan) readPlan(ctx context.Context, checkDocument func(*Plan) error) (*Plan, error) {
+	content, err := textfile.ReadBytes(s.Path, maxPlanBytes)
+	if err != nil {
+		return nil, fmt.Errorf("read saved plan: %w", err)
+	}
+	plan, err := s.readDocument(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkDocument(plan); err != nil {
+		return nil, err
+	}
+	if current, err := textfile.ReadBytes(s.Path, maxPlanBytes); err != nil || !bytes.Equal(current, content) {
+		return nil, errors.Join(fmt.Errorf("saved plan %s changed during 'show -json'", s.Path), err)
+	}
+	if err := plan.bindSavedPlan(content); err != nil {
+		return nil, fmt.Errorf("read saved plan %s: %w", s.Path, err)
+	}
+	return plan, nil
+}
+
+func (s SavedPlan) readDocument(ctx context.Context) (*Plan, error) {
 	commands := [][]string{s.Command}
 	if len(s.Command) == 0 {
 		commands = [][]string{{"terraform"}, {"tofu"}}
@@ -53,26 +105,13 @@ func (s SavedPlan) ReadPlan(ctx context.Context) (*Plan, error) {
 			failures = append(failures, fmt.Errorf("%s show -json: %w", command[0], err))
 			continue
 		}
-		plan, err := ParsePlan(bytes.NewReader(text))
+		plan, err := parsePlan(bytes.NewReader(text), true)
 		if err != nil {
 			return nil, fmt.Errorf("saved plan %s: %w", s.Path, err)
 		}
-		return plan, plan.bindSavedPlan(s.Path)
+		return plan, nil
 	}
 	return nil, fmt.Errorf("read saved plan %s, which needs the program that wrote it and an initialized directory:\n%w", s.Path, errors.Join(failures...))
-}
-
-// ReadMatchingPlan is ReadPlan, and fails unless the file at jsonPath is the JSON of that plan.
-func (s SavedPlan) ReadMatchingPlan(ctx context.Context, jsonPath string) (*Plan, error) {
-	expected, err := ReadPlanFile(jsonPath)
-	if err != nil {
-		return nil, err
-	}
-	plan, err := s.ReadPlan(ctx)
-	if err == nil && plan.digest != expected.digest {
-		return nil, fmt.Errorf("%s is not the output of 'show -json' for saved plan %s", jsonPath, s.Path)
-	}
-	return plan, err
 }
 
 // runShow runs in the plan's directory if that is initialized and Command is empty, and otherwise in the working directory.
@@ -92,34 +131,84 @@ func (s SavedPlan) runShow(ctx context.Context, arguments []string) ([]byte, err
 	return text, err
 }
 
-// bindSavedPlan also reads the configuration files, unless the plan is encrypted. They show the blocks that the JSON omits.
-func (p *Plan) bindSavedPlan(path string) error {
-	content, err := textfile.ReadBytes(path, maxPlanBytes)
-	if err != nil {
-		return err
-	}
-	p.savedPlanDigest = sha256.Sum256(content)
+// bindSavedPlan also reads what the JSON omits, unless the plan is encrypted: the configuration files and each object's provider.
+func (p *Plan) bindSavedPlan(content []byte) error {
+	p.digest = sha256.Sum256(content)
 	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	if errors.Is(err, zip.ErrFormat) {
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("read saved plan %s: %w", path, err)
+		return err
 	}
+	p.resolvedProviders = map[objectKey]providerAddress{}
 	remainingBytes := uint64(maxSourceBytes)
 	for _, file := range archive.File {
-		if !strings.HasPrefix(file.Name, sourceDirectory) {
+		isSource := strings.HasPrefix(file.Name, sourceDirectory)
+		switch {
+		case !isSource && file.Name != planMember && file.Name != stateMember:
 			continue
-		}
-		if file.UncompressedSize64 > remainingBytes {
-			return fmt.Errorf("the configuration in saved plan %s exceeds the limit of %d bytes", path, maxSourceBytes)
+		case isSource && file.UncompressedSize64 > remainingBytes:
+			return fmt.Errorf("the configuration exceeds the limit of %d bytes", maxSourceBytes)
+		case file.UncompressedSize64 > maxPlanBytes:
+			return fmt.Errorf("member %s exceeds the limit of %d bytes", file.Name, maxPlanBytes)
 		}
 		text, err := fs.ReadFile(archive, file.Name)
-		if err != nil {
-			return fmt.Errorf("read saved plan %s: %w", path, err)
+		switch {
+		case err != nil:
+			return err
+		case isSource:
+			p.sources, remainingBytes = append(p.sources, string(text)), remainingBytes-file.UncompressedSize64
+			p.declarations.parseFile(file.Name, text)
+		case file.Name == planMember:
+			p.readChangeProviders(text)
+		default:
+			p.readCallerProviders(text)
 		}
-		p.sources, remainingBytes = append(p.sources, string(text)), remainingBytes-file.UncompressedSize64
 	}
 	return nil
+}
+
+// readChangeProviders records the provider configuration of each change. The JSON derives provider_config_key from
+// local names, which can select another configuration than the one that applies the change.
+func (p *Plan) readChangeProviders(message []byte) {
+	for _, change := range listFieldValues(message, resourceChangesField) {
+		readText := func(number protowire.Number) string { return string(bytes.Join(listFieldValues(change, number), nil)) }
+		p.setResolvedProvider(objectKey{readText(addressField), readText(deposedField)}, readText(providerField))
+	}
+}
+
+// readCallerProviders records the provider configuration of each aws_caller_identity in state.
+func (p *Plan) readCallerProviders(state []byte) {
+	for _, resource := range gjson.GetBytes(state, `resources.#(type=="aws_caller_identity")#`).Array() {
+		for _, instance := range resource.Get("instances").Array() {
+			address := joinAddress(resource.Get("module").Str, "data.aws_caller_identity."+resource.Get("name").Str)
+			if key := instance.Get("index_key"); key.Exists() {
+				address += "[" + key.Raw + "]"
+			}
+			p.setResolvedProvider(objectKey{address: address}, cmp.Or(instance.Get("provider").Str, resource.Get("provider").Str))
+		}
+	}
+}
+
+func (p *Plan) setResolvedProvider(object objectKey, provider string) {
+	if groups := providerAddressText().FindStringSubmatch(provider); groups != nil {
+		p.resolvedProviders[object] = providerAddress{module: groups[1], alias: groups[2]}
+	}
+}
+
+// listFieldValues returns the values of a length-delimited field of a protobuf message, up to the first invalid field.
+func listFieldValues(message []byte, field protowire.Number) (values [][]byte) {
+	for {
+		number, wireType, length := protowire.ConsumeField(message)
+		if length < 0 {
+			return values
+		}
+		if number == field && wireType == protowire.BytesType {
+			value, _ := protowire.ConsumeBytes(message[protowire.SizeTag(number):])
+			values = append(values, value)
+		}
+		message = message[length:]
+	}
 }
 
 // mayBeDynamicBlock reports whether a dynamic block can set an unknown attribute. Over an unknown collection, such a block

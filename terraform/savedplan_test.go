@@ -3,6 +3,7 @@ package terraform_test
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,9 +25,17 @@ func writeTemporaryFile(t *testing.T, content []byte) string {
 // createSavedPlan returns an archive with the configuration source, and a mock of `show -json` that prints text.
 func createSavedPlan(t *testing.T, text, source string) terraform.SavedPlan {
 	t.Helper()
+	return createArchive(t, text, map[string]string{"tfconfig/m-/main.tf": source})
+}
+
+// createArchive is createSavedPlan for any members.
+func createArchive(t *testing.T, text string, members map[string]string) terraform.SavedPlan {
+	t.Helper()
 	var buffer bytes.Buffer
 	archive := zip.NewWriter(&buffer)
-	require.Value(require.Value(archive.Create("tfconfig/m-/main.tf")).Write([]byte(source)))
+	for name, content := range members {
+		require.Value(require.Value(archive.Create(name)).Write([]byte(content)))
+	}
 	require.NoError(t, archive.Close())
 	return terraform.SavedPlan{Path: writeTemporaryFile(t, buffer.Bytes()), Command: []string{"sh", "-c", `cat "$0"`, writeTemporaryFile(t, []byte(text))}}
 }
@@ -64,5 +73,41 @@ func TestOnlyTheProvisionersOfAResourceEscalateIt(t *testing.T) {
 		if len(changes) != test.changeCount {
 			t.Errorf("source %q gives the changes %q, expected %d", test.source, summarizeChanges(changes), test.changeCount)
 		}
+	}
+}
+
+func TestDigestIgnoresOnlyTheOrderOfSets(t *testing.T) {
+	const expression = `"configuration":{"root_module":{"module_calls":{"a":{"module":{"resources":[{"expressions":{"ingress":%s}}]}}}}}`
+	for members, isSet := range map[string]bool{
+		fmt.Sprintf(expression, `{"references":[%s]}`):                    true,
+		`"relevant_attributes":[%s]`:                                      true,
+		fmt.Sprintf(expression, `{"constant_value":{"references":[%s]}}`): false,
+		`"variables":{"a":{"value":{"references":[%s]}}}`:                 false,
+	} {
+		formatOrder := func(elements string) string {
+			return addMembers(formatCreation("aws_example", "", ""), fmt.Sprintf(members, elements))
+		}
+		first, second := formatOrder(`"var.a","var.bb"`), formatOrder(`"var.bb","var.a"`)
+		_, err := createSavedPlan(t, first, "").ReadMatchingPlan(t.Context(), writeTemporaryFile(t, []byte(second)))
+		if isEqual := listChanges(t, first)[0].GetDigest() == listChanges(t, second)[0].GetDigest(); isEqual != isSet || (err == nil) != isSet {
+			t.Errorf("two orders of %s give equal digests: %t, and the error %v", members, isEqual, err)
+		}
+	}
+}
+
+func TestOnlyASavedPlanMayOmitAPendingDeletion(t *testing.T) {
+	text := addMembers(formatCreation("aws_example", "", ""), `"prior_state":{"values":{"root_module":{"resources":[{"address":"aws_example.legacy"}]}}}`)
+	if _, err := terraform.ParsePlan(strings.NewReader(text)); err == nil {
+		t.Error("ParsePlan accepts JSON that omits a deletion")
+	}
+	_, err := createSavedPlan(t, text, "").ReadMatchingPlan(t.Context(), writeTemporaryFile(t, []byte(text)))
+	require.NoError(t, err)
+}
+
+func TestSavedPlanMustNotChangeDuringShow(t *testing.T) {
+	saved := createSavedPlan(t, formatCreation("aws_example", "", ""), "")
+	saved.Command[2] += `; echo other > "$4"`
+	if _, err := saved.ReadPlan(t.Context()); err == nil || !strings.Contains(err.Error(), "changed during") {
+		t.Errorf("error is %v, expected a changed file", err)
 	}
 }

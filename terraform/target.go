@@ -2,80 +2,42 @@ package terraform
 
 import (
 	"cmp"
-	"path"
 	"slices"
 	"strings"
 )
 
-const maxShownAccounts = 16
-
-var (
-	accountText = compileLazily(`^(?:arn:[^:]*:[^:]*:[^:]*:)?(\d{12})(?::|$)`)
-	instanceKey = compileLazily(`\[(\d+|"(\\.|[^"\\])*")\]`)
-)
-
-// credentialArguments are those of the AWS provider that select credentials.
-var credentialArguments = []string{"access_key", "assume_role", "assume_role_with_web_identity", "profile", "shared_config_files", "shared_credentials_file", "shared_credentials_files"}
+var instanceKey = compileLazily(`\[(\d+|"(\\.|[^"\\])*")\]`)
 
 // target says where a resource is applied, as far as the plan shows.
 type target struct {
 	Provider string `json:"provider"`
 	// Configuration is the key of the provider block, with its alias.
 	Configuration string `json:"configuration,omitempty"`
-	// Accounts has several elements if the plan does not show which one applies.
+	// Accounts has one element, or none if the plan does not prove which account applies.
 	Accounts []string `json:"accounts,omitempty"`
 	Region   string   `json:"region,omitempty"`
-	// isBound is set if other credentials cannot apply the plan to another account.
-	isBound bool
 }
 
-// readTargets indexes the configured resources, and collects the accounts that the state shows.
-func (p *Plan) readTargets(priorResources []stateResource) {
-	p.configuredResources = map[string]*resourceConfiguration{}
-	p.document.Configuration.RootModule.indexResources("", p.configuredResources)
-	for _, resource := range priorResources {
+// observeAccounts assigns the accounts that the state shows to the provider blocks that read them.
+func (p *planMapper) observeAccounts() {
+	addObservation := func(resource resourceIdentity, deposed string, value any) {
+		if blocks := p.findProviderBlocks(resource, deposed); len(blocks) == 1 {
+			blocks[0].observedAccounts = appendAccount(blocks[0].observedAccounts, value)
+		}
+	}
+	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
 		if resource.Type == "aws_caller_identity" {
-			p.callerAccounts = appendAccounts(p.callerAccounts, resource.Values["account_id"])
+			addObservation(resource.resourceIdentity, "", resource.Values["account_id"])
+			p.stateAccounts = appendAccount(p.stateAccounts, resource.Values["account_id"])
 		} else if resource.isManaged() {
-			p.stateAccounts = appendAccounts(p.stateAccounts, resource.Values["arn"])
+			p.stateAccounts = appendAccount(p.stateAccounts, resource.Values["arn"])
 		}
 	}
-}
-
-// findProviderVariable resolves a reference such as var.region. In a module's provider block, it is the module's variable.
-func (p *Plan) findProviderVariable(reference string) (any, bool) {
-	for _, provider := range p.document.Configuration.Providers {
-		if provider["module_address"] != nil && provider["expressions"] != nil {
-			return nil, false
+	for _, resource := range p.document.ResourceChanges {
+		if _, isMapped := findResourceType(&resource); isMapped { // The ARN of another type can be in a foreign account.
+			addObservation(resource.resourceIdentity, resource.Deposed, findValue(resource.Change.Before, "arn"))
 		}
 	}
-	name, isVariable := strings.CutPrefix(reference, "var.")
-	variable, isFound := p.document.Variables[name]
-	return variable.Value, isVariable && isFound
-}
-
-// evaluateExpression returns a constant or the value of the only variable in expression, unless that is sensitive.
-func (p *Plan) evaluateExpression(expression any) any {
-	members, _ := expression.(attributes)
-	if references, _ := members["references"].([]any); len(references) == 1 {
-		reference, _ := references[0].(string)
-		if value, isFound := p.findProviderVariable(reference); isFound && !p.document.Configuration.RootModule.Variables[reference[len("var."):]].Sensitive {
-			return value
-		}
-	}
-	return members["constant_value"]
-}
-
-// appendAccounts adds the account of each value that is an account ID or an ARN to a sorted set.
-func appendAccounts(accounts []string, values ...any) []string {
-	for _, value := range values {
-		text, _ := value.(string)
-		if match := accountText().FindStringSubmatch(text); match != nil {
-			accounts = append(accounts, match[1])
-		}
-	}
-	slices.Sort(accounts)
-	return slices.Compact(accounts)
 }
 
 // findConfiguration returns nil for a resource that the configuration no longer has.
@@ -83,92 +45,102 @@ func (p *Plan) findConfiguration(address string) *resourceConfiguration {
 	return p.configuredResources[instanceKey().ReplaceAllString(address, "")]
 }
 
-func (m *resourceMapper) findProviderKey() string {
-	if configured := m.plan.findConfiguration(m.resource.Address); configured != nil {
-		return configured.ProviderKey
+// findCommonValue returns the value on which all provider blocks that can apply the resource agree, or "".
+func (m *resourceMapper) findCommonValue(getValue func(*providerBlock) string) string {
+	value := getValue(m.providers[0])
+	if slices.ContainsFunc(m.providers, func(block *providerBlock) bool { return getValue(block) != value }) {
+		return ""
 	}
-	if keys := m.plan.listProviderKeys(m.resource.ProviderName); len(keys) == 1 {
-		return keys[0]
-	}
-	return ""
+	return value
 }
 
-func (p *Plan) listProviderKeys(providerName string) (keys []string) {
-	for key, provider := range p.document.Configuration.Providers {
-		if provider["full_name"] == providerName || provider["name"] == path.Base(providerName) {
-			keys = append(keys, key)
-		}
+// findBoundAccount returns the only account to which the resource can be applied, or "" if the plan does not prove one.
+func (m *resourceMapper) findBoundAccount() string {
+	if !m.plan.hasConfiguration || normalizeProvider(m.resource.ProviderName) != awsProvider {
+		return m.plan.Account
 	}
-	return keys
+	return m.findCommonValue((*providerBlock).getBoundAccount)
 }
 
-// overridesCredentials reports whether the provider block replaces the credentials of Plan.Account. If the plan has
-// no block with this key, as for a deleted resource, each block of the provider can apply.
-func (m *resourceMapper) overridesCredentials(key string) bool {
-	providers, keys := m.plan.document.Configuration.Providers, []string{key}
-	if providers[key] == nil {
-		keys = m.plan.listProviderKeys(m.resource.ProviderName)
-	}
-	return slices.ContainsFunc(keys, func(key string) bool {
-		return slices.ContainsFunc(credentialArguments, func(name string) bool { return findValue(providers[key], "expressions."+name) != nil })
-	})
+// sharesAccount reports whether the plan proves that both resources are in one account.
+func (m *resourceMapper) sharesAccount(other *resourceMapper) bool {
+	account := m.findBoundAccount()
+	return m == other || account != "" && account == other.findBoundAccount() || len(m.providers) == 1 && slices.Equal(m.providers, other.providers)
+}
+
+// mayShareAccount is false if the plan proves that the resources are in different accounts.
+func (m *resourceMapper) mayShareAccount(other *resourceMapper) bool {
+	account, otherAccount := m.findBoundAccount(), other.findBoundAccount()
+	return account == "" || otherAccount == "" || account == otherAccount
+}
+
+func (m *resourceMapper) findRegion() string {
+	newRegion, _ := findValue(m.resource.Change.After, "region").(string)
+	oldRegion, _ := findValue(m.resource.Change.Before, "region").(string)
+	return cmp.Or(newRegion, oldRegion, m.findCommonValue(func(block *providerBlock) string { return block.region }))
 }
 
 func (m *resourceMapper) findTarget() target {
-	p, key := m.plan, m.findProviderKey()
-	expressions, _ := p.document.Configuration.Providers[key]["expressions"].(attributes)
+	key := m.findCommonValue(func(block *providerBlock) string { return block.key })
 	result := target{Provider: shortenText(m.resource.ProviderName), Configuration: shortenText(key)}
-	for _, value := range []any{m.after["region"], m.before["region"], p.evaluateExpression(expressions["region"])} {
-		region, _ := p.showValue(value, showContext{name: "region"}).(string)
-		result.Region = cmp.Or(result.Region, region)
+	if region := m.findRegion(); region != "" {
+		result.Region, _ = m.plan.showValue(region, showContext{name: "region"}).(string)
 	}
-	if p.Account != "" {
-		result.Accounts = []string{shortenText(p.Account)}
+	account := m.findBoundAccount()
+	if m.hasUniqueID() {
+		account = cmp.Or(parseAccount(m.before["arn"]), account)
 	}
-	if normalizeProvider(m.resource.ProviderName) != awsProvider {
-		return result
-	}
-	var role attributes
-	if roles, _ := expressions["assume_role"].([]any); len(roles) > 0 {
-		role, _ = roles[len(roles)-1].(attributes)
-	}
-	allowed, _ := p.evaluateExpression(expressions["allowed_account_ids"]).([]any)
-	roleAccounts, allowedAccounts := appendAccounts(nil, p.evaluateExpression(role["role_arn"])), appendAccounts(nil, allowed...)
-	accessKey, _ := p.evaluateExpression(expressions["access_key"]).(string)
-	if m.overridesCredentials(key) {
-		result.Accounts = nil
-	}
-	result.isBound = len(roleAccounts)+len(result.Accounts) > 0 || len(allowedAccounts) == 1 || role == nil && accessKey != ""
-	for _, accounts := range [][]string{roleAccounts, appendAccounts(nil, m.before["arn"]), result.Accounts, allowedAccounts, p.callerAccounts, p.stateAccounts} {
-		if len(accounts) > 0 {
-			result.Accounts = accounts[:min(len(accounts), maxShownAccounts)]
-			break
-		}
+	if account != "" {
+		result.Accounts = []string{shortenText(account)}
 	}
 	return result
 }
 
-// hasUniqueID reports whether the resource has the ID of a security group or a VPC. That exists in one account only,
+// hasUniqueID reports whether a firewall resource has the ID of a security group or a VPC. That exists in one account only,
 // but the name of a role or a table need not.
 func (m *resourceMapper) hasUniqueID() bool {
 	values := m.after
 	if values == nil {
 		values = m.before
 	}
-	return isKnownText(values["security_group_id"]) || isKnownText(values["vpc_id"])
+	_, isFirewall := firewallTypes[m.resource.Type]
+	return isFirewall && (isKnownText(values["security_group_id"]) || isKnownText(values["vpc_id"]))
 }
 
 // checkAccount reports a gap if a commit for one account could be applied to another.
 func (m *resourceMapper) checkAccount() {
-	p, target := m.plan, m.description.Target
-	isTarget := func(account string) bool { return slices.Contains(target.Accounts, account) }
-	observed := slices.Concat(p.callerAccounts, p.stateAccounts)
+	if m.hasUniqueID() {
+		return
+	}
+	p, boundAccount := m.plan, m.findBoundAccount()
+	account := cmp.Or(boundAccount, m.findCommonValue(func(block *providerBlock) string { return block.unconfirmedAccount }))
+	observed := appendAccount(nil, findValue(m.resource.Change.Before, "arn"))
+	if len(m.providers) == 1 {
+		observed = append(observed, m.providers[0].observedAccounts...)
+	}
+	if p.hasConfiguration && len(p.listProviderBlocks(m.resource.ProviderName)) == 1 && !slices.Contains(p.stateAccounts, account) {
+		observed = append(observed, p.stateAccounts...)
+	}
+	switch foreign := slices.DeleteFunc(observed, func(other string) bool { return other == account }); {
+	case account != "" && len(foreign) > 0:
+		m.addGap("the state belongs to account %s, not to the target account", p.showValue(foreign[0], showContext{}))
+	case boundAccount != "" || !p.hasConfiguration:
+	case account != "":
+		m.addGap("the plan's JSON can omit the provider's role, so --account does not bind the account: pass an unencrypted saved plan, or set allowed_account_ids to one constant")
+	default:
+		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account; a variable needs the saved plan")
+	}
+}
+
+// checkRegion reports a gap if the deletion of arn could be applied to a data store of the same name in another region.
+func (m *resourceMapper) checkRegion(arn string) {
+	fields, region := strings.Split(arn, ":"), m.findRegion()
 	switch {
-	case !p.hasConfiguration || m.hasUniqueID():
-	case !target.isBound:
-		m.addGap("the plan does not bind the account: pass --account for credentials from the environment, or set the provider's allowed_account_ids to one account")
-	case len(p.listProviderKeys(m.resource.ProviderName)) == 1 && len(observed) > 0 && !slices.ContainsFunc(observed, isTarget):
-		m.addGap("the state belongs to account %s, not to the target account", observed[0])
+	case len(fields) < 6 || fields[3] == "" || !m.plan.hasConfiguration:
+	case region != "" && region != fields[3]:
+		m.addGap("the state belongs to another region than the target region")
+	case region == "" && slices.ContainsFunc(m.providers, func(block *providerBlock) bool { return !block.hasRegion }):
+		m.addGap("the plan does not bind the region: set the provider's region")
 	}
 }
 

@@ -69,23 +69,26 @@ Exit codes: 0 passed, 3 refused, 4 escalated, 2 usage, 1 blocked for another rea
 }
 
 func (g *gateCommand) runGate(command *cobra.Command, arguments []string) error {
-	var err error
 	switch {
 	case command.Flags().Changed("claim-id") && g.options.ClaimID == "":
 		return console.NewUsageError("--claim-id is empty")
-	case g.isOffline && g.genesisPath != "":
+	case g.cluster.ConfigPath == "" && (!g.isOffline || g.genesisPath == ""):
+		return console.NewUsageError("expected --config, which claims the authorization once, or --offline with --genesis, which sees no claim or withdrawal")
+	}
+	err := g.plan.loadPlan(command.Context())
+	switch {
+	case err != nil:
+	case g.isOffline:
 		err = g.RunWithVerifier(g.genesisPath, func(verifier *verify.Verifier) error {
-			if err := g.checkCertificates(command.Context(), verifier, arguments); err != nil || len(g.list.Exempt) == 0 {
+			if err := g.checkCertificates(verifier, arguments); err != nil || len(g.list.Exempt) == 0 {
 				return err
 			}
 			return g.explainExemptionFailure(pipeline.CheckExemptionsOffline(verifier, g.workspace, g.options))
 		})
-	case g.cluster.ConfigPath != "":
+	default:
 		err = g.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 			return g.claimChanges(ctx, cluster, arguments)
 		})
-	default:
-		return console.NewUsageError("expected --config, which claims the authorization once, or --offline with --genesis, which sees no claim or withdrawal")
 	}
 	if err != nil {
 		return err
@@ -104,7 +107,7 @@ func (g *gateCommand) claimChanges(ctx context.Context, cluster *client.Client, 
 			return fmt.Errorf("--config is for log %s, but --genesis is that of log %s", cluster.GetLog().ID, pinned.ID)
 		}
 	}
-	if err := g.checkCertificates(ctx, cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
+	if err := g.checkCertificates(cluster.GetVerifier(), arguments); err != nil || errors.Join(g.failures...) != nil {
 		return err
 	}
 	if len(g.list.Exempt) > 0 {
@@ -137,7 +140,7 @@ func (g *gateCommand) explainExemptionFailure(err error) error {
 	return fmt.Errorf("blocked: %d resources, such as %s, have neither a decision nor a proven exemption: %w", len(g.list.Exempt), g.list.Exempt[0].Address, err)
 }
 
-func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Verifier, arguments []string) error {
+func (g *gateCommand) checkCertificates(verifier *verify.Verifier, arguments []string) error {
 	if g.plan.path == "" {
 		change, err := client.ReadProposalChange(g.proposalPath)
 		if err != nil {
@@ -148,7 +151,7 @@ func (g *gateCommand) checkCertificates(ctx context.Context, verifier *verify.Ve
 		g.failures = []error{g.checkChange(verifier, arguments[0], change, 0)}
 		return nil
 	}
-	workspace, err := g.plan.loadWorkspace(ctx, pipeline.OpenSubmitted)
+	workspace, err := g.plan.loadWorkspace(pipeline.OpenSubmitted)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ import (
 type planFlags struct {
 	savedPlan                terraform.SavedPlan
 	path, directory, account string
+	// parsed is nil until loadPlan has read a plan.
+	parsed *terraform.Plan
 }
 
 func (f *planFlags) addWorkspaceFlags(command *cobra.Command) {
@@ -62,14 +64,18 @@ func (f *planFlags) readPlan(ctx context.Context) (*terraform.Plan, error) {
 	return terraform.ReadPlanFile(f.path)
 }
 
-// loadWorkspace reads the plan and passes it to load, with the directory of its workspace.
-func (f *planFlags) loadWorkspace(ctx context.Context, load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
-	plan, err := f.readPlan(ctx)
-	if err != nil {
-		return nil, err
+// loadPlan reads the plan, if the flags name one. Call it before a timeout for the cluster starts, because `show -json` can take minutes.
+func (f *planFlags) loadPlan(ctx context.Context) (err error) {
+	if f.path != "" {
+		f.parsed, err = f.readPlan(ctx)
 	}
-	plan.Account = f.account
-	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), plan)
+	return err
+}
+
+// loadWorkspace passes the result of loadPlan to load, with the directory of its workspace.
+func (f *planFlags) loadWorkspace(load func(string, *terraform.Plan) (*terraform.Workspace, error)) (*terraform.Workspace, error) {
+	f.parsed.Account = f.account
+	return load(cmp.Or(f.directory, terraform.GetDefaultDirectory(f.path)), f.parsed)
 }
 
 func NewPlanCommand(app *console.Application) *cobra.Command {
@@ -85,7 +91,10 @@ Put attested evidence into each change's directory evidence/, then run 'declog s
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			plan.path = arguments[0]
-			workspace, err := plan.loadWorkspace(command.Context(), func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
+			if err := plan.loadPlan(command.Context()); err != nil {
+				return err
+			}
+			workspace, err := plan.loadWorkspace(func(directory string, parsed *terraform.Plan) (workspace *terraform.Workspace, err error) {
 				if cluster.ConfigPath != "" {
 					err = cluster.CallCluster(command, func(ctx context.Context, connection *client.Client) error {
 						workspace, err = pipeline.CreateWorkspace(ctx, connection, directory, parsed)

@@ -32,6 +32,9 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 			if record.isApplied == record.isFailed {
 				return console.NewUsageError("expected exactly one of --applied and --failed")
 			}
+			if err := record.plan.loadPlan(command.Context()); err != nil {
+				return err
+			}
 			return record.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 				return record.recordResult(ctx, app, cluster, arguments)
 			})
@@ -50,7 +53,7 @@ After --failed, the gate passes again with that claim ID. After --applied, it pa
 
 func (r *recordCommand) recordResult(ctx context.Context, app *console.Application, cluster *client.Client, certificatePaths []string) error {
 	if r.plan.path != "" {
-		workspace, err := r.plan.loadWorkspace(ctx, pipeline.OpenSubmitted)
+		workspace, err := r.plan.loadWorkspace(pipeline.OpenSubmitted)
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,9 @@ Exit codes: 0 committed, 3 refused, 4 escalated, 5 no decision in time, 1 error,
 			if command.Flags().Changed("idempotency-key") && submit.idempotencyKey == "" {
 				return console.NewUsageError("--idempotency-key is empty")
 			}
+			if err := submit.plan.loadPlan(command.Context()); err != nil {
+				return err
+			}
 			return submit.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
 				if submit.plan.path != "" {
 					return submit.runPlan(ctx, app, cluster)

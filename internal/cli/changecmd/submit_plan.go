@@ -16,7 +16,7 @@ import (
 )
 
 func (s *submitCommand) runPlan(ctx context.Context, app *console.Application, cluster *client.Client) error {
-	workspace, err := s.plan.loadWorkspace(ctx, func(directory string, plan *terraform.Plan) (*terraform.Workspace, error) {
+	workspace, err := s.plan.loadWorkspace(func(directory string, plan *terraform.Plan) (*terraform.Workspace, error) {
 		return pipeline.CreateWorkspace(ctx, cluster, directory, plan)
 	})
 	if err != nil {

@@ -1,0 +1,157 @@
+package terraform
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+	hcljson "github.com/hashicorp/hcl/v2/json"
+	"github.com/zclconf/go-cty/cty"
+	ctyjson "github.com/zclconf/go-cty/cty/json"
+)
+
+// declarations is what the configuration files of a saved plan show, and the plan's JSON omits.
+type declarations struct {
+	// hasErrors is set if a file could not be parsed, so that the other fields may be incomplete.
+	hasErrors          bool
+	providers          []providerDeclaration
+	ephemeralVariables []string
+	ephemeralResources []resourceIdentity
+}
+
+// providerDeclaration is one provider block. Override files can add further ones for the same configuration.
+type providerDeclaration struct {
+	providerAddress
+	localName      string
+	hasDynamicRole bool
+	// arguments includes role_arn of the last assume_role block.
+	arguments hcl.Attributes
+}
+
+// parseFile reads a member of a saved plan, whose name is tfconfig/m-MODULE.CHILD/FILE.
+func (d *declarations) parseFile(name string, text []byte) {
+	moduleKey, isModuleFile := strings.CutPrefix(path.Dir(name), sourceDirectory+"m-")
+	if !isModuleFile {
+		return
+	}
+	var module string
+	if moduleKey != "" {
+		module = "module." + strings.ReplaceAll(moduleKey, ".", ".module.")
+	}
+	var file *hcl.File
+	var diagnostics hcl.Diagnostics
+	if strings.HasSuffix(name, ".json") {
+		file, diagnostics = hcljson.Parse(text, name)
+	} else {
+		file, diagnostics = hclsyntax.ParseConfig(text, name, hcl.InitialPos)
+	}
+	if diagnostics.HasErrors() {
+		d.hasErrors = true
+		return
+	}
+	for _, block := range d.readBody(file.Body, map[string]int{"provider": 1, "variable": 1, "ephemeral": 2}).Blocks {
+		switch block.Type {
+		case "provider":
+			d.providers = append(d.providers, d.readProvider(module, block))
+		case "variable":
+			if flag := d.readBody(block.Body, nil, "ephemeral").Attributes["ephemeral"]; flag != nil && evaluateSource(flag.Expr, nil) != false {
+				d.ephemeralVariables = append(d.ephemeralVariables, joinAddress(module, block.Labels[0]))
+			}
+		case "ephemeral":
+			d.ephemeralResources = append(d.ephemeralResources, resourceIdentity{
+				Address: joinAddress(module, "ephemeral."+strings.Join(block.Labels, ".")), Mode: "ephemeral", Type: block.Labels[0], Name: block.Labels[1],
+			})
+		}
+	}
+}
+
+func joinAddress(module, name string) string { return strings.TrimPrefix(module+"."+name, ".") }
+
+// readBody returns the named attributes, and the blocks whose types are the keys of labelCounts.
+func (d *declarations) readBody(body hcl.Body, labelCounts map[string]int, attributeNames ...string) *hcl.BodyContent {
+	var schema hcl.BodySchema
+	for blockType, labelCount := range labelCounts {
+		schema.Blocks = append(schema.Blocks, hcl.BlockHeaderSchema{Type: blockType, LabelNames: make([]string, labelCount)})
+	}
+	for _, name := range attributeNames {
+		schema.Attributes = append(schema.Attributes, hcl.AttributeSchema{Name: name})
+	}
+	content, _, diagnostics := body.PartialContent(&schema)
+	d.hasErrors = d.hasErrors || diagnostics.HasErrors()
+	return content
+}
+
+func (d *declarations) readProvider(module string, block *hcl.Block) providerDeclaration {
+	content := d.readBody(block.Body, map[string]int{"assume_role": 0, "dynamic": 1, "_": 0}, "alias", "access_key", "allowed_account_ids", "region")
+	provider := providerDeclaration{providerAddress: providerAddress{module: module}, localName: block.Labels[0], arguments: content.Attributes}
+	if alias := content.Attributes["alias"]; alias != nil {
+		provider.alias, _ = evaluateSource(alias.Expr, nil).(string)
+		d.hasErrors = d.hasErrors || provider.alias == ""
+	}
+	for _, nested := range content.Blocks {
+		if nested.Type == "assume_role" {
+			provider.arguments["role_arn"] = d.readBody(nested.Body, nil, "role_arn").Attributes["role_arn"]
+		} else if nested.Type == "_" || slices.Contains(credentialArguments, nested.Labels[0]) { // The escaping block "_" can hold dynamic blocks.
+			provider.hasDynamicRole = true
+		}
+	}
+	return provider
+}
+
+// evaluateSource returns the JSON value of expression, or nil if it depends on more than variables.
+func evaluateSource(expression hcl.Expression, variables attributes) any {
+	scope := &hcl.EvalContext{}
+	if len(variables) > 0 && isSubstitution(expression) {
+		var converted ctyjson.SimpleJSONValue
+		if text, err := json.Marshal(variables); err != nil || converted.UnmarshalJSON(text) != nil {
+			return nil
+		}
+		scope.Variables = map[string]cty.Value{"var": converted.Value}
+	}
+	value, diagnostics := expression.Value(scope)
+	if diagnostics.HasErrors() {
+		return nil
+	}
+	var result any
+	if text, err := (ctyjson.SimpleJSONValue{Value: value}).MarshalJSON(); err != nil || json.Unmarshal(text, &result) != nil {
+		return nil
+	}
+	return result
+}
+
+// isSubstitution reports whether expression only selects, lists and concatenates values. A plan has each variable
+// before the conversion to its declared type, so an operator such as == could give another result than in Terraform.
+func isSubstitution(expression hcl.Expression) bool {
+	root, isSupported := expression.(hclsyntax.Expression)
+	if !isSupported {
+		return false
+	}
+	_ = hclsyntax.VisitAll(root, func(node hclsyntax.Node) hcl.Diagnostics {
+		switch node.(type) {
+		case *hclsyntax.LiteralValueExpr, *hclsyntax.ScopeTraversalExpr, *hclsyntax.RelativeTraversalExpr, *hclsyntax.IndexExpr,
+			*hclsyntax.TemplateExpr, *hclsyntax.TemplateWrapExpr, *hclsyntax.TupleConsExpr, *hclsyntax.ParenthesesExpr:
+		default:
+			isSupported = false
+		}
+		return nil
+	})
+	return isSupported
+}
+
+// hasDeclarations reports whether p.declarations covers the whole configuration.
+func (p *Plan) hasDeclarations() bool { return p.sources != nil && !p.declarations.hasErrors }
+
+// listFixedVariables returns the root variables that may be logged and that cannot change between plan and application.
+func (p *Plan) listFixedVariables() attributes {
+	variables := attributes{}
+	for name, variable := range p.document.Variables {
+		declared := p.document.Configuration.RootModule.Variables[name]
+		if !declared.Sensitive && !declared.Ephemeral && !slices.Contains(p.declarations.ephemeralVariables, name) {
+			variables[name] = variable.Value
+		}
+	}
+	return variables
+}
