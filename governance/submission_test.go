@@ -48,14 +48,15 @@ func TestDescriptionShowsEveryFieldOfAPolicy(t *testing.T) {
 	source := proto.CloneOf(fixture.Log.Configuration.GetPolicies()[0])
 	source.ContinueInOutage = true
 	complete := describePolicy(source)
-	for _, message := range []protoreflect.Message{source.ProtoReflect(), source.GetObligations()[0].ProtoReflect()} {
-		for index := range message.Descriptor().Fields().Len() {
-			field := message.Descriptor().Fields().Get(index)
-			value := message.Get(field)
-			if message.Clear(field); slices.Equal(describePolicy(source), complete) {
-				t.Errorf("the description does not depend on %s", field.FullName())
+	for _, selectMessage := range []func(*pb.Policy) protoreflect.Message{
+		(*pb.Policy).ProtoReflect, func(source *pb.Policy) protoreflect.Message { return source.GetObligations()[0].ProtoReflect() },
+	} {
+		fields := selectMessage(source).Descriptor().Fields()
+		for index := range fields.Len() {
+			edited := proto.CloneOf(source)
+			if selectMessage(edited).Clear(fields.Get(index)); slices.Equal(describePolicy(edited), complete) {
+				t.Errorf("the description does not depend on %s", fields.Get(index).FullName())
 			}
-			message.Set(field, value)
 		}
 	}
 }

@@ -199,7 +199,7 @@ func TestShadowCallsLeaveCapacityForLiveCalls(t *testing.T) {
 	live, shadow := buildCase(t, "v1"), buildCase(t, "v1")
 	shadow.ExpiresAtMs++
 	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
-		if c.ExpiresAtMs == shadow.ExpiresAtMs {
+		if c.ExpiresAtMs != live.ExpiresAtMs {
 			return blocker(ctx, c)
 		}
 		return newRejecter("v1")(ctx, c)
@@ -370,5 +370,22 @@ func TestAgentsAbstentionIsFinalWhateverItsReason(t *testing.T) {
 		if vote := require.Value(router.Judge(t.Context(), buildCase(t, "v1"))).Vote; vote.GetAbstentionReason() != expected || vote.GetMissingObligation() != 1 {
 			t.Errorf("the agent's %v gives the vote %v, expected %v", pb.AbstentionReason(number), vote, expected)
 		}
+	}
+}
+
+func TestCalibrationCaseHasTheTimesOfALiveProposal(t *testing.T) {
+	received := make(chan *justification.Case, 1)
+	address := startAgent(t, loopbackAddress, "", nil, judgeFunc(func(ctx context.Context, c *justification.Case) (judge.Judgment, error) {
+		received <- c
+		return newRejecter("v1")(ctx, c)
+	}))
+	startedAt := time.Now().Truncate(time.Millisecond)
+	require.Value(newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).JudgeShadow(t.Context(), buildCase(t, "v1")))
+	actual := <-received
+	if signedAt := time.UnixMilli(actual.ExpiresAtMs).Add(-signatureLifetime); signedAt.Before(startedAt) || signedAt.After(time.Now()) {
+		t.Errorf("the case appears to be signed at %v, expected %v", signedAt, startedAt)
+	}
+	if unmet := justification.ListUnmetObligations(actual); len(unmet) > 0 {
+		t.Errorf("the agent's case has the unmet obligations %v", unmet)
 	}
 }

@@ -14,8 +14,9 @@ import (
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
-// maxRecordsPerItem bounds the elements of an array that a judge tries to cite.
-const maxRecordsPerItem = 64
+// A judge tries to cite at least minRecordsPerItem elements of an array. Each try can scan the whole item,
+// so it tries more only while their number times the size of the bundle is within maxScannedBytes.
+const minRecordsPerItem, maxScannedBytes = 64, 256 << 20
 
 // assessment is the result of reading a case without errors.
 type assessment struct {
@@ -88,7 +89,7 @@ func findSupport(c *justification.Case, number uint32, choice int) (*pb.Citation
 	return &pb.Citation{Obligation: number}, firstErr
 }
 
-// countElements returns the length of the item's JSON array up to maxRecordsPerItem, or 0 for other content.
+// countElements returns the length of the item's JSON array up to the limit of tries, or 0 for other content.
 func countElements(c *justification.Case, item uint32) int {
 	if jsontext.Value(justification.TrimByteOrderMark(c.Bundle.Contents[item-1])).Kind() != '[' {
 		return 0
@@ -97,10 +98,10 @@ func countElements(c *justification.Case, item uint32) int {
 	if err != nil {
 		return 0
 	}
-	count := 0
+	count, maxCount := 0, max(minRecordsPerItem, maxScannedBytes/int(c.Bundle.GetSize()))
 	document.ForEach(func(_, _ gjson.Result) bool {
 		count++
-		return count < maxRecordsPerItem
+		return count < maxCount
 	})
 	return count
 }

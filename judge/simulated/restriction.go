@@ -3,6 +3,7 @@ package simulated
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/textfile"
 	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -41,6 +43,10 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 	var first *objection
 	for index, item := range c.Bundle.Manifest.GetItems() {
 		content := justification.TrimByteOrderMark(c.Bundle.Contents[index])
+		isUTF16 := bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff})
+		if isUTF16 {
+			content, _ = io.ReadAll(textfile.NewReader(bytes.NewReader(content))) // The decoder replaces what is invalid.
+		}
 		start, _ := r.findMention(content)
 		if start < 0 || first != nil || item.GetKind() == bundle.KindErrorInjection {
 			continue
@@ -53,7 +59,7 @@ func (r *restriction) searchBundle(c *justification.Case) *objection {
 		} else {
 			location, isAsserted = s.searchLines(content, start)
 		}
-		if len(location) > justification.MaxLocationLength {
+		if len(location) > justification.MaxLocationLength || isUTF16 {
 			location = ""
 		}
 		if isAsserted {
