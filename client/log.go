@@ -22,6 +22,8 @@ import (
 const (
 	pageHedgeDelay = pollTime + baseHedgeDelay
 	slowPageTime   = pageHedgeDelay / 2
+	// confirmationTimeout is the time after which ReadLog accepts an end that may be stale, so that a stopped cluster stays readable.
+	confirmationTimeout = 5 * time.Second
 	// sourceRotationTime bounds how long a reader stays with one validator, which might delay entries on purpose.
 	sourceRotationTime = 5 * time.Second
 	// entriesPerTask is the number of entries that one goroutine decodes and verifies.
@@ -33,17 +35,34 @@ const (
 	maxPendingChunks = 8
 )
 
-// ReadLog yields the verified entries of all kinds from firstIndex on, without a gap, and includes every entry that the log
-// had when the call began. An error ends the sequence. One follows the last entry unless more validators than may lie
-// confirm that they are up to date, which needs a cluster that makes progress. The decisions have no Certificate.
+// ReadLog yields the verified entries of all kinds from firstIndex to the end of the log, without a gap. The end is the largest
+// log size among more validators than may lie, and includes every entry that the client has verified. It may be stale if they
+// do not confirm within seconds that they are up to date. An error ends the sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return c.readToEnd(ctx, firstIndex, func() (uint64, error) {
+		confirmationCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		if logSize, err := c.findLogSize(confirmationCtx, pageRequest{requiresCurrent: true}); confirmationCtx.Err() == nil || ctx.Err() != nil {
+			return logSize, err
+		}
+		return c.findLogSize(ctx, pageRequest{})
+	})
+}
+
+// ReadCurrentLog is ReadLog for a caller that relies on the absence of further entries. It includes every entry that the log had
+// when the call began, or ends with an error, as it does on a cluster that has stopped.
+func (c *Client) ReadCurrentLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return c.readToEnd(ctx, firstIndex, func() (uint64, error) { return c.findLogSize(ctx, pageRequest{requiresCurrent: true}) })
+}
+
+func (c *Client) readToEnd(ctx context.Context, firstIndex uint64, findEnd func() (uint64, error)) iter.Seq2[*verify.Decision, error] {
 	return func(yield func(*verify.Decision, error) bool) {
 		reader := &logReader{client: c, yield: yield, position: logPosition{nextIndex: firstIndex}}
 		knownSize := c.knownLogSize.Load()
 		if !reader.readPage(ctx, 0) || !reader.readBacklog(ctx) {
 			return
 		}
-		logSize, err := c.findLogSize(ctx, pageRequest{requiresCurrent: true})
+		logSize, err := findEnd()
 		latest := logPage{checkpoint: reader.position.checkpoint}
 		if logSize = max(logSize, knownSize); err == nil && logSize > latest.checkpoint.GetLogSize() {
 			latest, err = c.fetchPage(ctx, pageRequest{position: reader.position, maxCount: headPageCount, minLogSize: logSize})

@@ -13,7 +13,7 @@ Found by models that tested the clients and the history. P3 was known before. Ea
 
 **Failed attempt for P3.** Validators that ignore `undecided_at_ms` search the archive for each proposal with old evidence, in the ingress and every checker.
 `TestHotWindowBoundsTheDisk`, `TestRetention` and two of four archive seeds then failed with over 5,000 outstanding jobs on a validator.
-So a program on the plain API that signs a false time can still get a second decision. The end of `TestRetryAfterTheIdempotencyWindowReturnsTheFirstDecision` shows it.
+So a program on the plain API that signs a false time can still get a second decision. `TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision` is expected to fail.
 
 **Not covered.** A postdated proposal that an earlier release decided. A proposal that stays pending for over ten deadlines after a correction, while the clocks are still behind.
 

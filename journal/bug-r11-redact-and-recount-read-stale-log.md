@@ -3,8 +3,10 @@
 Found by a model that tested the operator's tools. With two of seven validators partitioned, both commands omitted confirmed entries and exited with 0.
 The end of `ReadLog` was the largest size among `f+1` validators, all of which could be stale.
 
-**Fix.** The requests for that size set `require_current`, and pass the read barrier. They follow the entries, so a cluster that has stopped still serves those.
+**Fix.** Commands that rely on the absence of entries use `ReadCurrentLog`, whose requests for that size pass the read barrier. `log` and `audit` try the same for 5 s, and then accept a stale end.
 
-**Test.** `TestReadLogDoesNotEndWithAStaleValidatorsLog`.
+**Failed attempt.** Without that exception, `TestHistorySurvivesTheLossOfDisksAndObjectStores` could not audit the history on `t+1` validators.
 
-**Cost.** One barrier for each read to the end. On a cluster that orders nothing, `log`, `audit` and `recount` fail after the last entry, unless their range ends earlier or the validators run with `--read-only`.
+**Test.** `TestReadCurrentLogDoesNotEndWithAStaleValidatorsLog`.
+
+**Cost.** One barrier for each read to the end. On a cluster that orders nothing, `log` and `audit` take 5 s longer, and `recount` fails unless its range ends earlier or the validators run with `--read-only`.

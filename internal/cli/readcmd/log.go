@@ -20,10 +20,12 @@ type LogCommand struct {
 	FirstIndex uint64
 	count      uint64
 	follow     bool
+
+	allowsStaleEnd bool
 }
 
 func NewLogCommand(app *console.Application) *cobra.Command {
-	var reader LogCommand
+	reader := LogCommand{allowsStaleEnd: true}
 	command := &cobra.Command{
 		Use:   "log --config C",
 		Short: "Print the log, one verified entry per line",
@@ -76,7 +78,7 @@ func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, o
 
 // ReadEntries calls handleEntry for each entry of the selected range.
 func (l *LogCommand) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
-	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout}.ReadEntries(ctx, cluster, handleEntry)
+	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout, AllowsStaleEnd: l.allowsStaleEnd}.ReadEntries(ctx, cluster, handleEntry)
 }
 
 func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {

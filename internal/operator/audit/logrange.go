@@ -19,13 +19,18 @@ type LogRange struct {
 	IsFollowed bool
 	// Timeout bounds the wait for each entry, unless IsFollowed is set.
 	Timeout time.Duration
+	// AllowsStaleEnd keeps the log of a stopped cluster readable.
+	AllowsStaleEnd bool
 }
 
 // ReadEntries calls handleEntry for each verified entry of the range.
 func (r LogRange) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	entries := cluster.ReadLog(ctx, r.FirstIndex)
+	entries := cluster.ReadCurrentLog(ctx, r.FirstIndex)
+	if r.AllowsStaleEnd {
+		entries = cluster.ReadLog(ctx, r.FirstIndex)
+	}
 	if r.IsFollowed {
 		entries, r.Timeout = cluster.FollowLog(ctx, r.FirstIndex), math.MaxInt64
 	}

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -76,4 +78,18 @@ func TestRepeatedActionGetsItsEntryFromTheArchive(t *testing.T) {
 		t.Fatalf("the repeated resolution gave %v with error %v, expected entry %d", repeated, err, resolved.Index)
 	}
 	require.ErrorIs(t, getError(submitDraft(require.Value(state.DraftResolutions("test", escalations, false)))), client.ErrKeyConflict)
+}
+
+func TestRetryThatSignsAFalseUndecidedTimeGetsTheFirstDecision(t *testing.T) {
+	t.Parallel()
+	c := startClusterWith(t, newFixture(true, shrinkArchive), 4, tinyHotBytes)
+	request := c.newRequest(0, workload.Valid)
+	first := require.Value(c.client.Submit(c.ctx, request))
+	c.submitUntilEvicted(t, first)
+	request.CreatedAt, request.IsUniqueToCreatedAt = time.Now(), true
+	var violation error
+	if index := require.Value(c.submitWithoutSearch(t, request)); index != first.Index {
+		violation = fmt.Errorf("the retry is decided at index %d, expected %d", index, first.Index)
+	}
+	knownbug.ExpectFailure(t, "P3", violation)
 }

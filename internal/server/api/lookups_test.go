@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -51,7 +53,7 @@ func TestNewClientSubmitsABundleWithinARaisedLimit(t *testing.T) {
 	require.NoError(t, getError(c.newClient(t, "proposer", c.endpoints...).Submit(c.ctx, request)))
 }
 
-func TestReadLogDoesNotEndWithAStaleValidatorsLog(t *testing.T) {
+func TestReadCurrentLogDoesNotEndWithAStaleValidatorsLog(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	c.cutOffValidator(t)
@@ -59,8 +61,21 @@ func TestReadLogDoesNotEndWithAStaleValidatorsLog(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 	defer cancel()
 	var lastErr error
-	for _, err := range c.newClient(t, "reader", c.endpoints[staleIndex]).ReadLog(ctx, 0) {
+	for _, err := range c.newClient(t, "reader", c.endpoints[staleIndex]).ReadCurrentLog(ctx, 0) {
 		lastErr = err
 	}
 	require.ErrorIs(t, lastErr, context.DeadlineExceeded)
+}
+
+func TestValidatorThatIsCutOffServesNoRevokedClient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.waitForEntryEverywhere(t, require.Value(c.client.Submit(c.ctx, c.newRequest(0, workload.Valid))).Index)
+	c.cutOffValidator(t)
+	c.applyOperations(newRegistration("reader", "new-key", pb.Role_ROLE_READER))
+	var violation error
+	if getError(connectAs(t, "reader", c.endpoints[staleIndex]).GetDecision(c.ctx, selectIndex(0))) == nil {
+		violation = errors.New("the revoked key read entry 0")
+	}
+	knownbug.ExpectFailure(t, "P12", violation)
 }
