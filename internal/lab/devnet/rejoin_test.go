@@ -115,3 +115,15 @@ func TestFounderWithRotatedKeyRejoinsAfterLosingItsDisk(t *testing.T) {
 	require.NoError(t, cluster.Restart(0))
 	require.NoError(t, cluster.WaitUntilReady(ctx))
 }
+
+func TestFoundersRejoinTheJoinedValidatorThatHasTheLog(t *testing.T) {
+	ctx, cluster := startRejoinTest(t)
+	changeMembership(ctx, t, cluster, MembershipEdit{AddedCount: 1, Removed: []string{cluster.nodes[0].Name}})
+	for validator := range 4 {
+		require.NoError(t, cluster.Erase(validator))
+	}
+	for validator := 1; validator < 4; validator++ {
+		require.NoError(t, cluster.Restart(validator))
+	}
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -71,4 +72,26 @@ func TestRestartAfterUncertifiedSnapshotsKeepsASnapshotAvailable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRollingRestartDoesNotRepeatJudgeCalls(t *testing.T) {
+	const judgeLatency = 30 * time.Second // Each call takes between half and all of it.
+	var violation error
+	runWithoutHeal(t, func(s *simulation) {
+		s.startCluster(loadShippedCommitteeOfSize(4, "healthy"))
+		applyFault(s.nodes, func(n *node) { n.judgeLatency = judgeLatency }, nil)
+		pending, deadline := s.submit(requestOptions{}), s.now+judgeLatency+3*time.Second
+		s.runFor(11 * time.Second)
+		for _, n := range s.nodes {
+			n.process.replica.Drain()
+			s.runFor(100 * time.Millisecond)
+			n.kill()
+			n.start()
+			s.runUntil(commitDeadline, pollInterval, n.process.replica.GetIngress().CheckCapacity)
+		}
+		if pending.waitForOutcome(deadline-s.now) != pb.Outcome_OUTCOME_COMMITTED {
+			violation = errors.New("the proposal did not commit within 3 s after the longest judge call")
+		}
+	})
+	knownbug.ExpectFailure(t, "R10", violation)
 }

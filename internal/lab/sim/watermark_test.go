@@ -220,3 +220,23 @@ func TestRestoreOfDisksAndWatermarksIsRefused(t *testing.T) {
 		knownbug.ExpectFailure(t, "P2", violation)
 	})
 }
+
+func TestFoundersWithEmptyDisksWaitForTheLaterEpochs(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		spares := s.createGrowingCluster(committee{validatorCount: 4}, 9)
+		s.startWithLocalWatermarks(nil)
+		for _, entering := range [][]*node{spares[:3], spares[3:]} {
+			s.operator.changeMembership(entering, nil)
+			s.runUntilHandedOver()
+		}
+		founders := s.nodes[:4]
+		s.runAfter(2*time.Second, s.partition(founders))
+		applyFault(founders, (*node).eraseDisk, (*node).start)()
+		s.runFor(commitDeadline)
+		for _, n := range founders {
+			if n.process == nil {
+				s.failf("%v has exited although only t disks were lost", n)
+			}
+		}
+	})
+}

@@ -60,7 +60,7 @@ func New(config Config, base Base) *Core {
 	c := &Core{
 		config:    config,
 		committee: config.Committee,
-		timers:    deriveTimers(config),
+		timers:    deriveTimers(config, 0),
 		highest:   certifiedBlock{id: config.Committee.GetOriginID()},
 		peers:     newPeerTable(config),
 	}

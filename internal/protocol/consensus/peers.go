@@ -67,6 +67,7 @@ func (c *Core) isPeer(index int) bool {
 func (c *Core) penalizePeer(peer int, cause error) {
 	state := &c.peers.states[peer]
 	state.ignoredUntil, state.avoidedUntil = c.now+c.timers.penalty, c.now+c.timers.avoidance
+	state.awaitedUntil = 0 // Its votes are ignored too.
 	c.config.Logger.Warn("ignoring a peer that sent an invalid consensus message", "peer", peer, "error", cause)
 }
 

@@ -24,6 +24,8 @@ type recovery struct {
 	// interval doubles up to the retransmission interval, because the first request precedes the connections.
 	interval   time.Duration
 	isComplete bool
+	// isJointStart reports that a quorum of the replies, with the replica itself, came from recovering validators.
+	isJointStart bool
 	// skippedView is the highest view in which the replica may have voted or proposed before it started.
 	skippedView view
 	hasCaughtUp bool
@@ -105,6 +107,7 @@ func (c *Core) completeRecovery() {
 	}
 	c.voter.votedView = maxView(c.voter.votedView, skipped)
 	c.recovery.isComplete, c.recovery.skippedView = true, c.voter.votedView
+	c.recovery.isJointStart = c.recovery.replied.Subtract(c.recovery.recovered).Count()+1 >= c.committee.GetQuorumSize()
 	c.restartTermTimer()
 	c.config.Logger.Info("completed start-up recovery", "term", c.term, "certified_height", c.highest.getHeight(),
 		"skipped_term", c.voter.votedView.term, "skipped_round", c.voter.votedView.round)

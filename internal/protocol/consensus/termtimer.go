@@ -1,9 +1,18 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxStallExtensions bounds how often local stalls extend one deadline, so that an overloaded replica still complains.
 const maxStallExtensions = 3
+
+// changesPerTimeout gives an extended leader timeout. A change of the term takes one or two message delays and a sync.
+const changesPerTimeout = 5
+
+// fastRoundsPerReset consecutive fast rounds end an extension. A single one may be two certificates that arrived together.
+const fastRoundsPerReset = 3
 
 // termTimer decides when a replica complains about a leader that proposes nothing. Safety does not depend on it.
 type termTimer struct {
@@ -17,11 +26,15 @@ type termTimer struct {
 	extensionCount int
 	// slowestRecentRound is a decaying maximum of the time between certificates under load.
 	slowestRecentRound time.Duration
+	// fastRoundCount counts the consecutive rounds that took less than half of the base timeout.
+	fastRoundCount int
 	// suspectedUntil is the time until which the replica complains despite progress.
 	suspectedUntil time.Duration
 	// abandonedAt is the time at which the replica abandoned this term. changeDuration is the time from the abandonment
 	// of the previous term to startedAt.
 	abandonedAt, changeDuration time.Duration
+	// recentChanges holds the last measured values of changeDuration, newest first.
+	recentChanges [longTermPeriod - 1]time.Duration
 	// wasBusy reports that the replica expected another block at progressAt.
 	wasBusy bool
 	// isSkipped reports that the replica has complained because the leader was unreachable from the start.
@@ -46,15 +59,29 @@ func (c *Core) Resign() { c.isResigned = true }
 // startTermTimer follows the end of a term. A skipped term says nothing about the time that a leader needs.
 func (c *Core) startTermTimer() {
 	previous := c.termTimer
-	next := termTimer{failedCount: min(c.getFailedCount()+1, maxFailedCount)}
+	next := termTimer{failedCount: min(c.getFailedCount()+1, maxFailedCount), recentChanges: previous.recentChanges}
 	if previous.isSkipped {
 		next.failedCount, next.skippedCount = previous.failedCount, previous.skippedCount+1
 	}
 	if previous.abandonedAt != 0 {
 		next.changeDuration = c.now - previous.abandonedAt
+		next.recentChanges[0] = next.changeDuration
+		copy(next.recentChanges[1:], previous.recentChanges[:])
 	}
 	c.termTimer = next
+	c.timers = deriveTimers(c.config, c.getExtendedTimeout())
 	c.restartTermTimer()
+}
+
+// getExtendedTimeout follows the fastest recent change of the term. A change needs no leader, so liars cannot slow it
+// down, and the first one after a heal ends the extension. Only a whole cycle of failed terms exceeds the configured timeout.
+func (c *Core) getExtendedTimeout() time.Duration {
+	t := &c.termTimer
+	timeout := min(changesPerTimeout*slices.Min(t.recentChanges[:2]), c.config.LeaderTimeout)
+	if t.failedCount == maxFailedCount {
+		timeout = max(timeout, min(changesPerTimeout*slices.Min(t.recentChanges[:]), maxExtendedTimeout))
+	}
+	return timeout
 }
 
 func (c *Core) restartTermTimer() {
@@ -77,6 +104,11 @@ func (c *Core) recordProgress(certified view) {
 		return
 	}
 	round := c.now - t.progressAt
+	if base := GetBaseTimeout(c.config.LeaderTimeout); round >= base/2 {
+		t.fastRoundCount = 0
+	} else if t.fastRoundCount++; t.fastRoundCount == fastRoundsPerReset {
+		c.timers = deriveTimers(c.config, base)
+	}
 	t.slowestRecentRound -= time.Duration(float64(t.slowestRecentRound) * min(float64(round)/float64(c.timers.stable), 1))
 	if t.wasBusy {
 		t.slowestRecentRound = max(t.slowestRecentRound, round)
@@ -132,9 +164,10 @@ func (c *Core) isLeaderUnreachable(leader *peerState) bool {
 	return leader.isDisconnected || c.checkDeadline(t.waitingSince+min(max(t.changeDuration, c.timers.grace/4), c.timers.grace))
 }
 
-// isExcludedFromTerm reports whether start-up recovery skipped a view without which the replica cannot contribute:
-// the leader's next view, or for a follower the first view of the term. There is then no reason to wait for the timer.
+// isExcludedFromTerm reports whether start-up recovery skipped a view that the term needs: the leader's next view, or
+// the first view of the term if a whole quorum has started together. Any other follower waits for its timers,
+// because the term may succeed without it, and its complaint would count toward t+1 with those of liars.
 func (c *Core) isExcludedFromTerm() bool {
 	nextView := c.getNextView()
-	return !nextView.isAfter(c.recovery.skippedView) && (c.isLeader() || nextView.round == 1)
+	return !nextView.isAfter(c.recovery.skippedView) && (c.isLeader() || nextView.round == 1 && c.recovery.isJointStart)
 }

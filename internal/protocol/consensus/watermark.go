@@ -34,9 +34,13 @@ func (c *Core) CheckWatermark() (isFinal bool, err error) {
 	if !c.isRecoveringWithQuorum() || height >= r.watermark.Height {
 		return false, nil
 	}
-	// The replica's lost disk may have had the only certificate of the last block. The others then certify another one.
-	mayAdvance := height+1 == r.watermark.Height && c.now < r.repliedAt+2*c.timers.stable
-	return c.haveAllReplied() && !mayAdvance, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
+	// A later committee may yet deliver its epochs. And if the replica's lost disk had the only certificate
+	// of the last block, the others need time to certify another one.
+	timeout := c.timers.stable
+	if height+1 == r.watermark.Height {
+		timeout *= 2
+	}
+	return c.haveAllReplied() && c.now >= r.repliedAt+timeout, fmt.Errorf("this validator has seen block %d certified, but the disks of %d validators end at block %d",
 		r.watermark.Height, r.replied.Count()+1, height)
 }
 

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// Three rounds take longer than the longest configured timeout for the start of a term.
+func TestSlowNetworkStillCommits(t *testing.T) {
+	for _, latency := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
+		t.Run(fmt.Sprint(latency), func(t *testing.T) {
+			runScenario(t, func(s *simulation) {
+				s.startCluster(committee{validatorCount: 4})
+				s.network.baseLatency = latency
+				s.trackFault(func() { s.network.baseLatency = time.Millisecond })
+				s.runFor(10 * time.Second)
+				for range 3 {
+					if outcome := s.submit(requestOptions{}).waitForOutcome(100 * time.Second); outcome != pb.Outcome_OUTCOME_COMMITTED {
+						s.failf("the outcome is %v in term %d, expected a commit", outcome, s.getTerm())
+					}
+					t.Logf("commit at %v in term %d", s.now, s.getTerm())
+				}
+			})
+		})
+	}
+}
+
+func TestSlowProposalDoesNotCloseAdmissionDuringAChange(t *testing.T) {
+	var violation error
+	runWithoutHeal(t, func(s *simulation) {
+		s.startGrowingCluster(loadShippedCommitteeOfSize(4, "healthy"), 0)
+		restoreJudges := applyFault(s.nodes, func(n *node) { n.judgeLatency = 50 * time.Second }, func(n *node) { n.judgeLatency = 0 })
+		s.submit(requestOptions{})
+		s.runFor(time.Second)
+		restoreJudges()
+		change := &pb.Operation{Body: &pb.Operation_SetParameters{SetParameters: &pb.Parameters{CooldownMs: 2 * s.log.Parameters.GetCooldownMs()}}}
+		s.operator.submitChange(require.Value(s.operator.state.DraftChange("simulation", change)))
+		s.runUntilEpochEnds(s.nodes[1])
+		if s.submit(requestOptions{}).waitForOutcome(commitDeadline) != pb.Outcome_OUTCOME_COMMITTED {
+			violation = fmt.Errorf("no new proposal committed within %v of the change", commitDeadline)
+		}
+	})
+	knownbug.ExpectFailure(t, "P24", violation)
+}
