@@ -29,17 +29,17 @@ func unescapeText(text []byte) []byte {
 			case 't':
 				character, index = '\t', index+1
 			case 'x':
-				if code, err := strconv.ParseUint(string(text[index+2:min(index+4, len(text))]), 16, 7); err == nil {
-					character, index = byte(code), index+3
+				if code, isValid := parseASCIICode(text[index+2:], 2); isValid {
+					character, index = code, index+3
 				}
 			case 'u':
-				if code, err := strconv.ParseUint(string(text[index+2:min(index+6, len(text))]), 16, 7); err == nil {
-					character, index = byte(code), index+5
+				if code, isValid := parseASCIICode(text[index+2:], 4); isValid {
+					character, index = code, index+5
 				}
 			}
 		case character == '%':
-			if code, err := strconv.ParseUint(string(text[index+1:min(index+3, len(text))]), 16, 7); err == nil {
-				character, index = byte(code), index+2
+			if code, isValid := parseASCIICode(text[index+1:], 2); isValid {
+				character, index = code, index+2
 			}
 		case character == '&':
 			length := bytes.IndexByte(text[index:min(index+len("&#x0022;"), len(text))], ';') + 1
@@ -53,4 +53,13 @@ func unescapeText(text []byte) []byte {
 		unescaped = append(unescaped, character)
 	}
 	return unescaped
+}
+
+// parseASCIICode requires text to start with digitCount hexadecimal digits.
+func parseASCIICode(text []byte, digitCount int) (code byte, isValid bool) {
+	if len(text) < digitCount {
+		return 0, false
+	}
+	value, err := strconv.ParseUint(string(text[:digitCount]), 16, 7)
+	return byte(value), err == nil
 }

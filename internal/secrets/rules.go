@@ -18,8 +18,8 @@ const (
 	planDescription = "a Terraform plan or state, or an excerpt of one"
 	// A rule is tried from leadingBytes before each of its keywords to trailingBytes after it.
 	leadingBytes, trailingBytes = 320, 480
-	// maxPrefixBytes is the context before a match that can allow it.
-	maxPrefixBytes = 32
+	// These bound the text before a match that can allow it, for AllowedPrefix and for an allowlist.
+	maxPrefixBytes, maxAllowlistPrefixBytes = 32, 160
 )
 
 // replacedRuleIDs are the rules of gitleaks that rules.toml replaces.
@@ -55,6 +55,7 @@ type rule struct {
 }
 
 type allowlist struct {
+	// RegexTarget is empty for the secret, "prefix" for the text that precedes the secret, and else selects the whole match.
 	RegexTarget string
 	Regexes     []lazyPattern
 	Stopwords   []string
@@ -68,6 +69,7 @@ type ruleSet struct {
 
 var loadRuleSet = sync.OnceValue(func() *ruleSet {
 	rulesByKeyword := map[string][]*rule{}
+	additionalAllowlists := map[string][]allowlist{}
 	for _, source := range []string{additionalRules, gitleaks.DefaultConfig} {
 		var config struct {
 			Rules     []*rule
@@ -77,10 +79,11 @@ var loadRuleSet = sync.OnceValue(func() *ruleSet {
 			panic(fmt.Sprintf("embedded secret rules: %v", err))
 		}
 		for _, r := range config.Rules {
+			r.Allowlists = slices.Concat(r.Allowlists, additionalAllowlists[r.ID], []allowlist{config.Allowlist})
 			if r.Regex == nil || slices.Contains(replacedRuleIDs, r.ID) {
+				additionalAllowlists[r.ID] = r.Allowlists
 				continue
 			}
-			r.Allowlists = append(r.Allowlists, config.Allowlist)
 			for _, keyword := range r.Keywords {
 				rulesByKeyword[strings.ToLower(keyword)] = append(rulesByKeyword[strings.ToLower(keyword)], r)
 			}
@@ -162,16 +165,13 @@ func (w *window) findSecret(text []byte) int {
 	}
 	excerpt := string(text[start:end])
 	for _, match := range w.rule.Regex.load().FindAllStringSubmatchIndex(excerpt, -1) {
-		if secretStart, secretEnd := w.rule.locateSecret(match); w.rule.isSecret(excerpt, match, excerpt[secretStart:secretEnd]) &&
-			!isInsideBase64(text, start+match[0], start+secretEnd) {
+		secretStart, secretEnd := w.rule.locateSecret(match)
+		if w.rule.isSecret(text[:start+secretStart], excerpt[match[0]:match[1]], excerpt[secretStart:secretEnd]) && !isInsideBase64(text, start+match[0], start+secretEnd) {
 			return start + match[0]
 		}
 	}
 	return -1
 }
-
-// auditKeyMember precedes the identifier of the caller's key in each CloudTrail event. The secret key is never there.
-var auditKeyMember = regexp.MustCompile(`accessKeyId(\\*"|&\S+;)\s*:\s*(\\*"|&\S+;)$`)
 
 // locateSecret returns the range of the first group of match that is not empty, from SecretGroup on, or else that of match.
 func (r *rule) locateSecret(match []int) (start, end int) {
@@ -183,15 +183,17 @@ func (r *rule) locateSecret(match []int) (start, end int) {
 	return match[0], match[1]
 }
 
-func (r *rule) isSecret(text string, match []int, secret string) bool {
-	matched := text[match[0]:match[1]]
-	if computeEntropy(secret) <= r.Entropy || r.ID == "aws-access-token" && auditKeyMember.MatchString(text[max(match[0]-maxPrefixBytes, 0):match[0]]) {
+func (r *rule) isSecret(precedingText []byte, matched, secret string) bool {
+	if computeEntropy(secret) <= r.Entropy {
 		return false
 	}
 	return !slices.ContainsFunc(r.Allowlists, func(list allowlist) bool {
-		target := secret
-		if list.RegexTarget != "" {
-			target = matched
+		target := matched
+		switch list.RegexTarget {
+		case "":
+			target = strings.Trim(secret, `"`)
+		case "prefix":
+			target = string(precedingText[max(len(precedingText)-maxAllowlistPrefixBytes, 0):])
 		}
 		return slices.ContainsFunc(list.Regexes, func(pattern lazyPattern) bool { return pattern.load().MatchString(target) }) ||
 			slices.ContainsFunc(list.Stopwords, func(word string) bool { return strings.Contains(strings.ToLower(secret), word) })

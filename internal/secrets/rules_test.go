@@ -1,0 +1,49 @@
+package secrets
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
+
+// checkFindings scans each text in several encodings.
+func checkFindings(t *testing.T, isSecret bool, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		for _, name := range []string{"plain", "BOM and CRLF", "JSON string", "nested JSON string", "HTML", "base64", "gzip"} {
+			err := ScanContent([]byte(encodings[name].encode("the first line of the output\n" + text + "\n")))
+			if _, isFound := errors.AsType[*Finding](err); isFound != isSecret || !isSecret && err != nil {
+				t.Errorf("%.200q as %s: result is %v, expected a finding: %t", text, name, err, isSecret)
+				break
+			}
+		}
+	}
+}
+
+func TestReferenceToASecretIsNoFinding(t *testing.T) {
+	const arn = "arn:aws:secretsmanager:eu-west-1:123456789012:secret:prod/orders/database-Xk9fQ2"
+	const path = "projects/shop-prod-4f7k2x/secrets/ordersDbPassword_v2/versions/latest"
+	password := generateToken("a1", alphanumerics, 22)
+	checkFindings(t, false, arn, `{"valueFrom":"`+arn+`:password::"}`, `{"secret":"`+arn+`"}`, "arn:aws-cn:secretsmanager:*:*:secret:OrdersDatabase-Xk9fQ2",
+		"arn:aws:secretsmanager:${AWS::Region}:${AWS::AccountId}:secret:prod/orders/database-Xk9fQ2", `{"secret":"`+path+`"}`, `password = "`+path+`"`)
+	checkFindings(t, true, "secret:"+password, "123456789012:secret:"+password, arn+",secret:"+password, arn+":secret:"+password,
+		"arn:aws:secretsmanager:eu-west-1:123456789012:api_key="+password, `{"ARN":"`+arn+`","SecretString":"`+password+`"}`,
+		`{"secret":"projects/`+password+`"}`, `{"name":"`+path+`","payload":{"data":"`+encodeBase64(password)+`"}}`)
+}
+
+func TestPasswordMetadataIsNoFinding(t *testing.T) {
+	checkFindings(t, false, `"passwordLastChanged": "2026-11-02"`, `"password_login": "disabled"`, `"password_policy": "corporate-v2"`,
+		`"passwordHashAlgorithm": "argon2id"`, "[\n \"password\",\n \"webauthn\"\n]", `"password_updated_at": "1793577600"`)
+	checkFindings(t, true, `password_wo = "supersecret"`, `"password_reset_token": "k7zq2lm9xc4v"`, `"passwordValue": "k7zq2lm9xc4v"`,
+		"[\n \"--password\",\n \"supersecret\"\n]", `"password","supersecret"`, `"password_last": "k7zq2lm9xc4v"`, `"password_login": "k7zq2lm9xc4v"`)
+}
+
+func TestAccessKeyIDIsAllowedOnlyWithoutItsSecretKey(t *testing.T) {
+	keyID, secretKey := generateToken("ASIA", upperCaseLetters, 16), generateToken("", alphanumerics+"+/", 40)
+	checkFindings(t, false, `{"AccessKeyId": "`+keyID+`"}`, "- AccessKeyId: "+keyID, fmt.Sprintf(`{"AccessKeyId":%q,"commit":"%x"}`, keyID, generateBytes(20)),
+		"{\"ResourceType\": \"AWS::IAM::AccessKey\",\n                    \"ResourceName\": \""+keyID+`"}`)
+	for _, name := range []string{"SecretAccessKey", "Key"} {
+		checkFindings(t, true, fmt.Sprintf(`{"AccessKeyId":%q,%q:%q}`, keyID, name, secretKey), fmt.Sprintf("%s: %s\nAccessKeyId: %s", name, secretKey, keyID))
+	}
+	checkFindings(t, true, "aws_access_key_id = "+keyID, `{"ResourceName": "`+keyID+`"}`)
+}
