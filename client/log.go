@@ -113,6 +113,16 @@ func (c *Client) findLogSize(ctx context.Context, request pageRequest) (uint64, 
 	return slices.Max(sizes.listValues()), nil
 }
 
+// isVouchedFor reports whether more than f current validators prove that their logs extend checkpoint, however few the endpoints are.
+func (c *Client) isVouchedFor(ctx context.Context, checkpoint *pb.Checkpoint) bool {
+	request := pageRequest{position: logPosition{nextIndex: math.MaxInt64, checkpoint: checkpoint}, acceptsRetired: true}
+	getCount := func() int { return max(c.GetLatestEpoch().ByzantineCount, 1) + 1 }
+	return len(c.pool.listEndpoints()) >= getCount() &&
+		collectAnswers(ctx, c.pool, &answerSet[logPage]{}, getCount, pageHedgeDelay, func(ctx context.Context, target *endpoint) (logPage, error) {
+			return c.requestPage(ctx, target, request)
+		}) == nil
+}
+
 // logPosition is the next index to read, with the checkpoint that every later one must extend.
 type logPosition struct {
 	nextIndex  uint64
@@ -206,6 +216,8 @@ type pageRequest struct {
 	// minLogSize is the size below which a validator's checkpoint counts as a failure.
 	minLogSize      uint64
 	requiresCurrent bool
+	// acceptsRetired is set if the answer counts only as that of its TLS key.
+	acceptsRetired bool
 }
 
 type chunkPage struct {
@@ -256,10 +268,13 @@ func (c *Client) requestPage(ctx context.Context, target *endpoint, request page
 	if err != nil {
 		return logPage{}, newVerificationError("log from index %d: %w", position.nextIndex, err)
 	}
-	if err := c.verifier.CheckCommittee(&pb.Certificate{Checkpoint: response.GetCheckpoint()}); err != nil { // The validator may only be stale.
-		return logPage{}, err
-	}
 	checkpoint := response.GetCheckpoint().GetHeader().GetCheckpoint()
+	// Retired keys can sign anything, but a stale validator or a backup has no other checkpoint. Current keys must vouch for it.
+	if retiredErr := c.verifier.CheckCommittee(&pb.Certificate{Checkpoint: response.GetCheckpoint()}); retiredErr != nil && !request.acceptsRetired {
+		if !c.isVouchedFor(ctx, checkpoint) {
+			return logPage{}, retiredErr
+		}
+	}
 	if checkpoint.GetLogSize() < request.minLogSize {
 		return logPage{}, fmt.Errorf("validator's log has %d entries, and the client has verified %d", checkpoint.GetLogSize(), request.minLogSize)
 	}

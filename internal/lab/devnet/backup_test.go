@@ -29,16 +29,7 @@ func TestBackupAndRestore(t *testing.T) {
 		return require.Value(cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle})).Certificate
 	}
 	restartAfter := func(change func(dataDirectory string) error, flags ...string) {
-		for validator := range validatorCount {
-			require.NoError(t, cluster.getProcess(validator).terminate())
-		}
-		for validator := range validatorCount {
-			require.NoError(t, change(cluster.GetDataDirectory(validator)))
-			argv := cluster.nodes[validator].Argv
-			cluster.nodes[validator].Argv = slices.Concat(argv, flags)
-			require.NoError(t, cluster.Restart(validator))
-			cluster.nodes[validator].Argv = argv
-		}
+		restartCluster(t, cluster, change, flags...)
 	}
 	saveAs := func(suffix string) func(string) error {
 		return func(directory string) error { return os.CopyFS(directory+suffix, os.DirFS(directory)) }
@@ -97,4 +88,54 @@ func TestBackupAndRestore(t *testing.T) {
 		submitChange(10 + number)
 	}
 	require.ErrorContains(t, checkHistory(second, time.Second), "not shown to continue the 2 entries")
+}
+
+func TestBackupIsReadableAfterAKeyRotation(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 4
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	cluster, generator := startTestCluster(ctx, t, validatorCount, require.Value(scenario.Load(errorFreeScenarioPath)))
+	generated := require.Value(generator.Generate(0, workload.Options{}))
+	require.Value(cluster.Client.Submit(ctx, client.Request{Change: generated.Change, Bundle: generated.Bundle}))
+	restartCluster(t, cluster, func(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) })
+	d, name := cluster.deployment, cluster.nodes[0].Name
+	changeMembership(ctx, t, cluster, MembershipEdit{Rotated: []string{name}})
+	require.NoError(t, os.Rename(d.getNodePath(name, nodeNextKeyFile), d.getNodePath(name, nodeKeyFile)))
+	restartCluster(t, cluster, func(directory string) error {
+		require.NoError(t, os.RemoveAll(directory))
+		return os.Rename(directory+".old", directory)
+	}, "--read-only")
+
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+		if status, _ := cluster.Client.GetStatus(ctx, 0); status.GetLogSize() > 0 {
+			break
+		}
+	}
+	// cluster.Client has verified an entry after the backup.
+	reader, entryCount := require.Value(client.Open(require.Value(client.ReadConfig(d.GetClientConfigPath())))), 0
+	defer reader.Close()
+	for decision, err := range reader.ReadLog(ctx, 0) {
+		require.NoError(t, err)
+		require.Value(reader.GetFullCertificate(ctx, require.Value(reader.GetByIndex(ctx, decision.Index))))
+		entryCount++
+	}
+	if entryCount != 1 {
+		t.Errorf("ReadLog yielded %d entries, expected 1", entryCount)
+	}
+}
+
+// restartCluster stops all validators, calls change on each data directory, and starts them with flags.
+func restartCluster(t *testing.T, cluster *Cluster, change func(dataDirectory string) error, flags ...string) {
+	for validator := range cluster.nodes {
+		require.NoError(t, cluster.getProcess(validator).terminate())
+	}
+	for validator := range cluster.nodes {
+		require.NoError(t, change(cluster.GetDataDirectory(validator)))
+		argv := cluster.nodes[validator].Argv
+		cluster.nodes[validator].Argv = slices.Concat(argv, flags)
+		require.NoError(t, cluster.Restart(validator))
+		cluster.nodes[validator].Argv = argv
+	}
 }

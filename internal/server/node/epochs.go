@@ -72,8 +72,8 @@ func (n *node) selectKey() (*pb.Validator, error) {
 // checkMembersAreKnown returns an error if no known epoch has a name in peers, or the key of a node without seeds.
 func (n *node) checkMembersAreKnown() error {
 	var errs []error
-	if len(n.config.Seeds) == 0 && n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) == nil {
-		errs = append(errs, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds", n.config.KeyFile, n.config.Genesis))
+	if !n.isPeer() && len(n.config.Seeds) == 0 && n.log.FindFormerOrCurrentValidator(n.key.GetPublicKey()) == nil {
+		errs = append(errs, fmt.Errorf("key_file %s is not the key of a validator in %s; a node that joins later needs seeds, and --read-only after a key rotation needs the epoch store beside genesis", n.config.KeyFile, n.config.Genesis))
 	}
 	unknown := maps.Clone(n.config.Peers)
 	for epoch := n.log.GetEpoch(); epoch >= genesis.Epoch; epoch-- {

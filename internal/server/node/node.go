@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +105,10 @@ func (n *node) runEpoch(ctx context.Context) (*genesis.Log, error) {
 	n.logger.Info("starting", "version", version.Get(), "log_id", n.log.ID.String(), "epoch", n.log.GetEpoch(), "role", n.describeRole(),
 		"peer_listen", n.config.PeerListen, "api_listen", n.config.APIListen, "memory_bytes", n.memoryBudgetBytes)
 
+	if !n.config.IsReadOnly {
+		n.saveEpochCopy()
+	}
+
 	// The servers outlive ctx by the time that the drain takes.
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -158,6 +163,13 @@ func newNode(config Config, log *genesis.Log, fileSystem vfs.FS, monitor *monito
 		if n.peers, err = config.listPeers(log, n.self); err != nil {
 			return nil, err
 		}
+	}
+	if config.IsReadOnly {
+		adopted, err := n.adoptLaterKeys()
+		if err != nil {
+			return nil, fmt.Errorf("read the epochs after the backup: %w", err)
+		}
+		record = cmp.Or(adopted, record)
 	}
 	n.logger = logger.With("validator", record.GetName())
 	if config.OwnsProcess {
