@@ -157,6 +157,17 @@ func mergePolicies(policies []inlinePolicy) (merged inlinePolicy) {
 	return merged
 }
 
+// isEquivalent reports whether both policies have one principal, name and content, whatever the order of their grants.
+func (p inlinePolicy) isEquivalent(other inlinePolicy) bool {
+	containsAll := func(grants, subset []grant) bool {
+		return !slices.ContainsFunc(subset, func(expected grant) bool {
+			return !slices.ContainsFunc(grants, func(g grant) bool { return reflect.DeepEqual(g, expected) })
+		})
+	}
+	return p.principal == other.principal && p.name == other.name && reflect.DeepEqual(p.otherStatements, other.otherStatements) &&
+		containsAll(p.grants, other.grants) && containsAll(other.grants, p.grants)
+}
+
 // coversAction reports whether g permits one action of other on its resource, conditions aside.
 func (g grant) coversAction(other grant, action string) bool {
 	return g.principal == other.principal && coversPattern(g.resource, other.resource) &&
@@ -193,10 +204,12 @@ func addGrantChanges(m *resourceMapper) {
 	for _, policy := range m.newEffects.policies {
 		checkPolicyName(m, policy)
 	}
+	loggable := mergePolicies(m.loggableEffects.policies)
 	for _, added := range after.grants {
 		if m.isUpdate && slices.ContainsFunc(before.grants, func(old grant) bool { return reflect.DeepEqual(old, added) }) {
 			continue
 		}
+		isSensitive := !slices.ContainsFunc(loggable.grants, func(shown grant) bool { return reflect.DeepEqual(shown, added) })
 		actionsByNarrowing := map[bool][]string{}
 		for _, action := range added.actions {
 			isNarrowing := wasGranted(m, added, action)
@@ -204,7 +217,7 @@ func addGrantChanges(m *resourceMapper) {
 		}
 		for _, isNarrowing := range []bool{true, false} {
 			for added.actions = range slices.Chunk(actionsByNarrowing[isNarrowing], maxActionsPerGrant) {
-				addGrantChange(m, added, isNarrowing)
+				addGrantChange(m, added, changeTraits{isNarrowing: isNarrowing, isSensitive: isSensitive})
 			}
 		}
 	}
@@ -212,8 +225,9 @@ func addGrantChanges(m *resourceMapper) {
 
 // wasGranted reports whether an inline policy of the principal permitted one action of added before the plan.
 func wasGranted(m *resourceMapper, added grant, action string) bool {
+	added.principal = m.findReplacedPrincipal(added.principal)
 	return slices.ContainsFunc(m.plan.principals[strings.ToLower(added.principal)], func(other *resourceMapper) bool {
-		return slices.ContainsFunc(mergePolicies(other.oldEffects.policies).grants, func(old grant) bool {
+		return m.sharesAccount(other) && slices.ContainsFunc(mergePolicies(other.oldEffects.policies).grants, func(old grant) bool {
 			return old.coversAction(added, action) && old.coversConditions(added.conditions)
 		})
 	})
@@ -225,14 +239,16 @@ func checkPolicyName(m *resourceMapper, policy inlinePolicy) {
 	isGenerated := configured != nil && configured.Expressions["name"] == nil
 	for _, other := range m.plan.principals[strings.ToLower(policy.principal)] {
 		for _, existing := range slices.Concat(other.oldEffects.policies, other.newEffects.policies) {
-			if other != m && !isGenerated && (policy.name == "" || strings.EqualFold(existing.name, policy.name)) {
+			// A role's state repeats the policies of its policy resources.
+			isOwnCopy := other.resource.Type == "aws_iam_role" && slices.ContainsFunc(m.oldEffects.policies, existing.isEquivalent)
+			if other != m && !isOwnCopy && m.mayShareAccount(other) && !isGenerated && (policy.name == "" || strings.EqualFold(existing.name, policy.name)) {
 				m.addGap("it can overwrite the inline policy of %s, which may have the same name", other.resource.Address)
 			}
 		}
 	}
 }
 
-func addGrantChange(m *resourceMapper, added grant, isNarrowing bool) {
+func addGrantChange(m *resourceMapper, added grant, traits changeTraits) {
 	hours, reason := float64(permanentGrantHours), m.formatReason()
 	if !added.expiry.IsZero() {
 		hours, reason = max(math.Ceil(added.expiry.Sub(m.plan.ReferenceTime).Hours()), 1), reason+" until "+added.expiry.Format(time.RFC3339)
@@ -242,6 +258,9 @@ func addGrantChange(m *resourceMapper, added grant, isNarrowing bool) {
 	}
 	for _, action := range added.actions {
 		if !dataAction().MatchString(action) || credentialAction().MatchString(action) {
+			if traits.isSensitive || m.plan.holdsSensitiveText(action) {
+				action = withheldText
+			}
 			m.addGap("action %s may lead to further access", action)
 		}
 	}
@@ -252,5 +271,5 @@ func addGrantChange(m *resourceMapper, added grant, isNarrowing bool) {
 	m.addChange("access.grant", resource, attributes{
 		"principal": added.principal, "actions": added.actions, "resources": []string{added.resource},
 		"duration_hours": hours, "reason": reason,
-	}, isNarrowing)
+	}, traits)
 }

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -16,6 +17,16 @@ var (
 	expiryTest    = compileLazily(`^(ForAnyValue:|ForAllValues:)?(DateLessThan(Equals)?(IfExists)? aws:(current|epoch)time|NumericLessThan(Equals)?(IfExists)? aws:epochtime)$`)
 	expiryLayouts = []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"}
 )
+
+// stricterOperators pairs the end of an operator with one that implies it for the same operands. ArnEquals is a synonym of ArnLike.
+var stricterOperators = [][2]string{
+	{"StringLike", "StringEquals"}, {"StringEqualsIgnoreCase", "StringEquals"},
+	{"StringNotEquals", "StringNotEqualsIgnoreCase"}, {"StringNotEquals", "StringNotLike"},
+	{"ArnLike", "ArnEquals"}, {"ArnEquals", "ArnLike"}, {"ArnNotLike", "ArnNotEquals"}, {"ArnNotEquals", "ArnNotLike"},
+	{"ThanEquals", "Than"},
+}
+
+var policyVariable = compileLazily(`\$\{[^}]*\}`)
 
 // conditions is the Condition of an IAM statement. All tests must hold, each for one of its values.
 type conditions struct {
@@ -102,7 +113,13 @@ func (c conditions) coversConditions(other conditions) bool {
 // findImplyingValues returns the values of a test on key that has operator, or a stricter form of it.
 func (c conditions) findImplyingValues(operator, key string) []string {
 	required := strings.TrimSuffix(operator, "IfExists")
-	for _, candidate := range []string{operator, required, strings.Replace(required, "StringLike", "StringEquals", 1)} {
+	candidates := []string{operator, required}
+	for _, pair := range stricterOperators {
+		if prefix, isFound := strings.CutSuffix(required, pair[0]); isFound {
+			candidates = append(candidates, prefix+pair[1], prefix+pair[1]+operator[len(required):])
+		}
+	}
+	for _, candidate := range candidates {
 		if values, isFound := c.tests[candidate+" "+key]; isFound {
 			return values
 		}
@@ -126,16 +143,37 @@ func coversOperand(operator, wider, narrower string) bool {
 	}
 	outer, outerErr := strconv.ParseFloat(wider, 64)
 	inner, innerErr := strconv.ParseFloat(narrower, 64)
-	isTighterBound := outerErr == nil && innerErr == nil &&
-		(strings.Contains(operator, "NumericLess") && inner < outer || strings.Contains(operator, "NumericGreater") && inner > outer)
-	return wider == narrower || isTighterBound || strings.Contains(operator, "Like") && coversPattern(wider, narrower)
+	order, isOrdered := cmp.Compare(inner, outer), strings.Contains(operator, "Numeric") && outerErr == nil && innerErr == nil
+	if strings.Contains(operator, "Date") {
+		outerTime, innerTime := parseLatestTime([]string{wider}), parseLatestTime([]string{narrower})
+		order, isOrdered = innerTime.Compare(outerTime), !outerTime.IsZero() && !innerTime.IsZero()
+	}
+	isTighterBound := isOrdered && (strings.Contains(operator, "Less") && order < 0 || strings.Contains(operator, "Greater") && order > 0)
+	isPattern := strings.Contains(operator, "Like") || strings.Contains(operator, "Arn")
+	return wider == narrower || isTighterBound || isPattern && coversPattern(wider, narrower) ||
+		strings.Contains(operator, "IgnoreCase") && strings.EqualFold(wider, narrower)
 }
 
 // coversPattern reports whether the IAM pattern wider matches all that narrower matches.
 func coversPattern(wider, narrower string) bool {
-	// A ? in wider would match a * in narrower, and IAM has no escapes.
-	isComparable := !strings.Contains(wider, `\`) && !strings.Contains(wider, "${") && (!strings.Contains(wider, "?") || !strings.Contains(narrower, "*"))
+	if wider == narrower {
+		return true
+	}
+	// A ? in wider would match a * or a variable in narrower, and IAM has no escapes.
+	if strings.Contains(wider, `\`) || strings.Contains(wider, "?") && strings.ContainsAny(narrower, "*$") {
+		return false
+	}
+	if strings.Contains(wider, "${") || strings.Contains(narrower, "${") {
+		// Each policy variable becomes one private-use character, which matches only itself and *.
+		const firstSymbol = 0xF0000
+		if strings.ContainsFunc(wider+narrower, func(character rune) bool { return character >= firstSymbol }) {
+			return false
+		}
+		variables := slices.Concat(policyVariable().FindAllString(wider, -1), policyVariable().FindAllString(narrower, -1))
+		encodeVariable := func(variable string) string { return string(rune(firstSymbol + slices.Index(variables, variable))) }
+		wider, narrower = policyVariable().ReplaceAllStringFunc(wider, encodeVariable), policyVariable().ReplaceAllStringFunc(narrower, encodeVariable)
+	}
 	const maxComplexity = 100
 	isMatched, _ := match.MatchLimit(narrower, wider, maxComplexity)
-	return wider == narrower || isComparable && isMatched
+	return isMatched
 }

@@ -21,14 +21,7 @@ var protectionAttributes = []string{"deletion_protection", "deletion_protection_
 // copyAttributes name the data store that another is a copy of, or is copied to.
 var copyAttributes = []string{"replicate_source_db", "replication_configuration", "replication_source_identifier", "snapshot_id", "volume_id"}
 
-var (
-	tagAttributes = []string{"tags", "tags_all"}
-	protectionTag = compileLazily(`(?i)(\b|_|\bon|legal|litigation)hold|retain|retention|protect|preserve|immutable|\b(keep|locked|worm)\b|` +
-		`(not?|never|don.?t|prevent).?(delet|destroy|remove)`)
-	// permissionTag matches the keys of tags that protect the data if their value is negative.
-	permissionTag = compileLazily(`(?i)delete?able|destroyable|disposable|(allow|can|safe.?to).?(delet|destroy)|(deletion|delete).?allowed`)
-	negativeTag   = compileLazily(`(?i)^(false|no|none|off|0|disabled|released)$`)
-)
+var tagAttributes = []string{"tags", "tags_all"}
 
 // addDeletionChange requires a backup that is no older than the reference time.
 func addDeletionChange(m *resourceMapper) {
@@ -53,16 +46,8 @@ func addDeletionChange(m *resourceMapper) {
 	checkDeletedCopies(m)
 	if arn := readIdentifier(m, m.before, "arn"); arn != "" {
 		m.checkRegion(arn)
-		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, false)
+		m.addChange("data.delete", arn, attributes{"created_before": m.plan.ReferenceTime.UTC().Format(time.RFC3339), "reason": m.formatReason()}, changeTraits{})
 	}
-}
-
-func isProtectionTag(key string, value any) bool {
-	text, isText := value.(string)
-	if negativeTag().MatchString(text) {
-		return permissionTag().MatchString(key)
-	}
-	return !isText || protectionTag().MatchString(key+" "+text)
 }
 
 // checkDeletedCopies reports a gap if the plan also deletes the source or the replica of a data store.

@@ -3,7 +3,6 @@ package terraform
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,23 +100,6 @@ func (p *Plan) readRequestedValues(r *resourceChange) (values attributes, names 
 // isUnset is isEmpty, except for false, which can turn off a protection that is on by default.
 func isUnset(value any) bool { return isEmpty(value) && value != false }
 
-// changesProtectionTag reports whether an update alters a tag that would keep a later deletion from committing.
-func (r *resourceChange) changesProtectionTag() bool {
-	if !slices.Contains(r.Change.Actions, "update") {
-		return false
-	}
-	for _, name := range tagAttributes {
-		oldTags, _ := findValue(r.Change.Before, name).(attributes)
-		newTags, _ := findValue(r.Change.After, name).(attributes)
-		for key, value := range oldTags {
-			if isProtectionTag(key, value) && !reflect.DeepEqual(value, newTags[key]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // findValue returns the value at a dotted path, nil if there is none, or the placeholder that hides it.
 func findValue(value any, path string) any {
 	for step := range strings.SplitSeq(path, ".") {
@@ -148,7 +130,7 @@ func formatScalar(value any) (text string, isScalar bool) {
 	}
 	switch value := value.(type) {
 	case float64:
-		return strconv.FormatFloat(value, 'f', -1, 64), true
+		return formatNumber(value), true
 	case string, bool:
 		return fmt.Sprint(value), true
 	}

@@ -101,3 +101,25 @@ func TestExemptionNeedsEveryOperation(t *testing.T) {
 		checkExempt(t, list, formatPlan("aws_example", fmt.Sprintf(`"actions":[%s],"before":{},"after":{"ami":"a"}`, actions)), isExpected)
 	}
 }
+
+func TestRemovalOfAProtectionTagOrOfItsResourceIsNeverExempt(t *testing.T) {
+	list := &pb.ExemptionList{Exemptions: []*pb.Exemption{{Provider: "hashicorp/aws", ResourceTypes: []string{"*"}, Operations: []string{"create", "update", "delete"}, Attributes: []string{"*"}}}}
+	for tags, isExempt := range map[string]bool{
+		"change-freeze=true state=Frozen keep_forever=true KeepForever=true auto-delete=no delete=never ComplianceHold=true undeletable=true DONOTDELETE= GDPRHold=1 retention-allow-delete=no expires=never": false,
+		"deletion-protection=off team=data threshold=5 auto-delete=yes do-not-delete=false legal-hold=released stakeholder=ann service=zookeeper type=block":                                                  true,
+	} {
+		for tag := range strings.FieldsSeq(tags) {
+			key, value, _ := strings.Cut(tag, "=")
+			for _, format := range []string{`"tags":{%q:%q}`, `"labels":{%q:%q}`, `"tag":[{"key":%q,"value":%q}]`, `"key":%q,"value":%q`} {
+				values := fmt.Sprintf(format, key, value)
+				checkExempt(t, list, formatUpdate("aws_example", values, ""), isExempt)
+				checkExempt(t, list, formatResources(formatResource("aws_example.a", "delete,create", values, values)), isExempt)
+			}
+		}
+	}
+}
+
+func TestExampleExemptionsDoNotCoverAnAlarm(t *testing.T) {
+	list := require.Value(pipeline.ReadExemptionsFile("../examples/terraform/exemptions.txtpb"))
+	checkExempt(t, list, formatCreation("aws_cloudwatch_metric_alarm", `"alarm_name":"root-login"`, ""), false)
+}

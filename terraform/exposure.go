@@ -3,6 +3,7 @@ package terraform
 import (
 	"math"
 	"net/netip"
+	"slices"
 
 	"go4.org/netipx"
 )
@@ -39,61 +40,112 @@ func mergeRanges(rules []firewallRule, isSelected func(firewallRule) bool) *neti
 	return set
 }
 
+// splitPorts divides r at the port boundaries of rules, so that each of those covers a part wholly or not at all.
+func (r firewallRule) splitPorts(rules []firewallRule) (parts []firewallRule) {
+	var starts []float64
+	for _, other := range rules {
+		starts = append(starts, other.fromPort, other.toPort+1)
+	}
+	starts = slices.DeleteFunc(starts, func(port float64) bool { return port <= r.fromPort || port > r.toPort })
+	slices.Sort(starts)
+	for _, start := range slices.Compact(starts) {
+		part := r
+		part.toPort, r.fromPort = start-1, start
+		parts = append(parts, part)
+	}
+	return append(parts, r)
+}
+
 // wasAllowed reports whether the security group allowed all traffic of rule before the plan.
 // A group that is replaced within its VPC counts as the same group.
 func (m *resourceMapper) wasAllowed(rule firewallRule) bool {
-	if vpcID := m.after["vpc_id"]; rule.groupID == "" && isKnownText(vpcID) && vpcID == m.before["vpc_id"] {
-		rule.groupID, _ = m.before["id"].(string)
+	if rule.groupID == "" {
+		rule.groupID = m.findReplacedGroupID()
 	}
 	var oldRules []firewallRule
 	for _, other := range m.plan.firewalls[rule.groupID] {
 		oldRules = append(oldRules, other.oldEffects.rules...)
 	}
-	return rule.groupID != "" && mergeRanges(oldRules, func(old firewallRule) bool { return old.coversTraffic(rule) }).ContainsPrefix(rule.cidr)
+	return rule.groupID != "" && !slices.ContainsFunc(rule.splitPorts(oldRules), func(part firewallRule) bool {
+		return !mergeRanges(oldRules, func(old firewallRule) bool { return old.coversTraffic(part) }).ContainsPrefix(rule.cidr)
+	})
 }
 
-// listPublicRules returns the public ingress of a group after the plan. All groups without a known ID count as one.
-func (p *planMapper) listPublicRules(groupID string) []firewallRule {
-	if p.publicRules[groupID] == nil {
-		for _, other := range p.firewalls[groupID] {
-			for _, rule := range other.newEffects.rules {
-				if rule.isPublicIngress() {
-					p.publicRules[groupID] = append(p.publicRules[groupID], rule)
-				}
+// groupKey identifies a security group by its ID, or else by its resource. It is zero if the plan shows neither.
+type groupKey struct {
+	id       string
+	resource *resourceMapper
+}
+
+func (m *resourceMapper) findGroupKey(groupID string) groupKey {
+	if groupID != "" {
+		return groupKey{id: groupID}
+	}
+	return groupKey{resource: m.findGroupResource()}
+}
+
+// listPublicRules returns the public ingress of a group after the plan. A rule whose group the plan does not show
+// counts for every group without an ID.
+func (p *planMapper) listPublicRules(group groupKey) []firewallRule {
+	if rules := p.publicRules[group]; rules != nil {
+		return rules
+	}
+	// A group's state repeats the rules of its rule resources, also those that the plan removes.
+	isRemoved := map[firewallRule]bool{}
+	for _, other := range p.firewalls[group.id] {
+		for _, rule := range other.oldEffects.rules {
+			if !other.isSecurityGroup() && other.mapping.addChanges != nil && !slices.Contains(other.newEffects.rules, rule) {
+				isRemoved[rule] = true
 			}
 		}
 	}
-	return p.publicRules[groupID]
+	for _, other := range p.firewalls[group.id] {
+		if owner := other.findGroupKey(group.id).resource; owner != nil && group.resource != nil && owner != group.resource {
+			continue
+		}
+		for _, rule := range other.newEffects.rules {
+			isStale := isRemoved[rule] && other.isSecurityGroup() && slices.Contains(other.oldEffects.rules, rule)
+			if rule.isPublicIngress() && rule.groupID == group.id && !isStale {
+				p.publicRules[group] = append(p.publicRules[group], rule)
+			}
+		}
+	}
+	return p.publicRules[group]
 }
 
 // addCombinedExposure accounts for what a new rule opens together with the other rules of its group. If they form a
 // wider range, that is one more change. If they only add up to more addresses than one rule may have, operators decide.
 func addCombinedExposure(m *resourceMapper, added firewallRule) {
-	rules, isChecked := m.plan.listPublicRules(added.groupID), map[firewallRule]bool{}
-	for _, other := range rules {
-		shared := added
-		shared.fromPort, shared.toPort = max(added.fromPort, other.fromPort), min(added.toPort, other.toPort)
-		if added.protocol == "all" {
-			shared.protocol = other.protocol
-		}
-		if shared.fromPort > shared.toPort || !shared.isPublicIngress() || isChecked[shared] {
+	rules, isReported := m.plan.listPublicRules(m.findGroupKey(added.groupID)), map[netip.Prefix]bool{}
+	protocols, widestBits := []string{added.protocol}, 64
+	if added.protocol == "all" {
+		protocols = []string{"tcp", "udp"}
+	}
+	if added.cidr.Addr().Is4() {
+		widestBits = 24
+	}
+	var parts []firewallRule
+	for _, added.protocol = range protocols {
+		parts = append(parts, added.splitPorts(rules)...)
+	}
+	for _, part := range parts {
+		if !part.isPublicIngress() {
 			continue
 		}
-		isChecked[shared] = true
 		// width is the number of /24 or /64 ranges.
 		width, rangeCount := 0.0, 0
-		for _, merged := range mergeRanges(rules, func(rule firewallRule) bool { return rule.coversTraffic(shared) }).Prefixes() {
+		for _, merged := range mergeRanges(rules, func(rule firewallRule) bool { return rule.coversTraffic(part) }).Prefixes() {
 			if merged.Addr().Is4() != added.cidr.Addr().Is4() {
 				continue
 			}
-			widestBits := 64
-			if merged.Addr().Is4() {
-				widestBits = 24
-			}
 			width, rangeCount = width+math.Ldexp(1, widestBits-merged.Bits()), rangeCount+1
-			if merged.Bits() < min(widestBits, added.cidr.Bits()) && merged.Overlaps(added.cidr) {
-				shared.cidr = merged
-				addRuleChange(m, actionAddRule, shared, m.formatReason()+", together with other rules of the group")
+			if merged.Bits() < min(widestBits, added.cidr.Bits()) && merged.Overlaps(added.cidr) && !isReported[merged] {
+				part.cidr = merged
+				isReported[merged] = !m.wasAllowed(part)
+				if slices.ContainsFunc(rules, func(rule firewallRule) bool { return m.plan.sensitiveRules[rule] && rule.cidr.Overlaps(merged) }) {
+					m.plan.sensitiveRules[part] = true
+				}
+				addRuleChange(m, actionAddRule, part, m.formatReason()+", together with other rules of the group")
 			}
 		}
 		if width > 1 && rangeCount > 1 {

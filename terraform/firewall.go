@@ -146,7 +146,7 @@ func addFirewallChanges(m *resourceMapper) {
 		if !isRule {
 			groupID, _ = m.after["id"].(string)
 		}
-		m.addChange("firewall.update_metadata", formatGroup(m, groupID), attributes{"reason": m.formatReason()}, false)
+		m.addChange("firewall.update_metadata", formatGroup(m, groupID), attributes{"reason": m.formatReason()}, changeTraits{})
 	}
 }
 
@@ -170,7 +170,7 @@ func addRuleChange(m *resourceMapper, action string, rule firewallRule, reason s
 	m.addChange(action, formatGroup(m, rule.groupID), attributes{
 		"direction": rule.direction, "protocol": rule.protocol, "cidr": rule.cidr,
 		"from_port": rule.fromPort, "to_port": rule.toPort, "reason": reason,
-	}, action == actionAddRule && m.wasAllowed(rule))
+	}, changeTraits{isNarrowing: action == actionAddRule && m.wasAllowed(rule), isSensitive: m.plan.sensitiveRules[rule]})
 }
 
 func formatGroup(m *resourceMapper, groupID string) string {

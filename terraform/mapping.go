@@ -102,8 +102,14 @@ type planMapper struct {
 	stateAccounts []string
 	// firewalls and principals list the resources that affect a security group or a principal, changed or not.
 	firewalls, principals map[string][]*resourceMapper
-	// publicRules caches listPublicRules by security group.
-	publicRules map[string][]firewallRule
+	// resources has the current object of each address.
+	resources map[string]*resourceMapper
+	// createdByType lists the resources that the plan creates or replaces.
+	createdByType map[string][]*resourceMapper
+	// publicRules caches listPublicRules.
+	publicRules map[groupKey][]firewallRule
+	// sensitiveRules depend on a sensitive value. A group's state can repeat them without the mark.
+	sensitiveRules map[firewallRule]bool
 }
 
 // ListChanges returns the distinct changes of the plan, in its order. The plan is safe to apply only if every one
@@ -111,13 +117,14 @@ type planMapper struct {
 // and stay out of the log, so that a reader cannot test guesses of a secret.
 func (p *Plan) ListChanges(digestKey []byte) ([]Change, error) {
 	shared := &planMapper{
-		Plan: p, digestKey: digestKey, publicRules: map[string][]firewallRule{},
+		Plan: p, digestKey: digestKey, publicRules: map[groupKey][]firewallRule{}, sensitiveRules: map[firewallRule]bool{},
 		firewalls: map[string][]*resourceMapper{}, principals: map[string][]*resourceMapper{},
-		providers: map[string]map[providerAddress]*providerBlock{},
+		providers: map[string]map[providerAddress]*providerBlock{}, resources: map[string]*resourceMapper{},
+		createdByType: map[string][]*resourceMapper{},
 	}
 	shared.observeAccounts()
 	var mappers []*resourceMapper
-	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned) {
+	for _, resource := range slices.Concat(p.document.ResourceChanges, p.unplanned, p.listEphemeralChanges()) {
 		if mapper := shared.readResource(&resource); resource.hasEffect() && p.findExemption(&resource) == nil {
 			mappers = append(mappers, mapper)
 		}
@@ -172,9 +179,10 @@ type resourceMapper struct {
 	// mapping is zero if the resource's type or actions have none.
 	mapping resourceType
 	// before and after have placeholders. They are nil if the resource does not exist at that time.
-	before, after          attributes
-	oldEffects, newEffects effects
-	isUpdate               bool
+	before, after attributes
+	// oldEffects and newEffects include sensitive values. loggableEffects is newEffects without those.
+	oldEffects, newEffects, loggableEffects effects
+	isUpdate                                bool
 	// description is the member terraform of each change.
 	description resourceDescription
 	changes     []Change
@@ -198,29 +206,42 @@ func (p *planMapper) readResource(resource *resourceChange) *resourceMapper {
 		m.addGap("actions %q have no mapping", actions)
 	}
 	if mapping.readEffects != nil {
-		m.oldEffects, m.newEffects = m.indexEffects(mapping, m.before), m.indexEffects(mapping, m.after)
+		m.oldEffects, _ = m.indexEffects(mapping, m.before, resource.Change.Before)
+		m.newEffects, m.loggableEffects = m.indexEffects(mapping, m.after, maskValue(resource.Change.After, resource.Change.AfterUnknown, unknownValue))
+	}
+	if slices.Contains(resource.Change.Actions, "create") {
+		p.createdByType[resource.Type] = append(p.createdByType[resource.Type], m)
+	}
+	if resource.Deposed == "" {
+		p.resources[resource.Address] = m
 	}
 	return m
 }
 
 // indexEffects reads the effects of values, and lists the resource under the security groups and principals in them.
-func (m *resourceMapper) indexEffects(mapping resourceType, values attributes) effects {
-	if values == nil {
-		return effects{}
+// The second result has the effects of redacted, which is values without the sensitive ones.
+func (m *resourceMapper) indexEffects(mapping resourceType, redacted attributes, values any) (result, loggable effects) {
+	if redacted != nil {
+		loggable = mapping.readEffects(m, redacted)
+	}
+	if unredacted, exists := values.(attributes); exists {
+		result = mapping.readEffects(m, unredacted)
 	}
 	addToIndex := func(index map[string][]*resourceMapper, key string) {
 		if listed := index[key]; len(listed) == 0 || listed[len(listed)-1] != m {
 			index[key] = append(listed, m)
 		}
 	}
-	result := mapping.readEffects(m, values)
 	for _, rule := range result.rules {
 		addToIndex(m.plan.firewalls, rule.groupID)
+		if !slices.Contains(loggable.rules, rule) {
+			m.plan.sensitiveRules[rule] = true
+		}
 	}
 	for _, policy := range result.policies {
 		addToIndex(m.plan.principals, strings.ToLower(policy.principal))
 	}
-	return result
+	return result, loggable
 }
 
 func (m *resourceMapper) mapResource() {
@@ -290,14 +311,38 @@ func (m *resourceMapper) buildChange(action, resource string, content attributes
 	return Change{Change: &pb.Change{Action: action, Resource: resource, Content: canonical}, Address: m.resource.Address}, err
 }
 
-// addChange adds a change of a shipped domain. If isNarrowing, it permits only what was permitted before. Operators then
-// decide what a policy would refuse: a refusal would keep the wider access, and a commit would rest on the plan's state.
-func (m *resourceMapper) addChange(action, resource string, content attributes, isNarrowing bool) {
+// changeTraits says how addChange treats a change.
+type changeTraits struct {
+	// isNarrowing is set if the change permits only what was permitted before. Operators then decide what a policy
+	// would refuse: a refusal would keep the wider access, and a commit would rest on the plan's state.
+	isNarrowing bool
+	// isSensitive is set if the change derives from a sensitive value.
+	isSensitive bool
+}
+
+// addChange adds a change of a shipped domain. One with a sensitive value cannot enter the log, so it becomes a gap,
+// or an error if validators would refuse it: operators must not approve a violation that they cannot see.
+func (m *resourceMapper) addChange(action, resource string, content attributes, traits changeTraits) {
+	texts := []string{resource}
+	for _, name := range []string{"cidr", "principal", "actions", "resources"} {
+		if list, isList := content[name].([]string); isList {
+			texts = append(texts, list...)
+		} else if content[name] != nil {
+			texts = append(texts, fmt.Sprint(content[name]))
+		}
+	}
 	switch change, err := m.buildChange(action, resource, content); {
 	case err != nil || len(resource) > bundle.MaxResourceLength:
 		m.addGap("the values do not fit into a change")
-	case isNarrowing && domains.CheckChangeRules(change.Change) != nil:
+	case traits.isNarrowing && domains.CheckChangeRules(change.Change) != nil:
 		m.addGap("it keeps or narrows access that the policy would not grant anew")
+	case traits.isSensitive || slices.ContainsFunc(texts, m.plan.holdsSensitiveText):
+		if err := domains.CheckChangeRules(change.Change); err != nil && m.err == nil {
+			m.err = fmt.Errorf("the shipped policy refuses its change %s, which cannot be submitted because it has a sensitive value: %w", action, err)
+		}
+		if !slices.ContainsFunc(m.gaps, func(gap string) bool { return strings.HasSuffix(gap, sensitiveValue.Kind) }) {
+			m.addGap("a value of the change is sensitive")
+		}
 	default:
 		m.changes = append(m.changes, change)
 	}

@@ -145,6 +145,12 @@ func TestOnlyAWiderStatementIsANewGrant(t *testing.T) {
 	for _, test := range []struct{ prefix, wider, narrower string }{
 		{`"Resource":"*","NotAction":`, `"IAM:Create*"`, `"iam:*"`},
 		{`"Action":"s3:GetObject","NotResource":`, `"arn:aws:s3:::a/b/*"`, `"arn:aws:s3:::a/*"`},
+		{`"Action":"s3:GetObject","Resource":`, `"arn:aws:s3:::a/${aws:userid}/*"`, `"arn:aws:s3:::a/${aws:userid}/b/*"`},
+		{conditionalRead, `{"ArnLike":{"aws:PrincipalArn":"arn:aws:iam::1:role/*"}}`, `{"ArnEquals":{"aws:PrincipalArn":"arn:aws:iam::1:role/a"}}`},
+		{conditionalRead, `{"StringEqualsIgnoreCase":{"s3:prefix":"a"}}`, `{"StringEquals":{"s3:prefix":"A"}}`},
+		{conditionalRead, `{"StringNotEquals":{"s3:prefix":"a"}}`, `{"StringNotEqualsIgnoreCase":{"s3:prefix":"a"}}`},
+		{conditionalRead, `{"DateGreaterThanEquals":{"aws:CurrentTime":"2026-01-01"}}`, `{"DateGreaterThan":{"aws:CurrentTime":"2026-01-01"}}`},
+		{conditionalRead, `{"DateGreaterThan":{"aws:CurrentTime":"2026-01-01"}}`, `{"DateGreaterThan":{"aws:CurrentTime":"2040-01-01"}}`},
 		{conditionalRead, `{}`, `{"IpAddress":{"aws:SourceIp":[]}}`},
 		{conditionalRead, `{"IpAddress":{"aws:SourceIp":"192.0.2.0/24"}}`, `{"IpAddress":{"aws:SourceIp":"192.0.2.1"}}`},
 		{conditionalRead, `{"StringLike":{"s3:prefix":"a/*"}}`, `{"StringEquals":{"s3:prefix":"a/b"}}`},

@@ -1,6 +1,7 @@
 package terraform
 
 import (
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -32,6 +33,8 @@ type providerBlock struct {
 	unconfirmedAccount string
 	// hasFixedKey is set if an access key in the plan selects the account, which it does not name.
 	hasFixedKey bool
+	// hasUniformCredentials is set unless for_each can give the block's instances different credentials.
+	hasUniformCredentials bool
 	// observedAccounts are those of the caller identities and the resources that were read through this block.
 	observedAccounts []string
 }
@@ -101,7 +104,7 @@ func (p *planMapper) findProviderBlocks(resource resourceIdentity, deposed strin
 
 func (p *Plan) readProviderBlock(key string) *providerBlock {
 	expressions, _ := p.document.Configuration.Providers[key]["expressions"].(attributes)
-	block := &providerBlock{key: key, hasRegion: expressions["region"] != nil}
+	block := &providerBlock{key: key, hasRegion: expressions["region"] != nil, hasUniformCredentials: parseProviderKey(key).alias == ""}
 	block.region, _ = p.evaluateArgument(key, expressions, "region").(string)
 	if allowed, _ := p.evaluateArgument(key, expressions, "allowed_account_ids").([]any); len(allowed) == 1 {
 		block.account = parseAccount(allowed[0])
@@ -110,6 +113,10 @@ func (p *Plan) readProviderBlock(key string) *providerBlock {
 		return block
 	}
 	credentials := slices.DeleteFunc(slices.Clone(credentialArguments), func(name string) bool { return expressions[name] == nil })
+	usesInstanceKey := func(name string) bool { return strings.Contains(fmt.Sprint(expressions[name]), "each.") }
+	if len(credentials) > 0 || p.hasDeclarations() {
+		block.hasUniformCredentials = !slices.ContainsFunc(credentials, usesInstanceKey)
+	}
 	switch roles, _ := expressions["assume_role"].([]any); {
 	case len(roles) > 0:
 		role, _ := roles[len(roles)-1].(attributes)

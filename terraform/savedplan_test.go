@@ -111,3 +111,14 @@ func TestSavedPlanMustNotChangeDuringShow(t *testing.T) {
 		t.Errorf("error is %v, expected a changed file", err)
 	}
 }
+
+func TestEphemeralResourceWithAnEffectEscalates(t *testing.T) {
+	const text = `{"format_version":"1.2","planned_values":{}}`
+	for resourceType, isExpected := range map[string]bool{"aws_lambda_invocation": true, "aws_ssm_parameter": false} {
+		fromSource := listSavedChanges(t, createSavedPlan(t, text, fmt.Sprintf(`ephemeral %q "a" {}`, resourceType)))
+		fromJSON := listChanges(t, addMembers(text, fmt.Sprintf(`"configuration":{"root_module":{"resources":[{"address":"ephemeral.%s.a","mode":"ephemeral","type":%[1]q}]}}`, resourceType)))
+		if hasEscalation(fromSource) != isExpected || hasEscalation(fromJSON) != isExpected {
+			t.Errorf("%s gives the changes %q from the source and %q from the JSON", resourceType, summarizeChanges(fromSource), summarizeChanges(fromJSON))
+		}
+	}
+}

@@ -65,7 +65,8 @@ func (m *resourceMapper) findBoundAccount() string {
 // sharesAccount reports whether the plan proves that both resources are in one account.
 func (m *resourceMapper) sharesAccount(other *resourceMapper) bool {
 	account := m.findBoundAccount()
-	return m == other || account != "" && account == other.findBoundAccount() || len(m.providers) == 1 && slices.Equal(m.providers, other.providers)
+	return m == other || account != "" && account == other.findBoundAccount() ||
+		len(m.providers) == 1 && m.providers[0].hasUniformCredentials && slices.Equal(m.providers, other.providers)
 }
 
 // mayShareAccount is false if the plan proves that the resources are in different accounts.

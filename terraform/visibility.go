@@ -2,8 +2,11 @@ package terraform
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -32,8 +35,18 @@ var (
 	// inheritingName matches the objects whose members are all descriptive.
 	inheritingName = compileLazily(`^(tags|tags_all|labels|Principal|NotPrincipal|Condition)$`)
 	// userDefinedName matches the objects whose member names say nothing about their values.
-	userDefinedName = compileLazily(`^(data|input|output|query|result)$|(^|_)(variables|vars|env|app_settings|annotations|arguments|keepers|parameters|substitutions|triggers|triggers_replace)$`)
+	userDefinedName = compileLazily(`(?i)^(data|input|output|query|result|body|content|value|plaintext_value)$|(^|_)(variables|vars|env|app_settings|annotations|arguments|keepers|parameters|substitutions|triggers|triggers_replace)$`)
 	identifierName  = compileLazily(`(?i)(^|_|not)(action|name|resource)s?$`)
+	// addressText matches the identifiers whose form no generated secret has: ARNs, IP addresses and the IDs of a network.
+	addressText = compileLazily(`^(arn:|[\d.]+\.\d+(/\d+)?$|[0-9a-f:]+/\d+$|(sg|vpc|subnet)-|\*$)`)
+	// credentialURL matches a URL with a user name, a query or a fragment, each of which can be a token.
+	credentialURL = compileLazily(`://([^/\s]*@|\S*[?#]\S)`)
+)
+
+// These are all members of an IAM policy and of its statements.
+var (
+	documentMember  = compileLazily(`^(Version|Id|Statement)$`)
+	statementMember = compileLazily(`^(Sid|Effect|Condition|(Not)?(Action|Principal|Resource))$`)
 )
 
 // showContext is what the names on the path to a value say about it.
@@ -81,7 +94,7 @@ func (p *Plan) showValue(value any, context showContext) any {
 	case string:
 		return p.showText(value, context)
 	case float64:
-		if context.isSecret {
+		if context.isSecret || p.sensitiveTexts[formatNumber(value)] {
 			return withheldText
 		}
 		if math.Abs(value) >= 1<<53 { // A change's content has no such numbers.
@@ -93,19 +106,31 @@ func (p *Plan) showValue(value any, context showContext) any {
 
 func (p *Plan) showText(text string, context showContext) any {
 	var policy attributes
-	if strings.Contains(text, `"Statement"`) && !p.sensitiveTexts[text] && json.Unmarshal([]byte(text), &policy) == nil {
+	if strings.Contains(text, `"Statement"`) && !p.sensitiveTexts[text] && json.Unmarshal([]byte(text), &policy) == nil && isPolicyDocument(policy) {
 		return p.showAttributes(policy, context)
 	}
 	isDescriptive := !context.isUserDefined && (context.isInherited || descriptiveName().MatchString(context.name)) &&
 		(identifierName().MatchString(context.name) || !secretName().MatchString(text))
-	isShown := isDescriptive && !context.isSecret || identifierText().MatchString(text) && (!context.isSecret || strings.HasPrefix(text, "arn:"))
-	if !isShown || len(text) > maxShownBytes || p.sensitiveTexts[text] || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
+	isIdentifier := identifierText().MatchString(text) && (!context.isUserDefined || addressText().MatchString(text))
+	isShown := isDescriptive && !context.isSecret && !credentialURL().MatchString(text) || isIdentifier && (!context.isSecret || strings.HasPrefix(text, "arn:"))
+	if !isShown || len(text) > maxShownBytes || p.holdsSensitiveText(text) || p.holdsSecret(fmt.Sprintf("%q:%q", context.name, text)) {
 		return withheldText
 	}
 	return text
 }
 
-// maskProviderTags hides the tags that values gets from a provider block, if those may derive from a sensitive variable.
+func isPolicyDocument(document attributes) bool {
+	hasOnlyMembers := func(value any, pattern *regexp.Regexp) bool {
+		object, isObject := value.(attributes)
+		return isObject && !slices.ContainsFunc(slices.Collect(maps.Keys(object)), func(name string) bool { return !pattern.MatchString(name) })
+	}
+	return hasOnlyMembers(document, documentMember()) &&
+		!slices.ContainsFunc(listElements(document["Statement"]), func(statement any) bool { return !hasOnlyMembers(statement, statementMember()) })
+}
+
+func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
+
+// maskProviderTags hides the tags that values gets from a provider block, if those may derive from a sensitive value.
 // Providers copy them without the mark.
 func (p *Plan) maskProviderTags(values attributes) {
 	for mergedName, ownName := range map[string]string{"tags_all": "tags", "effective_labels": "labels", "terraform_labels": "labels"} {
@@ -122,15 +147,15 @@ func (p *Plan) maskProviderTags(values attributes) {
 	}
 }
 
-// maySelectVariable reports whether expression refers to the root variable, or to a value whose origin the plan does not show.
-func maySelectVariable(expression any, name string) bool {
+// hasReference reports whether the tags in expression have a reference that satisfies isSelected.
+func hasReference(expression any, isSelected func(reference string) bool) bool {
 	switch expression := expression.(type) {
 	case []any:
-		return slices.ContainsFunc(expression, func(element any) bool { return maySelectVariable(element, name) })
+		return slices.ContainsFunc(expression, func(element any) bool { return hasReference(element, isSelected) })
 	case attributes:
-		return maySelectVariable(expression["tags"], name) || maySelectVariable(expression["references"], name)
+		return hasReference(expression["tags"], isSelected) || hasReference(expression["references"], isSelected)
 	case string:
-		return expression == "var."+name || strings.HasPrefix(expression, "local.") || strings.HasPrefix(expression, "module.")
+		return isSelected(expression)
 	}
 	return false
 }
@@ -146,12 +171,22 @@ func (p *Plan) holdsSecret(text string) bool {
 }
 
 func (p *Plan) scanText(text string) bool {
+	return p.containsLongSensitiveText(text) || secrets.ScanContent([]byte(text)) != nil
+}
+
+// holdsSensitiveText reports whether text is or contains a value that is marked sensitive, or is an ARN that ends in one.
+func (p *Plan) holdsSensitiveText(text string) bool {
+	return p.sensitiveTexts[text] || p.containsLongSensitiveText(text) ||
+		strings.HasPrefix(text, "arn:") && p.sensitiveTexts[text[strings.LastIndexAny(text, ":/")+1:]]
+}
+
+func (p *Plan) containsLongSensitiveText(text string) bool {
 	for sensitive := range p.sensitiveTexts {
 		if len(sensitive) >= minSecretLength && strings.Contains(text, sensitive) {
 			return true
 		}
 	}
-	return secrets.ScanContent([]byte(text)) != nil
+	return false
 }
 
 // collectSensitiveTexts finds the marked strings, because providers copy values to other attributes without the mark.
@@ -161,12 +196,25 @@ func (p *Plan) collectSensitiveTexts() {
 		p.addSensitiveTexts(resource.Change.Before, resource.Change.BeforeSensitive)
 		p.addSensitiveTexts(resource.Change.After, resource.Change.AfterSensitive)
 	}
-	for name, variable := range p.document.Configuration.RootModule.Variables {
-		p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive)
-		for _, provider := range p.document.Configuration.Providers {
-			tags := []any{findValue(provider, "expressions.default_tags"), findValue(provider, "expressions.default_labels")}
-			p.hasSensitiveProviderTags = p.hasSensitiveProviderTags || variable.Sensitive && maySelectVariable(tags, name)
+	// origins are the variables and resources that have a sensitive value.
+	origins := map[string]bool{}
+	for _, resource := range p.document.PriorState.Values.RootModule.listResources() {
+		if p.addSensitiveTexts(resource.Values, resource.SensitiveValues); hasMark(resource.SensitiveValues) {
+			origins[instanceKey().ReplaceAllString(resource.Address, "")] = true
 		}
+	}
+	for name, variable := range p.document.Configuration.RootModule.Variables {
+		if p.addSensitiveTexts(p.document.Variables[name].Value, variable.Sensitive); variable.Sensitive || variable.Ephemeral {
+			origins["var."+name] = true
+		}
+	}
+	for _, provider := range p.document.Configuration.Providers {
+		tags := []any{findValue(provider, "expressions.default_tags"), findValue(provider, "expressions.default_labels")}
+		p.hasSensitiveProviderTags = p.hasSensitiveProviderTags || hasReference(tags, func(reference string) bool {
+			kind, _, _ := strings.Cut(reference, ".")
+			hasUnknownOrigin := kind == "local" || kind == "module" || kind == "each" || provider["module_address"] != nil
+			return origins[reference] || kind == "ephemeral" || hasUnknownOrigin && len(origins) > 0
+		})
 	}
 }
 
@@ -175,6 +223,10 @@ func (p *Plan) addSensitiveTexts(value, marks any) {
 	case string:
 		if marks == true && value != "" {
 			p.sensitiveTexts[value] = true
+		}
+	case float64:
+		if marks == true && math.Abs(value) > 1 { // Hiding each 0, 1 and -1 would hide most defaults.
+			p.sensitiveTexts[formatNumber(value)] = true
 		}
 	case attributes:
 		for name, element := range value {

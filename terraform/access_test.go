@@ -1,0 +1,61 @@
+package terraform_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// formatNamedPolicy returns the members of the inline policy "read" of the role ci.
+func formatNamedPolicy(statements ...string) string {
+	values := formatRolePolicy(statements...)
+	return `"name":"read",` + values[1:len(values)-1]
+}
+
+func formatExpiringGrant() string {
+	return fmt.Sprintf(`{"Condition":{"DateLessThan":{"aws:CurrentTime":%q}},`, time.Now().Add(8*time.Hour).Format(time.RFC3339)) + readGrant[1:]
+}
+
+func TestRolesOfDifferentAccountsAreDifferentPrincipals(t *testing.T) {
+	formatAccounts := func(expressions, policy string) string {
+		return addMembers(formatResources(formatResource("aws_iam_role_policy.a", "no-op", policy, policy), formatResource("aws_iam_role_policy.b", "create", "", policy)),
+			`"configuration":{"provider_config":{`+formatProvider("aws", expressions)+","+formatProvider("aws.b", otherRole)+`},"root_module":{"resources":[
+			{"address":"aws_iam_role_policy.a","provider_config_key":"aws"},{"address":"aws_iam_role_policy.b","provider_config_key":"aws.b","expressions":{"name":{}}}]}}`)
+	}
+	for _, test := range []struct{ expressions, permanentOutcome, expiringOutcome string }{
+		{otherRole, "escalated", "escalated"},
+		{strings.Replace(otherRole, otherAccount, ownAccount, 1), "refused", "committed"},
+		{`"profile":{}`, "refused", "escalated"},
+	} {
+		checkOutcome(t, formatAccounts(test.expressions, formatNamedPolicy(readGrant)), test.permanentOutcome)
+		checkOutcome(t, formatAccounts(test.expressions, formatNamedPolicy(formatExpiringGrant())), test.expiringOutcome)
+	}
+	for reference, expected := range map[string]string{"each.key": "refused", "local.profile": "escalated"} {
+		sharedAlias := strings.NewReplacer(otherRole, `"profile":{"references":["`+reference+`"]}`, `key":"aws"`, `key":"aws.b"`)
+		checkOutcome(t, sharedAlias.Replace(formatAccounts("", formatNamedPolicy(readGrant))), expected)
+	}
+}
+
+func TestPolicyDoesNotCollideWithItsCopyInTheRole(t *testing.T) {
+	for copied, expected := range map[string]string{denial: "committed", strings.Replace(denial, "s3", "iam", 1): "escalated"} {
+		role := `"name":"ci","inline_policy":[{` + formatNamedPolicy(copied) + `}]`
+		checkOutcome(t, formatResources(formatResource("aws_iam_role.a", "no-op", role, role),
+			formatResource("aws_iam_role_policy.a", "update", formatNamedPolicy(denial), formatNamedPolicy(denial, formatExpiringGrant()))), expected)
+	}
+}
+
+func TestPolicyNarrowsOnlyIfItsRoleIsReplacedUnderTheSameName(t *testing.T) {
+	for newName, expected := range map[string]string{"ci": "escalated", "other": "refused"} {
+		checkOutcome(t, addReference(formatResources(formatResource("aws_iam_role.a", "delete,create", `"name":"ci"`, `"name":"`+newName+`"`),
+			formatResource("aws_iam_role_policy.a", "delete,create", formatNamedPolicy(strings.Replace(readGrant, "GetObject", "*", 1)), formatNamedPolicy(readGrant), `"after_unknown":{"role":true}`),
+		), "aws_iam_role_policy.a", "role", "aws_iam_role.a"), expected)
+	}
+}
+
+func TestPolicyVariableIsNotCoveredByItsSpelling(t *testing.T) {
+	for wider, other := range map[string]string{"*user*": "${aws:userid}", "?": "${aws:userid}", "${aws:userid}/*": "${aws:username}/a", "${*}": "${a}"} {
+		formatPolicy := func(key string) string { return formatNamedPolicy(strings.Replace(readGrant, "2026/*", key, 1)) }
+		checkOutcome(t, formatResources(formatResource("aws_iam_role_policy.a", "update", formatPolicy(wider), formatPolicy(other))), "refused")
+	}
+}

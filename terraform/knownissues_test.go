@@ -1,0 +1,32 @@
+package terraform_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
+)
+
+func expectWrongOutcome(t *testing.T, bugID, text, expected string) {
+	t.Helper()
+	var violation error
+	if actual := predictOutcome(text); actual != expected {
+		violation = fmt.Errorf("plan is %s, expected %s", actual, expected)
+	}
+	knownbug.ExpectFailure(t, bugID, violation)
+}
+
+// The JSON is the same if a dynamic block assumes a role of another account after the constant one.
+func TestConstantRoleInJSONAloneDoesNotBindTheAccount(t *testing.T) {
+	text := formatPlan("aws_iam_role_policy", `"actions":["create"],"after":`+formatRolePolicy(formatExpiringGrant()))
+	expectWrongOutcome(t, "P10", addMembers(text, `"configuration":{"provider_config":{`+formatProvider("aws", otherRole)+`}}`), "escalated")
+}
+
+// The plan is the same if the role has a Deny policy of this name outside the state.
+func TestNamedInlinePolicyOfARoleOutsideTheStateEscalates(t *testing.T) {
+	expectWrongOutcome(t, "P10", formatResources(formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(formatExpiringGrant()))), "escalated")
+}
+
+func TestNarrowingThroughALocalEscalatesBesideAnotherNewGroup(t *testing.T) {
+	expectWrongOutcome(t, "N93", formatReplacedGroupPlan("local.replaced_group"), "escalated")
+}

@@ -1,0 +1,62 @@
+package terraform_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/terraform"
+)
+
+func TestSensitiveViolationBlocksThePlanWithoutShowingTheValue(t *testing.T) {
+	for value, resource := range map[string]string{
+		"203.0.113.7": formatResource("aws_security_group.a", "create", "", `"ingress":[{`+formatIngress("203.0.113.7/32", 22, 22)+`}]`, `"after_sensitive":{"ingress":true}`),
+		"3389":        formatResource("aws_security_group_rule.a", "create", "", formatIngress("0.0.0.0/0", 3389, 3389), `"after_sensitive":{"from_port":true,"to_port":true}`),
+		"logs/2026":   formatResource("aws_iam_role_policy.a", "create", "", formatNamedPolicy(readGrant), `"after_sensitive":{"policy":true}`),
+	} {
+		_, err := require.Value(terraform.ParsePlan(strings.NewReader(formatResources(resource)))).ListChanges(nil)
+		if err == nil || !strings.Contains(err.Error(), "sensitive") || strings.Contains(err.Error(), value) {
+			t.Errorf("error for the sensitive value %s is %v, expected a refusal without it", value, err)
+		}
+	}
+}
+
+func TestSensitiveRuleCountsTowardTheExposureOfItsGroup(t *testing.T) {
+	for cidr, expected := range map[string]string{"198.51.100.0/24": "blocked", "203.0.113.0/24": "escalated", "10.0.0.0/8": "committed"} {
+		rule := formatIngress(cidr, 8443, 8443)
+		checkOutcome(t, formatResources(formatResource("aws_security_group_rule.a", "no-op", rule, rule, `"after_sensitive":{"cidr_blocks":true}`),
+			formatResource("aws_security_group_rule.b", "create", "", formatIngress("198.51.101.0/24", 8443, 8443))), expected)
+	}
+}
+
+func TestUnmarkedSecretsStayOutOfChanges(t *testing.T) {
+	rule := formatIngress("198.51.100.77/32", 443, 443)
+	formatTemplate := func(text string) string { return formatCreation("aws_example", fmt.Sprintf(`"template":%q`, text), "") }
+	const parameter = `"prior_state":{"values":{"root_module":{"resources":[{"address":"data.aws_ssm_parameter.a","mode":"data","values":{"value":"contract-7"},"sensitive_values":{"value":true}}]}}}`
+	for value, text := range map[string]string{
+		"198.51.100.77": formatResources(formatResource("aws_security_group.a", "delete", `"id":"sg-1","ingress":[{`+rule+`}]`, ""),
+			formatResource("aws_security_group_rule.a", "delete", rule, "", `"before_sensitive":{"cidr_blocks":true}`)),
+		"partner-name": formatResources(formatResource("aws_sqs_queue.a", "delete", `"name":"partner-name","arn":"arn:aws:sqs:r:1:partner-name"`, "", `"before_sensitive":{"name":true}`)),
+		"zyx":          formatResources(formatResource("aws_sqs_queue.a", "delete", `"name":"zyx","arn":"arn:aws:sqs:r:1:zyx"`, "", `"before_sensitive":{"name":true}`)),
+		"73914682":     formatResources(formatResource("terraform_data.a", "delete", `"input":73914682,"output":73914682`, "", `"before_sensitive":{"input":true}`)),
+		"contract-7":   addMembers(formatCreation("aws_example", `"tags_all":{"a":"contract-7"}`, ""), parameter),
+		"CONTRACT-7": addMembers(formatCreation("aws_example", `"tags_all":{"a":"CONTRACT-7"}`, ""), parameter+
+			`,"configuration":{"provider_config":{"aws":{"expressions":{"default_tags":[{"tags":{"references":["data.aws_ssm_parameter.a"]}}]}}}}`),
+		"/hooks/a":              formatTemplate(`{"Role":{"Statement":[]},"Settings":{"WEBHOOK_PATH":"/hooks/a"}}`),
+		"/hooks/b":              formatTemplate(`{"Statement":[{"path":"/hooks/b"}]}`),
+		"userinfo":              formatCreation("aws_example", `"location":"https://userinfo@example.com/a.git"`, ""),
+		"signature":             formatCreation("aws_example", `"location":"https://example.com/a?s=signature"`, ""),
+		"correct.horse.battery": formatCreation("aws_example", `"variables":{"A":"correct.horse.battery"}`, ""),
+	} {
+		changes := listChanges(t, text)
+		if !hasEscalation(changes) {
+			t.Errorf("the plan with %s does not escalate", value)
+		}
+		for _, change := range changes {
+			if strings.Contains(change.GetResource()+change.GetContent(), value) {
+				t.Errorf("%s is in the change of %s: %s", value, change.GetResource(), change.GetContent())
+			}
+		}
+	}
+}
