@@ -20,3 +20,4 @@ One validator's watermark can be a block ahead of all other disks. If its own di
 **Tests.** `TestWatermarksCoverEveryReceipt` and `TestWatermarksAdmitOneLostDiskAfterAnyPowerLoss`.
 
 **Cost.** One more `fdatasync` in each round that certifies entries. A validator that cannot write `watermark_directory` stops voting.
+With `declog bench --validators 4 --rate 200` on a busy machine, two runs had a median of 96 and 100 ms, against 97 and 98 ms before. Slow disks were not measured.

@@ -19,6 +19,7 @@ const (
 	// so a hot window holds at least preallocationsPerWindow steps.
 	preallocationBytes      = 4 << 20
 	preallocationsPerWindow = 512
+	minPreallocationBytes   = 64 << 10
 	// One read covers at most maxCombinedBytes. Copying maxSkippedBytes between two records costs as much as a system call.
 	maxCombinedBytes = 64 << 10
 	maxSkippedBytes  = 4 << 10
@@ -146,7 +147,9 @@ func (w *writeAheadLog) writeChunk(pending chunk) error {
 		}
 	}
 	if end := pending.start.getOffset() + int64(len(pending.data)); end > w.allocatedBytes {
-		target := max(end, min(end+w.preallocationBytes, w.segmentBytes))
+		// Each start ends a segment early, so the step grows with the segment.
+		stepBytes := min(max(end, minPreallocationBytes), w.preallocationBytes)
+		target := max(end, min(end+stepBytes, w.segmentBytes))
 		err := w.file.Preallocate(w.allocatedBytes, target-w.allocatedBytes)
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			return err

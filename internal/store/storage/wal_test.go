@@ -43,3 +43,19 @@ func TestPreallocationStaysWithinTheMarginOfASmallWindow(t *testing.T) {
 		t.Errorf("%d bytes are preallocated, expected 1 to %d", allocatedBytes, limit)
 	}
 }
+
+func TestRepeatedStartsPreallocateLittle(t *testing.T) {
+	const startCount = 20
+	var allocatedBytes int64
+	options := makeOptions(allocationFS{vfs.NewMem(), &allocatedBytes}, OpenMemoryIndex)
+	options.SegmentBytes = defaultSegmentBytes
+	for height := range uint64(startCount) {
+		store, _ := openStore(t, options)
+		store.AppendSafety(makeSafety(height))
+		require.NoError(t, store.Sync())
+		require.NoError(t, store.Close())
+	}
+	if limit := int64(startCount * 100 << 10); allocatedBytes > limit {
+		t.Errorf("%d starts preallocated %d bytes, expected at most %d", startCount, allocatedBytes, limit)
+	}
+}
