@@ -3,83 +3,79 @@ package secrets
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"bytes"
-	"compress/bzip2"
-	"compress/gzip"
-	"compress/zlib"
+	"errors"
 	"fmt"
 	"io"
-
-	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
-	"github.com/ulikunitz/xz/lzma"
 )
 
 const (
 	maxDecompressedBytes = 256 << 20
+	// A larger member is scanned in overlapping segments, which bounds memory.
+	segmentBytes, segmentOverlapBytes = 16 << 20, maxObjectBytes
 	// maxFalseMagicCount bounds, for each format, the work on a file that has its magic number many times by chance.
 	maxFalseMagicCount = 4096
 )
 
-const (
-	zipMagic                 = "PK\x03\x04"
-	tarMagic, tarMagicOffset = "ustar", 257
-)
-
-func openZlib(source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }
-
-var compressionFormats = []struct {
-	magic      string
-	openReader func(io.Reader) (io.Reader, error)
-}{
-	{"\x1f\x8b\x08", func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
-	{"BZh", func(source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil }},
-	{"\xfd7zXZ", func(source io.Reader) (io.Reader, error) { return xz.NewReader(source) }},
-	{"]\x00\x00\x80\x00\xff", func(source io.Reader) (io.Reader, error) { return lzma.NewReader(source) }},
-	{"\x28\xb5\x2f\xfd", func(source io.Reader) (io.Reader, error) {
-		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1)) // Starts no goroutine, so it needs no Close.
-	}},
-	{"x\x01", openZlib}, {"x\x5e", openZlib}, {"x\x9c", openZlib}, {"x\xda", openZlib},
-}
-
-func hasArchivePrefix(content []byte) bool {
-	for _, format := range compressionFormats {
-		if bytes.HasPrefix(content, []byte(format.magic)) {
-			return true
-		}
-	}
-	return bytes.HasPrefix(content, []byte(zipMagic))
+func isTar(content []byte) bool {
+	const magic, magicOffset = "ustar", 257
+	return bytes.HasPrefix(content[min(len(content), magicOffset):], []byte(magic))
 }
 
 // scanMembers scans the files of an archive, or else the compressed streams anywhere in content, as in a PDF or an HTTP response.
-func (s *scanner) scanMembers(content []byte, depth int) error {
-	if bytes.HasPrefix(content[min(len(content), tarMagicOffset):], []byte(tarMagic)) {
-		archive := tar.NewReader(bytes.NewReader(content))
-		for _, err := archive.Next(); err == nil; _, err = archive.Next() {
-			if _, err := s.scanMember(archive, depth); err != nil {
-				return err
-			}
+func (s *Scanner) scanMembers(content []byte, depth int) error {
+	if hasUnsupportedPrefix(content) || depth == 0 && hasAnyPrefix(content, compressMagic) {
+		return errUnsupportedFormat
+	}
+	if isTar(content) {
+		if isComplete, err := s.scanTar(bytes.NewReader(content), depth); isComplete || err != nil {
+			return err
 		}
-		return nil
 	}
 	if bytes.Contains(content, []byte(zipMagic)) {
 		if archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content))); err == nil {
 			return s.scanZip(archive, depth)
 		}
 	}
-	return s.scanStreams(content, depth)
+	if err := s.checkXZBlocks(content); err != nil {
+		return err
+	}
+	for _, format := range compressionFormats {
+		if err := s.scanStreams(content, format, depth); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (s *scanner) scanZip(archive *zip.Reader, depth int) error {
+func (s *Scanner) scanTar(source io.Reader, depth int) (isComplete bool, _ error) {
+	for archive := tar.NewReader(source); ; {
+		if _, err := archive.Next(); err != nil {
+			return errors.Is(err, io.EOF), nil
+		}
+		if err := s.scanMember(s.newMeteredReader(archive), depth); err != nil {
+			return false, err
+		}
+	}
+}
+
+func (s *Scanner) scanZip(archive *zip.Reader, depth int) error {
 	for _, file := range archive.File {
-		if file.Name == "tfplan" {
+		if file.Name == savedPlanFileName {
 			return &Finding{Line: 1, Description: planDescription}
+		}
+		if err := s.addWork(int(file.CompressedSize64 % maxDecompressedBytes)); err != nil { // Members can overlap.
+			return err
+		}
+		if file.Flags&zipEncryptionFlag != 0 {
+			return errUnsupportedFormat
 		}
 		reader, err := file.Open()
 		if err != nil {
-			return fmt.Errorf("archive cannot be scanned for secrets: %w", err)
+			return fmt.Errorf("%w: %w", errUnscannable, err)
 		}
-		_, err = s.scanMember(reader, depth)
+		err = s.scanMember(s.newMeteredReader(reader), depth)
 		if reader.Close(); err != nil {
 			return err
 		}
@@ -87,41 +83,81 @@ func (s *scanner) scanZip(archive *zip.Reader, depth int) error {
 	return nil
 }
 
-func (s *scanner) scanStreams(content []byte, depth int) error {
-	for _, format := range compressionFormats {
-		for rest, falseCount := content, 0; falseCount < maxFalseMagicCount; rest = rest[1:] {
-			offset := bytes.Index(rest, []byte(format.magic))
-			if offset < 0 {
-				break
+// scanStreams reports a stream that it cannot decode only at the start of content. Elsewhere a magic number occurs by chance.
+func (s *Scanner) scanStreams(content []byte, format compressionFormat, depth int) error {
+	for rest, falseCount := content, 0; falseCount < maxFalseMagicCount; rest = rest[1:] {
+		offset := bytes.Index(rest, []byte(format.magic))
+		if offset < 0 {
+			break
+		}
+		if err := s.addWork(format.decoderBytes); err != nil {
+			return err
+		}
+		rest = rest[offset:]
+		input := s.newMeteredReader(bytes.NewReader(rest))
+		source, output := bufio.NewReader(input), s.newMeteredReader(nil)
+		if output.source, output.err = format.openReader(rest, source); output.err == nil {
+			if err := s.scanMember(output, depth); err != nil {
+				return err
 			}
-			rest = rest[offset:]
-			source, byteCount := bytes.NewReader(rest), 0
-			if reader, err := format.openReader(source); err == nil {
-				if byteCount, err = s.scanMember(reader, depth); err != nil {
-					return err
-				}
+		} else if finding, isFinding := errors.AsType[*Finding](output.err); isFinding {
+			return finding
+		}
+		if len(rest) == len(content) {
+			if err := convertDecoderError(output.err); err != nil {
+				return err
 			}
-			if readCount := len(rest) - source.Len(); byteCount < readCount/2 {
-				falseCount++
-			} else {
-				rest = rest[readCount-1:]
+			// These decoders drop their last output. Below depth 0, the scan itself can have truncated the stream.
+			if depth == 0 && hasAnyPrefix(rest, xzMagic, lzmaMagic, zstdMagic) && errors.Is(output.err, io.ErrUnexpectedEOF) {
+				return fmt.Errorf("%w: it is truncated", errUnscannable)
 			}
+		}
+		if readCount := input.byteCount - source.Buffered(); output.byteCount <= readCount/2 {
+			falseCount++
+		} else {
+			rest = rest[max(readCount-1, 0):]
 		}
 	}
 	return nil
 }
 
-// scanMember returns the decompressed size.
-func (s *scanner) scanMember(reader io.Reader, depth int) (byteCount int, err error) {
-	// The readable part of a damaged stream can still hold a secret.
-	content, _ := io.ReadAll(io.LimitReader(reader, maxDecompressedBytes-s.decompressedBytes.Load()+1))
-	switch {
-	case s.decompressedBytes.Add(int64(len(content))) > maxDecompressedBytes:
-		err = fmt.Errorf("archive cannot be scanned for secrets: it expands to more than %d bytes", maxDecompressedBytes)
-	case depth < maxEncodingDepth:
-		err = s.scanFile(content, depth+1)
-	case len(content) >= minTextLength:
-		err = fmt.Errorf("archive cannot be scanned for secrets: it is nested more than %d levels deep", maxEncodingDepth)
+// scanMember leaves a read error in member, because the readable part of a damaged stream can still hold a secret.
+func (s *Scanner) scanMember(member *meteredReader, depth int) error {
+	var segment bytes.Buffer
+	for lineCount, isFirst := 0, true; ; isFirst = false {
+		readCount, _ := io.CopyN(&segment, member, int64(segmentBytes-segment.Len()))
+		content, isLast := segment.Bytes(), segment.Len() < segmentBytes
+		switch {
+		case depth >= maxEncodingDepth && len(content) >= minTextLength:
+			return fmt.Errorf("%w: it is nested more than %d levels deep", errUnscannable, maxEncodingDepth)
+		case depth >= maxEncodingDepth:
+			return nil
+		case isFirst && !isLast && (isTar(content) || hasArchivePrefix(content)):
+			return s.scanLargeArchive(content, member, depth+1)
+		case s.decompressedBytes.Add(readCount) > maxDecompressedBytes:
+			return errLargeExpansion
+		}
+		err := s.scanFile(content, depth+1)
+		if finding, isFinding := errors.AsType[*Finding](err); isFinding {
+			finding.Line += lineCount
+		}
+		if err != nil || isLast {
+			return err
+		}
+		lineCount += bytes.Count(segment.Next(segmentBytes-segmentOverlapBytes), []byte("\n"))
 	}
-	return len(content), err
+}
+
+// scanLargeArchive scans an archive that consists of prefix and rest. Only tar can be read without holding it whole.
+func (s *Scanner) scanLargeArchive(prefix []byte, rest io.Reader, depth int) error {
+	source := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(prefix), rest), N: maxDecompressedBytes}
+	switch isComplete, err := s.scanTar(source, depth); {
+	case err != nil:
+		return err
+	case source.N == 0:
+		return errLargeExpansion
+	case !isComplete:
+		return fmt.Errorf("%w: it holds an archive of %d bytes or more that is not a valid tar", errUnscannable, segmentBytes)
+	}
+	return s.scanMember(s.newMeteredReader(source), depth)
 }

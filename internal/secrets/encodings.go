@@ -24,6 +24,7 @@ const (
 	digits           = "0123456789"
 	upperCaseLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	alphanumerics    = upperCaseLetters + "abcdefghijklmnopqrstuvwxyz" + digits
+	lowerCaseBase32  = "abcdefghijklmnopqrstuvwxyz234567"
 )
 
 // alphabet is a set of bytes.
@@ -66,10 +67,12 @@ var decoders = []decoder{
 	runEncoding{base64Alphabet, "", 4, base64.RawStdEncoding.AppendDecode}.decodeRuns,
 	runEncoding{base64URLAlphabet, "-_", 4, base64.RawURLEncoding.AppendDecode}.decodeRuns,
 	runEncoding{newAlphabet(upperCaseLetters + "234567"), "", 1, base32.StdEncoding.WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
+	runEncoding{newAlphabet(lowerCaseBase32), "", 1, base32.NewEncoding(lowerCaseBase32).WithPadding(base32.NoPadding).AppendDecode}.decodeRuns,
 	runEncoding{hexAlphabet, "", 2, hex.AppendDecode}.decodeRuns,
 	runEncoding{newAlphabet(digits + ", \r\n"), digits, 1, appendDecimalBytes}.decodeRuns,
 	runEncoding{newAlphabet(alphanumerics + "%+*-._~:=&@$"), "%", 1, appendFormValue}.decodeRuns,
 	decodeHexDumps,
+	decodeCharacterDumps,
 	decodeQuotedPrintable,
 }
 
@@ -166,31 +169,6 @@ func appendFormValue(decoded, run []byte) ([]byte, error) {
 	}
 	value, err := url.QueryUnescape(string(run))
 	return append(decoded, value...), err
-}
-
-// decodeHexDumps reads the output of xxd, hexdump -C and od -tx1: lines of groups of one or two bytes, after an optional address.
-func decodeHexDumps(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		var decoded []byte
-		var dumpOffset, lineEnd int
-		for line := range bytes.Lines(text) {
-			previousLength, isFirstField := len(decoded), true
-			for field := range bytes.FieldsSeq(line) {
-				if (len(field) == 2 || len(field) == 4) && hexAlphabet.findEnd(field, 0) == len(field) {
-					decoded, _ = hex.AppendDecode(decoded, field)
-				} else if !isFirstField {
-					break
-				}
-				isFirstField = false
-			}
-			if lineEnd += len(line); len(decoded) == previousLength || lineEnd == len(text) {
-				if !yield(dumpOffset, decoded) {
-					return
-				}
-				decoded, dumpOffset = nil, lineEnd
-			}
-		}
-	}
 }
 
 // decodeQuotedPrintable joins the lines of an email that end in a soft line break.

@@ -104,8 +104,11 @@ type window struct {
 	start, end int
 }
 
-// findMatch returns a secret that has a keyword in text[start:end]. Without one, description is empty.
-func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, description string) {
+// findMatch returns a secret that has a keyword in text[start:end]. Without one, or if addWork fails, description is empty.
+func (s *ruleSet) findMatch(text []byte, start, end int, addWork func(byteCount int) error) (offset int, description string) {
+	if addWork(end-start) != nil {
+		return 0, ""
+	}
 	folded := slices.Clone(text[start:end])
 	for index, character := range folded { // bytes.ToLower would change the offsets in invalid UTF-8.
 		if 'A' <= character && character <= 'Z' {
@@ -117,6 +120,15 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 	s.keywords.Walk(folded, func(position, length, keyword int64) bool {
 		first, last := max(start+int(position)-leadingBytes, 0), min(start+int(position)+trailingBytes, len(text))
 		for _, r := range s.rulesByKeyword[keyword] {
+			if r.ID == kubernetesRuleID {
+				offsets, readBytes := findDataMembers(text, start+int(position-length)+1)
+				if addWork(readBytes) != nil {
+					return false
+				}
+				for _, offset := range offsets {
+					windows = append(windows, &window{r, offset, min(offset+trailingBytes, len(text))})
+				}
+			}
 			if r.IsAnchored {
 				windows = append(windows, &window{r, start + int(position-length) + 1, last})
 			} else if previous := lastWindows[r]; previous != nil && previous.end >= first {
@@ -129,6 +141,9 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 		return true
 	})
 	for _, w := range windows {
+		if addWork(w.extendToTokens(text)) != nil {
+			break
+		}
 		if offset = w.findSecret(text); offset < 0 {
 			continue
 		}
@@ -140,9 +155,8 @@ func (s *ruleSet) findMatch(text []byte, start, end int) (offset int, descriptio
 	return 0, ""
 }
 
-// findSecret returns the offset in text of the rule's first match that is not allowed, or -1.
-func (w *window) findSecret(text []byte) int {
-	// A window that split a token would miss a long credential, and give a pattern a false word boundary.
+// extendToTokens keeps w from splitting a token, which would miss a long credential, and give a pattern a false word boundary.
+func (w *window) extendToTokens(text []byte) (readBytes int) {
 	isToken := func(character byte) bool {
 		return base64Alphabet[character] || strings.IndexByte("_-.", character) >= 0
 	}
@@ -154,12 +168,18 @@ func (w *window) findSecret(text []byte) int {
 		end++
 	}
 	// Inside a token that is longer than any credential, the extended windows would overlap many times.
-	if start == w.start-maxMatchBytes {
-		start = w.start
+	if start != w.start-maxMatchBytes {
+		w.start = start
 	}
-	if end == w.end+maxMatchBytes {
-		end = w.end
+	if end != w.end+maxMatchBytes {
+		w.end = end
 	}
+	return end - start
+}
+
+// findSecret returns the offset in text of the rule's first match that is not allowed, or -1.
+func (w *window) findSecret(text []byte) int {
+	start, end := w.start, w.end
 	if prefix := w.rule.AllowedPrefix; prefix != nil && prefix.load().Match(text[max(start-maxPrefixBytes, 0):start]) {
 		return -1
 	}

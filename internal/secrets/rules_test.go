@@ -1,9 +1,13 @@
 package secrets
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
 )
 
 // checkFindings scans each text in several encodings.
@@ -46,4 +50,33 @@ func TestAccessKeyIDIsAllowedOnlyWithoutItsSecretKey(t *testing.T) {
 		checkFindings(t, true, fmt.Sprintf(`{"AccessKeyId":%q,%q:%q}`, keyID, name, secretKey), fmt.Sprintf("%s: %s\nAccessKeyId: %s", name, secretKey, keyID))
 	}
 	checkFindings(t, true, "aws_access_key_id = "+keyID, `{"ResourceName": "`+keyID+`"}`)
+}
+
+func TestOrdinarySpellingsOfACredentialAreFound(t *testing.T) {
+	password := generateToken("k7", alphanumerics, 20)
+	checkFindings(t, true, "password: "+password+" # rotated monthly", "password: "+password+"  ", "password: Xq."+password, "password: @"+password,
+		`{"password":"(`+password+`"}`, `{"password":"<`+password+`"}`, `{"password":"[`+password+`"}`,
+		`{"SecretString": "{\"user\": \"app\", \"pass\": \"`+password+`\"}"}`, "aws rds create-db-instance --master-user-password "+password,
+		generateToken("aws configure set aws_secret_access_key ", alphanumerics, 40), "SECRET_KEY = 'x7!"+password+"'",
+		"GITLAB_TOKEN="+password, "gitlab_token: "+password, `DB_PASSWORD="correct horse battery staple"`, `{"passphrase": "correct horse battery staple"}`)
+	checkFindings(t, false, "password = random_password.db1.result", "password: self.password2", "password: required # since v2",
+		"password=(sensitive value)", `{"password":"<db-password-1>"}`, "psql --no-password orders1", "tool reset-password alice1",
+		"NEXT_TOKEN="+password, "creation_token: "+password, `"secret_key": "vault:kv/orders/production#key2"`, `DB_PASSWORD="$(cat password file)"`,
+		`{"SecretString": "{\"password\": \"${Password}\"}"}`, `{"password": "must have 12 characters"}`, `{"passphrase": "Enter your passphrase"}`)
+}
+
+func TestKubernetesSecretIsFoundAtAnyDistanceFromItsKind(t *testing.T) {
+	certificate, value := encodeBase64(string(generateBytes(9000))), encodeBase64(generateToken("", alphanumerics, 12))
+	data := "data:\n  ca.crt: " + certificate + "\n  elastic: " + value + "\n"
+	metadata := "metadata:\n  annotations:\n" + strings.Repeat("    example.com/owner: the search team\n", 30)
+	formatListItem := func(object string) string {
+		return "- " + strings.ReplaceAll(strings.TrimSpace(object), "\n", "\n  ") + "\n"
+	}
+	secret := map[string]any{"data": map[string]string{"a": "", "ca.crt": certificate, "elastic": value}, "kind": "Secret"}
+	configMap := map[string]any{"data": secret["data"], "kind": "ConfigMap", "source": map[string]string{"kind": "Secret"}}
+	checkFindings(t, true, data+"kind: Secret", "kind: Secret\n"+metadata+data, "items:\n"+formatListItem(data+"kind: Secret"),
+		strings.ReplaceAll("\n"+data+"kind: Secret", "\n", "\n2026-03-01T10:00:00Z "),
+		string(require.Value(json.Marshal(secret))), string(require.Value(json.MarshalIndent(secret, "", "    "))))
+	checkFindings(t, false, data+"---\nkind: Secret\n"+metadata, data+"source:\n  kind: Secret",
+		formatListItem("kind: Secret\n"+metadata)+formatListItem(data+"kind: ConfigMap"), string(require.Value(json.Marshal(configMap))))
 }

@@ -4,15 +4,19 @@ package secrets
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -34,18 +38,50 @@ type Finding struct {
 
 func (f *Finding) Error() string { return fmt.Sprintf("line %d holds %s", f.Line, f.Description) }
 
-// ScanContent returns a *Finding if content holds a secret, and another error if it is an archive that is too large or too deeply nested to scan.
-func ScanContent(content []byte) error {
-	scanner := &scanner{}
-	return scanner.scanFile(content, 0)
-}
+// ScanContent returns a *Finding if content holds a secret, and another error if it is an archive that cannot be scanned.
+func ScanContent(content []byte) error { return newUnlimitedScanner().scanContent(content) }
 
-// scanner holds the state of one ScanContent call.
-type scanner struct {
+// Scanner scans one message within limits. It is not safe for concurrent use.
+type Scanner struct {
+	getContextError    func() error
+	extraWorkers       *semaphore.Weighted
+	remainingWorkBytes atomic.Int64
+	// decompressedBytes counts for the current item.
 	decompressedBytes atomic.Int64
 }
 
-func (s *scanner) scanFile(content []byte, depth int) error {
+// NewScanner returns a Scanner that uses up to workerCount goroutines. It stops when ctx ends, or when the bytes that it
+// has read, decoded and allocated exceed maxWorkBytes.
+func NewScanner(ctx context.Context, maxWorkBytes int64, workerCount int) *Scanner {
+	s := &Scanner{getContextError: ctx.Err, extraWorkers: semaphore.NewWeighted(int64(max(workerCount-1, 0)))}
+	s.remainingWorkBytes.Store(maxWorkBytes)
+	return s
+}
+
+func newUnlimitedScanner() *Scanner {
+	return NewScanner(context.Background(), math.MaxInt64, runtime.GOMAXPROCS(0))
+}
+
+// cleanDigests holds the digests of recent content without a secret. Retries and the changes of one plan repeat their items.
+var cleanDigests, _ = lru.New[[sha256.Size]byte, struct{}](4096)
+
+func (s *Scanner) scanContent(content []byte) error {
+	digest := sha256.Sum256(content)
+	if _, isClean := cleanDigests.Get(digest); isClean {
+		return nil
+	}
+	s.decompressedBytes.Store(0)
+	err := runWithRecovery(func() error { return s.scanFile(content, 0) })
+	if err = cmp.Or(s.addWork(0), err); err == nil { // A decoder can have dropped the error of addWork.
+		cleanDigests.Add(digest, struct{}{})
+	}
+	return err
+}
+
+func (s *Scanner) scanFile(content []byte, depth int) error {
+	if err := s.addWork(len(content)); err != nil {
+		return err
+	}
 	if isBinaryPrivateKey(content) {
 		return &Finding{Line: 1, Description: "a credential (private key in DER)"}
 	}
@@ -72,14 +108,14 @@ func isBinaryPrivateKey(content []byte) bool {
 }
 
 // scanText searches text, and then the encodings in it. Each transformation keeps the line numbers.
-func (s *scanner) scanText(text []byte, depth int) error {
+func (s *Scanner) scanText(text []byte, depth int) error {
 	var tasks []func() error
 	for start := 0; start < len(text); start += chunkBytes {
 		tasks = append(tasks, func() error {
-			if offset, description := loadRuleSet().findMatch(text, start, min(start+chunkBytes+maxMatchBytes, len(text))); description != "" {
+			if offset, description := loadRuleSet().findMatch(text, start, min(start+chunkBytes+maxMatchBytes, len(text)), s.addWork); description != "" {
 				return moveFinding(&Finding{Line: 1, Description: description}, text[:offset])
 			}
-			return nil
+			return s.addWork(0)
 		})
 	}
 	if depth < maxEncodingDepth {
@@ -93,31 +129,15 @@ func (s *scanner) scanText(text []byte, depth int) error {
 			tasks = append(tasks, func() error { return s.scanEncoded(text, decode, depth) })
 		}
 	}
-	return runTasks(tasks, len(text) > chunkBytes)
-}
-
-// runTasks returns the error of the first task that has one.
-func runTasks(tasks []func() error, isParallel bool) error {
-	results := make([]error, len(tasks))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, task := range tasks {
-		if isParallel {
-			group.Go(func() error {
-				results[index] = task()
-				return nil
-			})
-		} else if err := task(); err != nil {
-			return err
-		}
-	}
-	_ = group.Wait() // Each error is in results.
-	return cmp.Or(results...)
+	return s.runTasks(tasks, len(text) > chunkBytes)
 }
 
 // scanEncoded reports a finding on the line where its encoded part starts.
-func (s *scanner) scanEncoded(text []byte, decode decoder, depth int) error {
+func (s *Scanner) scanEncoded(text []byte, decode decoder, depth int) error {
 	for offset, decoded := range decode(text) {
+		if err := s.addWork(len(decoded)); err != nil {
+			return err
+		}
 		if !hasText(decoded) && !hasArchivePrefix(decoded) && !isBinaryPrivateKey(decoded) {
 			continue
 		}

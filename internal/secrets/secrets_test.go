@@ -298,7 +298,7 @@ func TestCredentialPrefixInRandomDataIsNoFinding(t *testing.T) {
 }
 
 func TestOversizedArchiveIsRefused(t *testing.T) {
-	s := &scanner{}
+	s := newUnlimitedScanner()
 	s.decompressedBytes.Store(maxDecompressedBytes - 3)
 	if err := s.scanFile([]byte(compressText("text")), 0); err == nil || !strings.Contains(err.Error(), "expands to more than") {
 		t.Errorf("result is %v, expected the size limit", err)
@@ -332,7 +332,7 @@ func BenchmarkScanContent(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(content)))
 			for b.Loop() {
-				require.NoError(b, ScanContent(content))
+				require.NoError(b, newUnlimitedScanner().scanFile(content, 0))
 			}
 		})
 	}
@@ -344,7 +344,10 @@ func FuzzScanContent(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		original := slices.Clone(content)
-		if _ = ScanContent(content); !bytes.Equal(content, original) {
+		if err := ScanContent(content); errors.Is(err, errPanic) {
+			t.Error(err)
+		}
+		if !bytes.Equal(content, original) {
 			t.Error("the scan has changed content")
 		}
 	})

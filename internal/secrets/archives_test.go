@@ -1,0 +1,60 @@
+package secrets
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"strings"
+	"testing"
+
+	"github.com/ulikunitz/xz/lzma"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+)
+
+func compressWithLZMA(text string, dictionaryBytes uint32) string {
+	var buffer bytes.Buffer
+	writer := require.Value(lzma.WriterConfig{DictCap: 1 << 12}.NewWriter(&buffer))
+	require.Value(writer.Write([]byte(text)))
+	require.Value(0, writer.Close())
+	binary.LittleEndian.PutUint32(buffer.Bytes()[1:], dictionaryBytes)
+	return buffer.String()
+}
+
+// replaceXZBlockHeader replaces the first block header of stream, which has 8 bytes and a checksum.
+func replaceXZBlockHeader(stream, header string) string {
+	return stream[:12] + string(binary.LittleEndian.AppendUint32([]byte(header), crc32.ChecksumIEEE([]byte(header)))) + stream[24:]
+}
+
+func TestCompressedStreamIsScannedOrRefused(t *testing.T) {
+	const finding, refusal = "holds a", "cannot be scanned"
+	text := strings.Repeat(generateToken(" ghp_", alphanumerics, 36), 9)
+	archive, plan, stream := createZip("a.txt", text), createZip("tfplan", ""), encodings["xz"].encode(text)
+	for name, test := range map[string]struct{ content, expected string }{
+		"lzma -1":                    {compressWithLZMA(text, 1<<20), finding},
+		"lzma -9":                    {compressWithLZMA(text, 1<<26), finding},
+		"zip without its end":        {archive[:len(archive)-30], finding},
+		"saved plan without its end": {plan[:len(plan)-30], finding},
+		"gzip after a damaged tar":   {createTar("")[:300] + compressText(text), finding},
+		"lzma with 1 GiB dictionary": {compressWithLZMA(text, 1<<30), refusal},
+		"xz with 4 GiB dictionary":   {"text " + replaceXZBlockHeader(stream, "\x02\x00\x21\x01\x28\x00\x00\x00"), refusal},
+		"xz --x86":                   {replaceXZBlockHeader(stream, "\x02\x01\x04\x00\x21\x01\x08\x00"), refusal},
+		"xz without its end":         {stream[:50], refusal},
+		"zstd --long=31":             {"\x28\xb5\x2f\xfd\x00\xa8\x09\x00\x00a", refusal},
+		"lz4":                        {"\x04\x22\x4d\x18\x64\x40\xa7\x01\x00\x00\x80a", refusal},
+		"7z in tar":                  {createTar("7z\xbc\xaf\x27\x1c\x00\x04"), refusal},
+	} {
+		if err := ScanContent([]byte(test.content)); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s: result is %v, expected %q", name, err, test.expected)
+		}
+	}
+}
+
+func TestMagicNumberInRandomDataIsNotRefused(t *testing.T) {
+	data := string(generateBytes(500))
+	for _, magic := range []string{"\x28\xb5\x2f\xfd\x00\xa8", "\x04\x22\x4d\x18\x64\x40", "PK\x03\x04", "]\x00\x00", "\xfd7zXZ\x00", "\x1f\x9d\x90"} {
+		if err := ScanContent([]byte(data + magic + data)); err != nil {
+			t.Errorf("%q: %v", magic, err)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package secrets
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+// ErrSecret is in the error for a message that holds a secret, or content that cannot be scanned.
+var ErrSecret = errors.New("secrets must not enter the log")
+
+// ScanProposal scans all that a proposer chooses. The error is ErrSecret, ErrWorkLimit, or that of the Scanner's context.
+func (s *Scanner) ScanProposal(proposal *pb.Proposal, evidence *pb.Evidence) error {
+	type part struct {
+		name    string
+		content []byte
+	}
+	parts := []part{
+		{"the idempotency key", []byte(proposal.GetIdempotencyKey())},
+		{"the change's action", []byte(proposal.GetChange().GetAction())},
+		{"the change's resource", []byte(proposal.GetChange().GetResource())},
+		{"the change's content", []byte(proposal.GetChange().GetContent())},
+	}
+	for index, item := range evidence.GetManifest().GetItems() {
+		parts = append(parts,
+			part{fmt.Sprintf("the name of evidence item %d", index+1), []byte(item.GetName())},
+			part{fmt.Sprintf("the kind or attested resource of evidence item %d", index+1), []byte(item.GetKind() + " " + item.GetAttestation().GetResource())})
+		if index < len(evidence.GetContents()) {
+			parts = append(parts, part{fmt.Sprintf("evidence item %q", item.GetName()), evidence.GetContents()[index]})
+		}
+	}
+	for _, part := range parts {
+		if err := s.scanPart(part.name, part.content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanClaim returns ErrSecret if the claim's ID or note holds a secret.
+func ScanClaim(claim *pb.Claim) error {
+	s := newUnlimitedScanner()
+	return cmp.Or(s.scanPart("the claim ID", []byte(claim.GetClaimId())), s.scanPart("the note", []byte(claim.GetNote())))
+}
+
+// ScanAction returns ErrSecret if the action's reason holds a secret. It skips what the action copies from an entry,
+// so that operators can deny or redact a proposal that holds one.
+func ScanAction(action *pb.Action) error {
+	return newUnlimitedScanner().scanPart("the reason", []byte(action.GetReason()))
+}
+
+func (s *Scanner) scanPart(name string, content []byte) error {
+	if err := s.scanContent(content); err != nil {
+		return cmp.Or(s.addWork(0), fmt.Errorf("%s: %w; %w", name, err, ErrSecret))
+	}
+	return nil
+}
