@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -36,6 +38,9 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err == nil {
 		return console.ExitSuccess
 	}
+	if exitCode == console.ExitUsage {
+		app.JSONOutput = hasJSONFlag(arguments)
+	}
 	if exit, hasCode := errors.AsType[*console.ExitError](err); hasCode {
 		exitCode, err = exit.Code, exit.Err
 	}
@@ -46,6 +51,20 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return exitCode
+}
+
+// hasJSONFlag is for usage errors, because flag parsing stops at the first invalid argument.
+func hasJSONFlag(arguments []string) (isSet bool) {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		}
+		if name, value, hasValue := strings.Cut(argument, "="); name == "--json" {
+			isTrue, _ := strconv.ParseBool(value)
+			isSet = isTrue || !hasValue
+		}
+	}
+	return isSet
 }
 
 // Main runs the command line of the process and exits.
