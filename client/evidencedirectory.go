@@ -11,7 +11,8 @@ import (
 )
 
 // ReadEvidenceDirectories returns the bundle of the files in directories, of which a missing one counts as empty.
-// Hidden files are left out. An item's kind is that of its attestation, or else its file name up to the first dot.
+// Hidden files are left out. An item's kind is that of its attestation, or else its file name up to the first dot,
+// truncated to bundle.MaxKindLength.
 func ReadEvidenceDirectories(maxBundleBytes uint64, directories ...string) (*bundle.Bundle, error) {
 	var references []evidenceReference
 	for _, directory := range directories {
@@ -29,7 +30,7 @@ func ReadEvidenceDirectories(maxBundleBytes uint64, directories ...string) (*bun
 			if err != nil {
 				return nil, err
 			}
-			if attestation != nil {
+			if kind = strings.ToValidUTF8(kind[:min(len(kind), bundle.MaxKindLength)], ""); attestation != nil {
 				kind = attestation.Kind
 			}
 			references = append(references, evidenceReference{File: path, Kind: kind})

@@ -58,7 +58,7 @@ type showContext struct {
 
 // showAttributes returns the loggable form of values, without those that are not set.
 func (p *Plan) showAttributes(values attributes, parent showContext) attributes {
-	shown := attributes{}
+	shown, isMarkedSensitive := attributes{}, values["sensitive"] == true
 	for name, value := range values {
 		if isEmpty(value) && value != false && !parent.isInherited {
 			continue
@@ -71,6 +71,13 @@ func (p *Plan) showAttributes(values attributes, parent showContext) attributes 
 			name: name, depth: parent.depth + 1, isSecret: parent.isSecret || secretName().MatchString(name),
 			isInherited: parent.isInherited || inheritingName().MatchString(name), isUserDefined: parent.isUserDefined || userDefinedName().MatchString(name),
 		})
+	}
+	if isMarkedSensitive {
+		// With a boolean, the scan for secrets could not tell the object from a sensitive output in a state.
+		shown["sensitive"] = "true"
+		if _, isPlaceholder := values["value"].(placeholder); shown["value"] != nil && !isPlaceholder {
+			shown["value"] = withheldText
+		}
 	}
 	return shown
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
 
@@ -57,6 +58,15 @@ func TestUnmarkedSecretsStayOutOfChanges(t *testing.T) {
 			if strings.Contains(change.GetResource()+change.GetContent(), value) {
 				t.Errorf("%s is in the change of %s: %s", value, change.GetResource(), change.GetContent())
 			}
+		}
+	}
+}
+
+func TestAttributeNamedSensitiveHidesItsValueAndPassesTheScan(t *testing.T) {
+	for _, members := range []string{`"value":"north"`, `"type":"string","value":"north"`, `"value":{"name":"north"}`} {
+		change := listChanges(t, formatPlan("terraform_data", `"actions":["create"],"after":{"setting":{"sensitive":true,`+members+`}}`))[0]
+		if err := secrets.ScanContent([]byte(change.GetContent())); err != nil || strings.Contains(change.GetContent(), "north") {
+			t.Errorf("content %s has the scan result %v, expected nil and a hidden value", change.GetContent(), err)
 		}
 	}
 }
