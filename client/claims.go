@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/genesis"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -170,6 +171,9 @@ func (c *Client) renewCertificate(ctx context.Context, decision *verify.Decision
 
 // submitClaim returns the entry that answers claim. The nonce proves that it was appended during this call.
 func (c *Client) submitClaim(ctx context.Context, claim *pb.Claim) (*verify.Decision, error) {
+	if err := secrets.ScanClaim(claim); err != nil {
+		return nil, err
+	}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
 		signed := signing.SignClaim(c.log.ID, c.key, claim, time.Now().UnixMilli()+c.GetLatestEpoch().Parameters.GetMaxProposalLifetimeMs()/2)
 		response, err := target.getService().SubmitClaim(ctx, &pb.SubmitClaimRequest{SignedClaim: signed})

@@ -12,6 +12,7 @@ import (
 	"github.com/pilgrim-cloud/declog/genesis"
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
@@ -70,6 +71,10 @@ func (c *Client) fetchGovernance(ctx context.Context, request *pb.GetConfigurati
 // SubmitAction returns the verified entry of a governance action. It needs the operator role. Repeating it is safe.
 // The error is ErrKeyConflict if another action came first, and ErrPermission if too few operators signed.
 func (c *Client) SubmitAction(ctx context.Context, signed *pb.SignedAction) (*verify.Decision, error) {
+	if scanErr := secrets.ScanAction(signed.GetAction()); scanErr != nil {
+		entry, err := c.findRecentEntry(ctx, signing.HashAction(signed.GetAction()))
+		return selectEntryOrRefusal(entry, err, scanErr)
+	}
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
 		response, err := target.getService().SubmitAction(ctx, &pb.SubmitActionRequest{SignedAction: governance.AbridgeReceipt(signed)})
 		if err != nil {

@@ -1,39 +1,72 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
+	"runtime"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/internal/secrets"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
+	"github.com/pilgrim-cloud/declog/verify"
 )
 
-// ErrSecret is the error of Request.CheckSecrets.
-var ErrSecret = errors.New("secrets must not enter the log")
+// ErrSecret means that a request, a claim or an action's reason holds a secret, or an archive that cannot be scanned. Nothing was sent.
+var ErrSecret = secrets.ErrSecret
+
+// loggedEntryTimeout bounds the lookup that precedes ErrSecret, so that a stopped cluster hardly delays that error.
+const loggedEntryTimeout = 5 * time.Second
 
 // CheckSecrets returns ErrSecret if the change or an evidence item holds a recognizable credential, or a Terraform plan
 // or state, or an excerpt of one. The error names the item and the line, and quotes no value.
-// Submit does not call it: call it first for any content that your program did not generate.
-func (r Request) CheckSecrets() error {
-	type part struct {
-		name    string
-		content []byte
-	}
-	parts := []part{
-		{"the idempotency key", []byte(r.IdempotencyKey)},
-		{"the change's resource", []byte(r.Change.GetResource())},
-		{"the change's content", []byte(r.Change.GetContent())},
-	}
+func (r Request) CheckSecrets() error { return r.scanForSecrets(context.Background()) }
+
+func (r Request) scanForSecrets(ctx context.Context) error {
+	var evidence *pb.Evidence
 	if r.Bundle != nil {
-		for index, item := range r.Bundle.ListItems() {
-			parts = append(parts,
-				part{fmt.Sprintf("the name of evidence item %d", index+1), []byte(item.Name)},
-				part{fmt.Sprintf("evidence item %q", item.Name), item.Content})
-		}
+		evidence = r.Bundle.GetEvidence()
 	}
-	for _, part := range parts {
-		if err := secrets.ScanContent(part.content); err != nil {
-			return fmt.Errorf("%s: %w; %w", part.name, err, ErrSecret)
-		}
+	return secrets.NewScanner(ctx, math.MaxInt64, runtime.GOMAXPROCS(0)).ScanProposal(&pb.Proposal{IdempotencyKey: r.IdempotencyKey, Change: r.Change}, evidence)
+}
+
+// CheckSecrets makes the check with which Submit begins. It is Request.CheckSecrets, but accepts a request that is already decided.
+func (c *Client) CheckSecrets(ctx context.Context, request Request) error {
+	_, err := c.findDecisionIfSecret(ctx, request)
+	return err
+}
+
+// findDecisionIfSecret returns nil, nil if request may be sent. An earlier version of the scan may have admitted one that may not.
+func (c *Client) findDecisionIfSecret(ctx context.Context, request Request) (*verify.Decision, error) {
+	scanErr := request.scanForSecrets(ctx)
+	if !errors.Is(scanErr, ErrSecret) {
+		return nil, scanErr
 	}
-	return nil
+	submission, err := c.prepareSubmission(request, false)
+	if err != nil {
+		return nil, scanErr
+	}
+	decision, err := c.findRecentEntry(ctx, submission.proposalID)
+	if errors.Is(err, ErrNotFound) {
+		decision, err = submission.guard.findDecision(ctx)
+	}
+	return selectEntryOrRefusal(decision, err, scanErr)
+}
+
+func (c *Client) findRecentEntry(ctx context.Context, id signing.Digest) (*verify.Decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, loggedEntryTimeout)
+	defer cancel()
+	return c.fetchDecision(ctx, &pb.GetDecisionRequest{Selector: selectProposal(id), KnownLogSize: c.knownLogSize.Load()}, baseHedgeDelay)
+}
+
+func selectEntryOrRefusal(entry *verify.Decision, lookupErr, refusal error) (*verify.Decision, error) {
+	switch {
+	case lookupErr != nil && !errors.Is(lookupErr, ErrNotFound):
+		return nil, fmt.Errorf("%w (the lookup of an earlier submission failed: %s)", refusal, lookupErr.Error())
+	case entry == nil:
+		return nil, refusal
+	}
+	return entry, nil
 }

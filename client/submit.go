@@ -61,7 +61,11 @@ func (r Request) BuildProposal(clientName string) (*pb.Proposal, error) {
 
 // Submit returns the verified decision on request. A refusal or an escalation is a decision, not an error.
 // If ctx ends first, the proposal may still be decided: submit the same request again, or call WaitByID.
+// A request that CheckSecrets refuses is not sent.
 func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision, error) {
+	if decision, err := c.findDecisionIfSecret(ctx, request); decision != nil || err != nil {
+		return decision, err
+	}
 	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, false) })
 	if err != nil {
 		return nil, err
@@ -72,6 +76,11 @@ func (c *Client) Submit(ctx context.Context, request Request) (*verify.Decision,
 // SubmitDetached returns the proposal ID once the proposal is decided, or more validators than may lie report
 // that a quorum has stored its evidence.
 func (c *Client) SubmitDetached(ctx context.Context, request Request) (signing.Digest, error) {
+	if decision, err := c.findDecisionIfSecret(ctx, request); err != nil {
+		return signing.Digest{}, err
+	} else if decision != nil {
+		return decision.ProposalID, nil
+	}
 	submission, err := retryWithCurrentLimit(ctx, c, func() (*submission, error) { return c.prepareSubmission(request, true) })
 	if err != nil {
 		return signing.Digest{}, err

@@ -75,7 +75,8 @@ func (s *submitCommand) run(ctx context.Context, app *console.Application, clust
 	if s.idempotencyKey != "" {
 		request.IdempotencyKey = s.idempotencyKey
 	}
-	if err := request.CheckSecrets(); err != nil {
+	// After a timeout, Submit repeats the scan and reports that.
+	if err := cluster.CheckSecrets(ctx, request); errors.Is(err, client.ErrSecret) || err != nil && s.printRequest {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	message, err := cluster.SignRequest(request, s.detach)

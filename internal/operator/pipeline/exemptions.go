@@ -73,7 +73,7 @@ func CheckExemptionsOffline(verifier *verify.Verifier, workspace *terraform.Work
 func proveExemptions(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, step string, options verify.GateOptions) (*verify.Decision, error) {
 	var addresses []string
 	for _, resource := range workspace.ExemptResources {
-		addresses = append(addresses, resource.Address)
+		addresses = append(addresses, formatAddress(resource.Address))
 	}
 	note := fmt.Sprintf("%s of plan %s with %d exempt resources: %+q", step, workspace.PlanID, len(addresses), addresses)
 	answer, err := cluster.ClaimExemptions(ctx, options.ClaimID, note[:min(len(note), genesis.MaxClaimNoteLength)])

@@ -2,14 +2,13 @@ package pipeline
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pilgrim-cloud/declog/bundle"
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/terraform"
 )
@@ -21,12 +20,11 @@ const maxParallelReads = 16
 type requestReader struct {
 	workspace      *terraform.Workspace
 	maxBundleBytes uint64
-	// cleanDigests holds the digests of the items without a secret. Shared evidence is in every bundle.
-	cleanDigests sync.Map
+	cluster        *client.Client
 }
 
 // measureBundles returns the size of each change's evidence, or the error of the first change that cannot be submitted.
-func (r *requestReader) measureBundles() ([]int64, error) {
+func (r *requestReader) measureBundles(ctx context.Context) ([]int64, error) {
 	sizes, failures := make([]int64, len(r.workspace.Changes)), make([]error, len(r.workspace.Changes))
 	var group errgroup.Group
 	var hasFailed atomic.Bool
@@ -36,7 +34,7 @@ func (r *requestReader) measureBundles() ([]int64, error) {
 			break
 		}
 		group.Go(func() error {
-			if request, err := r.readRequest(change); err == nil {
+			if request, err := r.readRequest(ctx, change); err == nil {
 				sizes[index] = int64(min(request.Bundle.GetSize(), maxPendingBytes))
 			} else {
 				failures[index] = fmt.Errorf("resource %s: %w", formatAddress(change.Address), err)
@@ -49,7 +47,7 @@ func (r *requestReader) measureBundles() ([]int64, error) {
 	return sizes, cmp.Or(failures...)
 }
 
-func (r *requestReader) readRequest(change terraform.Change) (client.Request, error) {
+func (r *requestReader) readRequest(ctx context.Context, change terraform.Change) (client.Request, error) {
 	directory := r.workspace.GetEvidenceDirectory(change)
 	evidence, err := client.ReadEvidenceDirectories(r.maxBundleBytes, directory, r.workspace.GetSharedEvidenceDirectory())
 	if err != nil {
@@ -60,23 +58,8 @@ func (r *requestReader) readRequest(change terraform.Change) (client.Request, er
 		return client.Request{}, fmt.Errorf("%s holds no evidence; see 'declog plan --help'", directory)
 	}
 	request := client.Request{Change: change.Change, Bundle: evidence, CreatedAt: change.CreatedAt, IsUniqueToCreatedAt: true}
-	return request, r.checkSecrets(request)
-}
-
-// checkSecrets skips the content that an earlier call has found clean.
-func (r *requestReader) checkSecrets(request client.Request) error {
-	items := request.Bundle.Manifest.GetItems()
-	request.Bundle = &bundle.Bundle{Manifest: request.Bundle.Manifest, Contents: slices.Clone(request.Bundle.Contents)}
-	for index, item := range items {
-		if _, isClean := r.cleanDigests.Load(string(item.GetDigest())); isClean {
-			request.Bundle.Contents[index] = nil
-		}
+	if err := r.cluster.CheckSecrets(ctx, request); errors.Is(err, client.ErrSecret) { // Any other error is that of ctx, which Submit reports.
+		return client.Request{}, err
 	}
-	if err := request.CheckSecrets(); err != nil {
-		return err
-	}
-	for _, item := range items {
-		r.cleanDigests.Store(string(item.GetDigest()), true)
-	}
-	return nil
+	return request, nil
 }

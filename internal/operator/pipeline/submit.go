@@ -36,8 +36,8 @@ type Result struct {
 // It stores the certificates, full ones if isFull, and returns one result per change.
 func SubmitPlan(ctx context.Context, cluster *client.Client, workspace *terraform.Workspace, isFull bool) ([]Result, error) {
 	// Nothing is submitted unless all evidence is readable and free of secrets. The bundles are read again later, which bounds memory.
-	reader := &requestReader{workspace: workspace, maxBundleBytes: cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes()}
-	sizes, err := reader.measureBundles()
+	reader := &requestReader{cluster: cluster, workspace: workspace, maxBundleBytes: cluster.GetLatestEpoch().Parameters.GetMaxBundleBytes()}
+	sizes, err := reader.measureBundles(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func submitChange(ctx context.Context, cluster *client.Client, reader *requestRe
 	if err := os.RemoveAll(path); err != nil {
 		return Result{Err: err}
 	}
-	request, err := reader.readRequest(change)
+	request, err := reader.readRequest(ctx, change)
 	if err != nil {
 		return Result{Err: err}
 	}

@@ -26,6 +26,7 @@ type service struct {
 	barrier *readBarrier
 	// prepareSlots keeps a burst of submissions from filling the run queue in which the replica's loop waits.
 	prepareSlots *semaphore.Weighted
+	scans        *scanScheduler
 	// calibrationSlot limits the decoding of calibration cases to one core.
 	calibrationSlot *semaphore.Weighted
 	caseOpener      *judge.CaseOpener
@@ -36,8 +37,9 @@ type service struct {
 }
 
 func newService(config Config, barrier *readBarrier) *service {
+	prepareSlots := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2)))
 	return &service{
-		config: config, barrier: barrier, prepareSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 2))),
+		config: config, barrier: barrier, prepareSlots: prepareSlots, scans: newScanScheduler(prepareSlots),
 		calibrationSlot: semaphore.NewWeighted(1), caseOpener: judge.NewCaseOpener(config.Log.Parameters.GetMaxBundleBytes()),
 		configurations: newConfigurationCache(),
 	}
@@ -65,6 +67,10 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	receivedAt := time.Now()
 	getCaller(ctx).sendAcknowledgement()
 	submission, err := s.prepareSubmission(ctx, backend, request)
+	var longScanTime time.Duration
+	if err == nil {
+		longScanTime, err = s.scans.scanSubmission(ctx, submission, request)
+	}
 	if err != nil {
 		reservation.Release()
 		return nil, err
@@ -84,7 +90,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if detach {
 			waiter.OnStored = func() { done(outcome{}, nil) }
 		}
-		submission.Reservation, submission.QueueTime = reservation, time.Since(receivedAt)
+		submission.Reservation, submission.QueueTime = reservation, time.Since(receivedAt)-longScanTime
 		cancel = backend.Replica.GetIngress().Submit(submission, waiter)
 	})
 	if !result.isDecided {

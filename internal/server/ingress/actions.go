@@ -9,6 +9,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/governance"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -61,7 +62,7 @@ func (s *ActionSubmitter) PrepareAction(signed *pb.SignedAction) (*Action, error
 	}
 	next, _, err := state.Apply(signed, 0, s.config.Finalized.GetTimeMs())
 	if err == nil {
-		err = cmp.Or(state.CheckNewState(next), state.CheckNewAction(signed.GetAction()))
+		err = cmp.Or(state.CheckNewState(next), state.CheckNewAction(signed.GetAction()), secrets.ScanAction(signed.GetAction()))
 	}
 	switch {
 	case err == nil: // A failed lookup must not delay a suspension. The ledger refuses a repeated action.

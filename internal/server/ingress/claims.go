@@ -8,6 +8,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/internal/protocol/ballot"
 	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	"github.com/pilgrim-cloud/declog/internal/secrets"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 )
@@ -61,6 +62,8 @@ func (s *ClaimSubmitter) PrepareClaim(signed *pb.SignedClaim) (*Claim, error) {
 	// After a failed lookup, the ledger refuses a repeated claim.
 	if index, err := s.config.Store.FindKey(claim.requestID); err == nil {
 		claim.answeredIndex = &index
+	} else if err := secrets.ScanClaim(signed.GetClaim()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ledger.ErrInvalidClaim, err)
 	}
 	return claim, nil
 }

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+const examplePassword = "DB_PASSWORD=example-value"
+
+func TestSecretIsNeverSent(t *testing.T) {
+	t.Parallel()
+	shared := newMockLog()
+	c, validators := startCluster(t, shared, answerHonestly, answerHonestly, answerHonestly, answerHonestly)
+	ctx, request := newContext(t, testTimeout), newRequest("resource")
+	require.NoError(t, c.CheckSecrets(ctx, request))
+	request.Bundle = require.Value(bundle.New(append(request.Bundle.ListItems(), bundle.Item{Name: "own.txt", Kind: "note", Content: []byte(examplePassword)})))
+	_, submitErr := c.Submit(ctx, request)
+	require.ErrorIs(t, submitErr, ErrSecret)
+	_, detachedErr := c.SubmitDetached(ctx, request)
+	_, noteErr := c.ClaimExemptions(ctx, "", examplePassword)
+	_, claimIDErr := c.ClaimExemptions(ctx, examplePassword, "")
+	_, actionErr := c.SubmitAction(ctx, &pb.SignedAction{Action: &pb.Action{Reason: examplePassword}})
+	for _, err := range []error{c.CheckSecrets(ctx, request), detachedErr, noteErr, claimIDErr, actionErr} {
+		require.ErrorIs(t, err, ErrSecret)
+	}
+
+	// A version without the scan has decided the request.
+	index := shared.decide(require.Value(c.SignRequest(request, false)))
+	require.NoError(t, c.CheckSecrets(ctx, request))
+	if decision := require.Value(c.Submit(ctx, request)); decision.Index != index || countSubmits(validators) != 0 {
+		t.Errorf("the retry has index %d after %d uploads, expected index %d and no upload", decision.Index, countSubmits(validators), index)
+	}
+}
