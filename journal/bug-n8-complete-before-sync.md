@@ -11,6 +11,9 @@ Found by a model that checked recorded histories. A replaced disk reported a com
 - The scrub repaired a corrupt shard without reporting it. It now only verifies, and queues the repair.
 - A failed repair left the report for `least_redundancy` for a second each time.
 
+The reproduction then timed out in its sixth round: an empty disk waited 8 s for the hot shards of each sealed segment that it tried to build. After one such failure it now leaves the others to the
+reconciler (`TestEmptyDiskWaitsForTheHotShardsOfOnlyOneSealedSegment`).
+
 **Tests.** `TestCompleteHistoryHasDurableShardsOfDecisions` and `TestEmptyDiskIsIncompleteBeforeItCatchesUp` open the disk's durable state at the first report. The first needs a slow link: otherwise the archive's builder fetches the shards long before the report, and the bug does not show.
 `TestRedundancyOmitsShardsWhoseRepairFails` guards the last point; it also passed before, because the scrub queued a duplicate.
 

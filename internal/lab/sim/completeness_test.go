@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
 // runUntilComplete stops at the first report of a complete history, whether or not the node is ready.
@@ -94,5 +96,25 @@ func TestRedundancyOmitsShardsWhoseRepairFails(t *testing.T) {
 			}
 			s.runFor(100 * time.Millisecond)
 		}
+	})
+}
+
+// Each pull of a shard from the hot tier fails only after 8 s.
+func TestEmptyDiskWaitsForTheHotShardsOfOnlyOneSealedSegment(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.startCluster(committee{validatorCount: 4, retention: longRetention, hasLongIdempotency: true})
+		sealedSize := s.sealEntries(40)
+		target := s.getLeader(s.getTerm() + 2)
+		for _, n := range s.listOthers([]*node{target}) {
+			n.dropReceived(func(message *pb.PeerMessage) bool {
+				request := message.GetEvidence().GetPullRequest()
+				return request != nil && request.EntryIndex != nil && request.GetEntryIndex() < sealedSize
+			})
+		}
+		target.eraseDisk()
+		target.start()
+		// Without a snapshot, it has all entries and blocks when it begins to build.
+		target.dropReceived(func(message *pb.PeerMessage) bool { return len(message.GetSyncResponse().GetSnapshotParts()) > 0 })
+		s.runUntil(15*time.Second, pollInterval, target.findStatusError)
 	})
 }

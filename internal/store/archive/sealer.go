@@ -48,6 +48,9 @@ type sealer struct {
 	isBusy      bool
 	// skipCount doubles with each consecutive segment that cannot be built, so that an empty disk skips history quickly.
 	skipCount uint64
+	// isSkipping is set from a segment that was left until the next upload. Peers need not keep the shards of sealed
+	// segments, so meanwhile none is repaired: each attempt could take the whole timeout of a pull.
+	isSkipping bool
 
 	builder     *builder
 	repairCount int
@@ -162,7 +165,7 @@ func (s *sealer) extendSegment() {
 		}
 		missing, lacksShards := errors.AsType[*missingShardsError](err)
 		switch {
-		case lacksShards && (s.repairCount < maxShardRepairs || !s.isSealed()):
+		case lacksShards && (s.repairCount < maxShardRepairs && !s.isSkipping || !s.isSealed()):
 			s.repairShards(missing.entries)
 		case err != nil:
 			s.handleBuildFailure(err)
@@ -227,6 +230,7 @@ func (s *sealer) handleBuildFailure(cause error) {
 // leaveSegments hands count segments to the reconciler and goes on after them.
 func (s *sealer) leaveSegments(count uint64) {
 	s.requestRestore(numberRange{s.nextNumber, s.nextNumber + count})
+	s.isSkipping = true
 	s.moveTo(s.nextNumber + count)
 }
 
@@ -292,7 +296,7 @@ func (s *sealer) uploadObject() {
 			s.resumeAfter(s.writer.backoff)
 			return
 		}
-		s.object, s.isUploaded, s.skipCount = nil, true, 1
+		s.object, s.isUploaded, s.skipCount, s.isSkipping = nil, true, 1, false
 		s.onUpload()
 		s.resumeAfter(0)
 	})
