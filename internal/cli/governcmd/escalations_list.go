@@ -27,7 +27,7 @@ func (s *selectionFlags) addFlags(command *cobra.Command, reasonFlagName string)
 	s.filter.State = audit.StateOpen
 	flags := command.Flags()
 	flags.Uint16Var(&s.limit, "limit", 0, "only the latest `N`; 0 means no limit")
-	flags.Uint64Var(&s.groupIndex, "group", 0, "only the open escalation at `INDEX` and the earlier ones of its group")
+	flags.Uint64Var(&s.groupIndex, "group", 0, "only the escalation at `INDEX` and the earlier ones of its group")
 	flags.StringVar(&s.filter.Reason, reasonFlagName, "", "only this `REASON`, such as lineage_dissent or uncalibrated")
 	flags.StringVar(&s.filter.Domain, "domain", "", "only this `DOMAIN`")
 	flags.StringVar(&s.filter.Client, "client", "", "only proposals of this `CLIENT`")

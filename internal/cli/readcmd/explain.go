@@ -50,6 +50,7 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	} else if err != nil {
 		return err
 	}
+	explanation.References = audit.FetchReferences(ctx, cluster, decision)
 	if app.JSONOutput {
 		return app.PrintJSON(explanation)
 	}
@@ -60,6 +61,7 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if explanation.ExecutionError != "" {
 		app.PrintText("\nexecution: unknown (%s)", console.EscapeText(explanation.ExecutionError))
 	}
+	printReferences(app, explanation.References)
 	if explanation.Redaction != "" {
 		app.PrintText("\n%s", console.EscapeText(explanation.Redaction))
 	}
@@ -68,6 +70,27 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 		PrintCitation(app, citation)
 	}
 	return nil
+}
+
+func printReferences(app *console.Application, references audit.References) {
+	if len(references.Denials) > 0 {
+		app.PrintText("\ndenied claims:")
+	}
+	for _, denial := range references.Denials {
+		app.PrintText("  %s  entry %d: %s", denial.Time, denial.Index, console.EscapeText(denial.Reason))
+	}
+	if label, verdict := references.Label, "valid"; label != nil {
+		if references.IsHarmful {
+			verdict = "harmful"
+		}
+		app.PrintText("\nlabelled %s in entry %d: %s", verdict, label.Index, console.EscapeText(label.Reason))
+	}
+	if references.Withdrawal != "" {
+		app.PrintText("\n%s", references.Withdrawal)
+	}
+	for _, warning := range references.Warnings {
+		app.PrintText("\n%s", console.EscapeText(warning))
+	}
 }
 
 func printRules(app *console.Application, explanation *audit.Explanation) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/cli/console"
@@ -44,7 +43,7 @@ The time grows with the range that is searched, so give --since and --until on a
 				return console.NewUsageError("--csv excludes --json")
 			}
 			return s.cluster.CallCluster(command, func(ctx context.Context, cluster *client.Client) error {
-				if err := s.printMatches(ctx, app, cluster, query); err != nil || query.GetOutcome() != pb.Outcome_OUTCOME_COMMITTED || s.filter.IsWaived {
+				if err := s.printMatches(ctx, app, cluster, query); err != nil {
 					return err
 				}
 				return s.printApprovalNote(ctx, app, cluster, query)
@@ -98,14 +97,9 @@ func (s *searchCommand) printMatches(ctx context.Context, app *console.Applicati
 
 // printApprovalNote points to the changes that were authorized without a commit.
 func (s *searchCommand) printApprovalNote(ctx context.Context, app *console.Application, cluster *client.Client, query *pb.SearchQuery) error {
-	query = proto.CloneOf(query) // Hedged requests may still read the original.
-	query.Outcome = pb.Outcome_OUTCOME_RESOLVED_APPROVED
-	for approval, err := range cluster.Search(ctx, query, s.firstIndex) {
-		if err == nil {
-			return app.PrintNote(fmt.Sprintf("operators approved other matching changes, first in entry %d; list them with --outcome resolved_approved", approval.Index))
-		} else if !errors.Is(err, client.ErrIncompleteSearch) {
-			return fmt.Errorf("search for changes that operators approved: %w", err)
-		}
+	index, err := audit.FindFirstApproval(ctx, cluster, query, s.firstIndex)
+	if index == nil {
+		return err
 	}
-	return nil
+	return app.PrintNote(fmt.Sprintf("operators approved other matching changes, first in entry %d; list them with --outcome resolved_approved", *index))
 }

@@ -30,7 +30,7 @@ type Escalation struct {
 // EscalationFilter selects escalations. Each field except State may be empty, and then selects all.
 type EscalationFilter struct {
 	State, Reason, Domain, Client, Lineage, Plan, ResourcePrefix string
-	// GroupIndex selects an open escalation and the earlier ones of its group.
+	// GroupIndex selects the open members of an escalation's group, up to that escalation.
 	GroupIndex *uint64
 }
 

@@ -23,6 +23,7 @@ const maxExcerptBytes = 2000
 // Explanation adds to a Report the rules that applied to the decision and the text that its votes cite.
 type Explanation struct {
 	Report
+	References
 	// Policy is nil if no domain covered the change, and Profile if no profile was in force.
 	Policy  *Policy  `json:"policy"`
 	Profile *Profile `json:"profile"`

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -44,10 +48,17 @@ func FetchQueue(ctx context.Context, cluster *client.Client, filter EscalationFi
 	if index := listed.GetFirstIndex(); index > 0 {
 		queue.Gap = fmt.Sprintf("the validators' index omits the entries below %d, so open escalations may be missing; 'declog escalations list --from 0' reads the log instead", index)
 	}
-	for _, group := range listed.GetGroups() {
+	groups := listed.GetGroups()
+	if filter.GroupIndex != nil {
+		if groups, err = selectGroup(ctx, cluster, groups, *filter.GroupIndex); err != nil {
+			return nil, err
+		}
+	}
+	for _, group := range groups {
 		indexes := group.GetIndexes()
 		if filter.GroupIndex != nil {
-			indexes = indexes[:slices.Index(indexes, *filter.GroupIndex)+1]
+			memberCount, _ := slices.BinarySearch(indexes, *filter.GroupIndex+1)
+			indexes = indexes[:memberCount]
 		}
 		if len(indexes) > 0 && filter.matchesGroup(group) {
 			queue.Groups = append(queue.Groups, EscalationGroup{
@@ -57,6 +68,26 @@ func FetchQueue(ctx context.Context, cluster *client.Client, filter EscalationFi
 		}
 	}
 	return queue, nil
+}
+
+// selectGroup returns the group of the escalation at index, which may be resolved, unless that group has no open member.
+func selectGroup(ctx context.Context, cluster *client.Client, groups []*pb.EscalationGroup, index uint64) ([]*pb.EscalationGroup, error) {
+	for _, group := range groups {
+		if slices.Contains(group.GetIndexes(), index) {
+			return []*pb.EscalationGroup{group}, nil
+		}
+	}
+	escalation, err := cluster.GetByIndex(ctx, index)
+	if err != nil {
+		return nil, fmt.Errorf("group %d: %w", index, err)
+	} else if escalation.Outcome != pb.Outcome_OUTCOME_ESCALATED {
+		return nil, fmt.Errorf("entry %d is no escalation, so it names no group", index)
+	}
+	key := search.GroupEscalations([]search.Escalation{search.DescribeEscalation(escalation.Entry)})[0]
+	return slices.DeleteFunc(groups, func(group *pb.EscalationGroup) bool {
+		key.Indexes, key.TimesMs = group.GetIndexes(), group.GetTimesMs()
+		return !proto.Equal(group, key)
+	}), nil
 }
 
 // ListIndexes returns the members of all groups in ascending order.

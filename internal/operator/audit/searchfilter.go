@@ -1,10 +1,16 @@
 package audit
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -15,6 +21,29 @@ type SearchFilter struct {
 	Resource, Client, Domain, Action  string
 	ProposalID, Outcome, Since, Until string
 	IsWaived                          bool
+}
+
+var outcomesWithoutChange = []pb.Outcome{
+	pb.Outcome_OUTCOME_CLAIMED, pb.Outcome_OUTCOME_ALREADY_CLAIMED, pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_FAILED,
+	pb.Outcome_OUTCOME_CONFIGURED, pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_LABELLED, pb.Outcome_OUTCOME_REDACTED,
+	pb.Outcome_OUTCOME_OUTAGE, pb.Outcome_OUTCOME_OUTAGE_ENDED, pb.Outcome_OUTCOME_WAIVER,
+}
+
+// FindFirstApproval complements a search for commits, which omits the changes that operators approved. It returns nil for another query.
+func FindFirstApproval(ctx context.Context, cluster *client.Client, query *pb.SearchQuery, firstIndex uint64) (index *uint64, _ error) {
+	if query.GetOutcome() != pb.Outcome_OUTCOME_COMMITTED || query.GetWaived() {
+		return nil, nil
+	}
+	query = proto.CloneOf(query) // Hedged requests may still read the original.
+	query.Outcome = pb.Outcome_OUTCOME_RESOLVED_APPROVED
+	for approval, err := range cluster.Search(ctx, query, firstIndex) {
+		if err == nil {
+			return &approval.Index, nil
+		} else if !errors.Is(err, client.ErrIncompleteSearch) {
+			return nil, fmt.Errorf("search for changes that operators approved: %w", err)
+		}
+	}
+	return nil, nil
 }
 
 // BuildQuery returns the validated query. Its errors name the flags of declog search.
@@ -31,6 +60,9 @@ func (f SearchFilter) BuildQuery() (query *pb.SearchQuery, err error) {
 		if query.Outcome = pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(f.Outcome, "-", "_"))]); query.Outcome == 0 {
 			return nil, fmt.Errorf("--outcome is %q, expected committed, refused, escalated or the outcome of a governance entry", f.Outcome)
 		}
+	}
+	if f.Resource+f.Action+f.Domain != "" && slices.Contains(outcomesWithoutChange, query.GetOutcome()) {
+		return nil, fmt.Errorf("an entry with the outcome %s has no resource, action or domain to filter by; for the claim and result of a change, find its entry and explain that", f.Outcome)
 	}
 	if query.FirstTimeMs, err = parseTime("since", f.Since); err != nil {
 		return nil, err

@@ -12,7 +12,6 @@ import (
 	"github.com/tidwall/pretty"
 
 	"github.com/pilgrim-cloud/declog/bundle"
-	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
 	"github.com/pilgrim-cloud/declog/internal/server/health"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -33,12 +32,8 @@ type entryDetail struct {
 	Content    string                `json:"content"`
 	Validators []audit.ValidatorVote `json:"validators"`
 	Resolution *audit.Summary        `json:"resolution,omitempty"`
-	Label      *audit.Summary        `json:"label,omitempty"`
-	IsHarmful  bool                  `json:"harmful"`
 	// Commands resolve an open escalation.
 	Commands []string `json:"commands,omitempty"`
-	// Warnings tell which parts could not be fetched.
-	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, error) {
@@ -52,16 +47,15 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 		ctx, cancel = context.WithTimeout(ctx, partTimeout)
 		defer cancel()
 	}
-	var resolution, label *verify.Decision
+	var resolution *verify.Decision
+	var references audit.References
 	var evidence *bundle.Bundle
 	var execution []audit.Summary
-	var resolutionErr, labelErr, evidenceErr, executionErr error
+	var resolutionErr, evidenceErr, executionErr error
 	var requests sync.WaitGroup
 	requests.Go(func() { resolution, resolutionErr = s.cluster.FollowEscalation(ctx, decision) })
 	requests.Go(func() { execution, executionErr = audit.FetchExecution(ctx, s.cluster, decision) })
-	if decision.Entry.GetDecision() != nil {
-		requests.Go(func() { label, labelErr = s.cluster.GetLabel(ctx, decision) })
-	}
+	requests.Go(func() { references = audit.FetchReferences(ctx, s.cluster, decision) })
 	if len(decision.Entry.GetDecision().GetVotes().GetCitations()) > 0 {
 		requests.Go(func() { evidence, evidenceErr = s.cluster.GetBundle(ctx, decision) })
 	}
@@ -72,25 +66,14 @@ func (s *Server) getEntry(ctx context.Context, request *http.Request) (any, erro
 	} else if decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
 		detail.Commands = s.listResolveCommands(fmt.Sprint(decision.Index))
 	}
-	if labelErr == nil && label != nil {
-		detail.Label, detail.IsHarmful = new(audit.SummarizeDecision(label)), label.GetAction().GetLabel().GetHarmful()
-	} else if !errors.Is(labelErr, client.ErrNotFound) {
-		detail.addWarning("It is unknown whether operators have labelled this", labelErr)
-	}
-	detail.addWarning("It is unknown whether operators have resolved this", resolutionErr)
-	detail.addWarning("It is unknown whether this was claimed", executionErr)
-	detail.addWarning("The evidence is unavailable", evidenceErr)
+	references.AddWarning("It is unknown whether operators have resolved this", resolutionErr)
+	references.AddWarning("It is unknown whether this was claimed", executionErr)
+	references.AddWarning("The evidence is unavailable", evidenceErr)
 	if detail.Explanation, err = audit.ExplainDecision(decision, evidence); err == nil {
-		detail.Execution = execution
+		detail.Execution, detail.References = execution, references
 		detail.AddRationale(ctx, s.cluster, decision)
 	}
 	return detail, err
-}
-
-func (d *entryDetail) addWarning(text string, err error) {
-	if err != nil {
-		d.Warnings = append(d.Warnings, fmt.Sprintf("%s: %v", text, err))
-	}
 }
 
 func (s *Server) getRationales(ctx context.Context, request *http.Request) (any, error) {

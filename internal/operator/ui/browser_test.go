@@ -3,6 +3,7 @@
 package ui
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,16 +21,22 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
+// startBrowser returns the context of a tab.
+func startBrowser(t *testing.T, f *fixture) context.Context {
+	ctx, cancelBrowser := chromedp.NewExecAllocator(f.ctx, append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WindowSize(1200, 800),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
+	t.Cleanup(cancelBrowser)
+	ctx, cancelTab := chromedp.NewContext(ctx)
+	t.Cleanup(cancelTab)
+	return ctx
+}
+
 // TestPageInChromium keeps its screenshots if go test runs with -artifacts.
 func TestPageInChromium(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	ctx, cancelBrowser := chromedp.NewExecAllocator(f.ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WindowSize(1200, 800),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	defer cancelBrowser()
-	ctx, cancelTab := chromedp.NewContext(ctx)
-	defer cancelTab()
+	ctx := startBrowser(t, f)
 
 	runSteps := func(steps ...chromedp.Action[chromedp.Void]) {
 		t.Helper()
@@ -150,7 +157,7 @@ func TestPageInChromium(t *testing.T) {
 	}
 
 	// A link works in a new tab.
-	ctx, cancelTab = chromedp.NewContext(ctx)
+	ctx, cancelTab := chromedp.NewContext(ctx)
 	defer cancelTab()
 	runSteps(chromedp.Navigate(address + "#/health"))
 	checkView("health", ".validators")

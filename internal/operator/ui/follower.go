@@ -3,6 +3,7 @@ package ui
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -18,6 +19,8 @@ type follower struct {
 	// endIndex is the next entry to read.
 	endIndex uint64
 	recent   []*verify.Decision
+	// harmfulIndexes holds the subjects of all harmful labels that were read.
+	harmfulIndexes []uint64
 }
 
 // followLog starts at firstIndex or, if that is nil, one page before the end of the log.
@@ -48,6 +51,15 @@ func (f *follower) addEntry(decision *verify.Decision) {
 	defer f.mutex.Unlock()
 	f.endIndex = decision.Index + 1
 	f.recent = append(f.recent[max(len(f.recent)+1-rowsPerPage, 0):], decision)
+	if label := decision.GetAction().GetLabel(); label.GetHarmful() {
+		f.harmfulIndexes = append(f.harmfulIndexes, label.GetEntryIndex())
+	}
+}
+
+func (f *follower) isHarmful(index uint64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Contains(f.harmfulIndexes, index)
 }
 
 func (f *follower) listRecent() page {

@@ -13,7 +13,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/server/health"
 	"github.com/pilgrim-cloud/declog/internal/store/search"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
@@ -27,8 +29,10 @@ type page struct {
 	Rows       []audit.Summary `json:"rows"`
 	// Gap tells why entries may be missing.
 	Gap string `json:"gap,omitempty"`
-	// HarmfulIndexes lists the entries that one of the rows labels harmful.
+	// HarmfulIndexes includes the rows that operators have labelled harmful.
 	HarmfulIndexes []uint64 `json:"harmful_indexes,omitempty"`
+	// ApprovalIndex, in a search for commits, is the first approval that matches the other filters.
+	ApprovalIndex *uint64 `json:"approval_index,omitempty"`
 }
 
 func newPage(firstIndex, endIndex uint64, decisions []*verify.Decision) page {
@@ -66,6 +70,9 @@ func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error)
 	log, selected := s.cluster.GetLog(), s.follower.listRecent()
 	selected.Gap = describeGap(s.health.Load(), selected.FirstIndex, selected.EndIndex)
 	endIndex, err := parseIndexParameter(request, "before")
+	if endIndex != nil {
+		*endIndex = min(*endIndex, max(selected.EndIndex, s.health.Load().Reference.GetLogSize()))
+	}
 	if endIndex != nil && *endIndex > 0 {
 		var decisions []*verify.Decision
 		firstIndex := min(max(getPageStart(*endIndex), s.getFirstRetainedIndex()), *endIndex-1)
@@ -73,7 +80,7 @@ func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error)
 			decisions = append(decisions, decision)
 			return nil
 		})
-		selected = newPage(firstIndex, firstIndex+uint64(len(decisions)), decisions)
+		selected = s.newLabelledPage(ctx, firstIndex, firstIndex+uint64(len(decisions)), decisions)
 	}
 	return logPage{selected, log.Genesis.GetName(), log.ID.String(), log.Genesis.GetSimulation()}, err
 }
@@ -81,8 +88,9 @@ func (s *Server) getLog(ctx context.Context, request *http.Request) (any, error)
 type escalationsPage struct {
 	*audit.Queue
 	// Rows holds one page of the members of the groups, in log order.
-	Rows       []audit.Summary `json:"rows"`
-	OlderCount int             `json:"older_count"`
+	Rows           []audit.Summary `json:"rows"`
+	HarmfulIndexes []uint64        `json:"harmful_indexes,omitempty"`
+	OlderCount     int             `json:"older_count"`
 	// Commands resolve the selected group.
 	Commands []string `json:"commands,omitempty"`
 }
@@ -107,7 +115,9 @@ func (s *Server) getEscalations(ctx context.Context, request *http.Request) (any
 	if err != nil {
 		return nil, err
 	}
-	result := escalationsPage{Queue: queue, Rows: newPage(0, 0, decisions).Rows, OlderCount: olderCount}
+	members := s.newLabelledPage(ctx, 0, 0, decisions)
+	queue.Gap = joinGaps(queue.Gap, members.Gap)
+	result := escalationsPage{Queue: queue, Rows: members.Rows, HarmfulIndexes: members.HarmfulIndexes, OlderCount: olderCount}
 	if groupIndex != nil && len(queue.Groups) > 0 {
 		result.Commands = s.listResolveCommands(fmt.Sprint("--group ", *groupIndex))
 	}
@@ -138,18 +148,39 @@ func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, err
 		return nil, err
 	}
 	firstIndex = cmp.Or(firstIndex, new(uint64))
-	ctx, cancel := context.WithCancel(ctx)
+	result, err := s.fetchSearchPage(ctx, query, *firstIndex)
+	if err == nil {
+		if result.EndIndex > 0 { // The search of a page that ended early has not covered the whole log either.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, searchPageTimeout)
+			defer cancel()
+		}
+		var approvalErr error
+		if result.ApprovalIndex, approvalErr = audit.FindFirstApproval(ctx, s.cluster, query, *firstIndex); approvalErr != nil {
+			result.Gap = joinGaps(result.Gap, approvalErr.Error())
+		}
+	}
+	return result, err
+}
+
+func (s *Server) fetchSearchPage(ctx context.Context, query *pb.SearchQuery, firstIndex uint64) (page, error) {
+	if err := s.checkSearchAvailability(ctx); err != nil {
+		return page{}, err
+	}
+	searchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var matches []*verify.Decision
 	var gap string
-	for match, err := range s.cluster.Search(ctx, query, *firstIndex) {
+	for match, err := range s.cluster.Search(searchContext, query, firstIndex) {
 		switch {
 		case errors.Is(err, client.ErrIncompleteSearch):
 			gap = err.Error()
-		case len(matches) == rowsPerPage, err != nil && ctx.Err() != nil && len(matches) > 0:
-			return newPage(*firstIndex, matches[len(matches)-1].Index+1, matches), nil
+		case len(matches) == rowsPerPage, err != nil && searchContext.Err() != nil && len(matches) > 0:
+			return s.newLabelledPage(ctx, firstIndex, matches[len(matches)-1].Index+1, matches), nil
+		case errors.Is(err, context.DeadlineExceeded):
+			return page{}, cmp.Or(s.checkSearchAvailability(ctx), fmt.Errorf("search failed; on a long log, set since and until: %w", err))
 		case err != nil:
-			return nil, fmt.Errorf("search failed; on a long log, set since and until: %w", err)
+			return page{}, fmt.Errorf("search failed: %w", err)
 		default:
 			if matches = append(matches, match); len(matches) == 1 {
 				time.AfterFunc(searchPageTimeout, cancel)
@@ -157,9 +188,24 @@ func (s *Server) searchLog(ctx context.Context, request *http.Request) (any, err
 		}
 	}
 	if err := search.CheckWildcards(query); err != nil && len(matches) == 0 {
-		return nil, fmt.Errorf("%w: no entry matches, and %w", errInvalidRequest, err)
+		return page{}, fmt.Errorf("%w: no entry matches, and %w", errInvalidRequest, err)
 	}
-	result := newPage(*firstIndex, 0, matches)
-	result.Gap = gap
+	result := s.newLabelledPage(ctx, firstIndex, 0, matches)
+	result.Gap = joinGaps(gap, result.Gap)
 	return result, nil
+}
+
+// checkSearchAvailability asks the validators again before it fails, because the last report can precede their start.
+func (s *Server) checkSearchAvailability(ctx context.Context) error {
+	if describeUnavailability(s.health.Load()) == "" {
+		return nil
+	}
+	if cause := describeUnavailability(health.CollectCluster(context.WithoutCancel(ctx), s.cluster, healthTimeout)); cause != "" {
+		return errors.New("a search needs a quorum. " + cause)
+	}
+	return nil
+}
+
+func joinGaps(gaps ...string) string {
+	return strings.Join(slices.DeleteFunc(gaps, func(gap string) bool { return gap == "" }), "; ")
 }

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pilgrim-cloud/declog/client"
@@ -52,6 +53,8 @@ type Server struct {
 	options  Options
 	follower follower
 	health   atomic.Pointer[health.Cluster]
+	// harmfulIndexesByRange is keyed by the first and last index of a page.
+	harmfulIndexesByRange *lru.Cache[[2]uint64, []uint64]
 }
 
 // Listen opens the port. cluster needs the reader role.
@@ -60,7 +63,8 @@ func Listen(cluster *client.Client, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options}, nil
+	cache, _ := lru.New[[2]uint64, []uint64](maxCachedLabelSearches) // It fails only for a size below 1.
+	return &Server{cluster: cluster, listener: listener, token: rand.Text(), options: options, harmfulIndexesByRange: cache}, nil
 }
 
 // GetURL returns the page's address. It contains the token.

@@ -6,6 +6,7 @@ interface Page {
   rows: Summary[];
   gap?: string;
   harmful_indexes?: number[];
+  approval_index?: number;
 }
 
 interface LogPage extends Page {
@@ -15,6 +16,7 @@ interface LogPage extends Page {
 }
 
 interface EscalationsPage {
+  harmful_indexes?: number[];
   groups: { group: number; escalation_reason: string; lineages?: string[]; domain: string; client: string; plan: string; oldest_time: string; indexes: number[] }[] | null;
   gap?: string;
   rows: Summary[];
@@ -76,6 +78,8 @@ interface EntryDetail extends Summary {
   resolution?: Summary;
   label?: Summary;
   execution?: Summary[];
+  denials?: Summary[];
+  withdrawal?: string;
   commands?: string[];
   harmful: boolean;
   warnings?: string[];

@@ -32,15 +32,17 @@ function renderProfile(calibration, profile) {
 
 /**
  * @param {Calibration[]} calibrations
- * @param {number} selectedIndex
+ * @param {string} selector The index or the name of a domain.
  */
-export function renderCalibration(calibrations, selectedIndex) {
-  const selected = calibrations.at(selectedIndex);
+export function renderCalibration(calibrations, selector) {
+  const selected = calibrations.find((_, index) => String(index) === selector) ?? calibrations.find(({ domain }) => domain === selector);
   const tabs = calibrations.map((calibration, index) =>
     createElement("a", { href: `#/calibration/${index}`, "aria-current": String(calibration === selected) },
       calibration.domain, calibration.health.state !== "active" && createBadge(calibration.health.state)));
   return [
     createElement("nav", { class: "tabs" }, ...tabs),
-    ...(selected?.profile ? renderProfile(selected, selected.profile) : [createNote("No profile matches the policy and the validators, so every proposal escalates.")]),
+    ...(selected?.profile ? renderProfile(selected, selected.profile) : []),
+    selected ? !selected.profile && createNote("No profile matches the policy and the validators, so every proposal escalates.")
+      : createNotice(`No domain has the name or index "${selector}".`),
   ];
 }

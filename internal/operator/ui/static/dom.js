@@ -125,3 +125,15 @@ export function formatNumber(value) {
 export function formatTime(time) {
   return time.slice(0, 19).replace("T", " ");
 }
+
+/**
+ * Navigates to fragment, and fetches its view again if that is already shown.
+ * @param {string} fragment
+ */
+export function openView(fragment) {
+  const previousFragment = location.hash;
+  location.hash = fragment;
+  if (location.hash === previousFragment) {
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  }
+}

@@ -64,7 +64,7 @@ export function renderLog(page, parameters) {
  * @param {EscalationsPage} page
  * @param {URLSearchParams} parameters
  */
-export function renderEscalations({ groups, gap, rows, older_count: olderCount, commands }, parameters) {
+export function renderEscalations({ groups, gap, rows, harmful_indexes: harmfulIndexes, older_count: olderCount, commands }, parameters) {
   if (groups === null) {
     return [createNotice(gap), createNote("The list needs a quorum. Search for the outcome escalated instead.")];
   }
@@ -77,7 +77,7 @@ export function renderEscalations({ groups, gap, rows, older_count: olderCount, 
     createNote(`${formatNumber(groups.flatMap((group) => group.indexes).length)} open${parameters.has("group") ? " in this group" : ""}, as more validators than may lie confirm.`),
     groups.length > 0 && createCard("Groups", createTable("groups", ["Group", "Cause", "Domain", "Client", "Plan", "Oldest (UTC)"], groupRows)),
     commands && createCommandsCard(commands),
-    renderEntries([...rows].reverse(), "No open escalations."),
+    renderEntries([...rows].reverse(), "No open escalations.", harmfulIndexes),
     renderPager("escalations", parameters, olderCount > 0 ? rows[0].index : 0),
   ];
 }

@@ -1,6 +1,6 @@
 // Takes the token from the address, and shows the view that the fragment names.
 import { renderCalibration } from "./calibration.js";
-import { createBadge, createElement, createNote, createNotice } from "./dom.js";
+import { createBadge, createElement, createNote, createNotice, openView } from "./dom.js";
 import { renderEntry } from "./entry.js";
 import { renderHealth } from "./health.js";
 import { renderEscalations, renderLog } from "./lists.js";
@@ -39,7 +39,8 @@ function showView(...children) {
 }
 
 /**
- * Shows a view and updates it until signal aborts. An update waits while the pointer, the focus or a selection is in the view.
+ * Shows a view and updates it until signal aborts.
+ * An update waits while text is selected, or the pointer or the focus is in a view with links. The view is then marked as outdated.
  * @param {string} title
  * @param {string} path
  * @param {(response: any) => import("./dom.js").Child[]} render
@@ -49,23 +50,33 @@ async function followView(title, path, render, signal, intervalMs = POLL_INTERVA
   const pauseInput = createElement("input", { type: "checkbox" });
   const updateButton = createElement("button", { id: "update", disabled: "" }, "Show updates");
   const content = createElement("div");
-  showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause")), content);
+  const outdatedMark = createElement("span", { class: "concerned", role: "status" }, "Outdated");
+  /** @param {boolean} isOutdated */
+  const markOutdated = (isOutdated) => {
+    outdatedMark.style.visibility = isOutdated ? "visible" : "hidden";
+    content.classList.toggle("outdated", isOutdated);
+  };
+  markOutdated(false);
+  showView(createElement("div", { class: "heading" }, createElement("h1", {}, title), updateButton, createElement("label", {}, pauseInput, "Pause"), outdatedMark), content);
   let [shownText, latestText] = ["", ""];
   const showLatest = () => {
     [shownText, updateButton.disabled] = [latestText, true];
+    markOutdated(false);
     content.replaceChildren(createElement("div", {}, ...render(JSON.parse(latestText))));
   };
   updateButton.addEventListener("click", showLatest);
   for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, intervalMs))) {
     try {
       latestText = JSON.stringify(await fetchJSON(path, signal));
-      const isInUse = pauseInput.checked || content.matches(":hover, :focus-within") || getSelection()?.isCollapsed === false;
+      const isInUse = pauseInput.checked || content.matches(":is(:hover, :focus-within):has(a)") || getSelection()?.isCollapsed === false;
       updateButton.disabled = latestText === shownText;
       if (shownText === "" || latestText !== shownText && !isInUse) {
         showLatest();
       }
+      markOutdated(latestText !== shownText);
       showError(undefined);
     } catch (error) {
+      markOutdated(shownText !== "");
       if (!signal.aborted) {
         showError(error);
       }
@@ -136,11 +147,13 @@ async function navigate() {
     } else if (section === "health") {
       await followView("Health", "health", renderHealth, signal);
     } else if (section === "calibration") {
-      showView(...renderCalibration(await fetchJSON("calibration", signal), Number(argument)));
+      showView(...renderCalibration(await fetchJSON("calibration", signal), argument || "0"));
     } else if (section === "escalations") {
       await followView("Escalations", `escalations${search}`, (page) => renderEscalations(page, searchParams), signal, ESCALATIONS_POLL_INTERVAL_MS);
-    } else {
+    } else if (section === "log" || section === "") {
       await followView("Log", `log${search}`, (page) => renderLog(page, searchParams), signal);
+    } else {
+      throw new Error(`No view has the name "${section}".`);
     }
   } catch (error) {
     if (!signal.aborted) {
@@ -154,7 +167,12 @@ searchInput.addEventListener("keydown", (event) => {
   const selector = searchInput.value.trim().replace(/^#/, "");
   if (event.key === "Enter" && selector) {
     const isEntry = /^(\d+|(sha256:)?[\da-f]{64})$/i.test(selector);
-    location.hash = isEntry ? `#/entries/${selector}` : `#/search?${new URLSearchParams({ resource: selector.replace(/\*?$/, "*") })}`;
+    openView(isEntry ? `#/entries/${selector}` : `#/search?${new URLSearchParams({ resource: selector.replace(/\*?$/, "*") })}`);
+  }
+});
+addEventListener("click", (event) => {
+  if (event.target instanceof Element && event.target.closest("a")?.href === location.href && !event.ctrlKey && !event.metaKey) {
+    openView(location.hash);
   }
 });
 addEventListener("hashchange", navigate);

@@ -1,4 +1,4 @@
-import { createElement, createNote, createNotice, createPageLink, formatEnum } from "./dom.js";
+import { createElement, createEntryLink, createNote, createNotice, createPageLink, formatEnum, openView } from "./dom.js";
 import { renderEntries } from "./lists.js";
 
 /** The text filters, each with its placeholder. */
@@ -22,7 +22,7 @@ export function renderSearchForm(parameters) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const filled = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value !== "");
-    location.hash = `#/search?${new URLSearchParams([...filled, ["from", "0"]])}`;
+    openView(`#/search?${new URLSearchParams([...filled, ["from", "0"]])}`);
   });
   return form;
 }
@@ -34,6 +34,8 @@ export function renderSearchForm(parameters) {
 export function renderSearchResults(page, parameters) {
   return [
     page.gap && createNotice(page.gap),
+    page.approval_index !== undefined &&
+      createNotice("Operators approved other matching changes, first in ", createEntryLink(page.approval_index), ". List them with the outcome resolved approved."),
     renderEntries(page.rows, "No entry matches.", page.harmful_indexes),
     createElement("p", { class: "pager" },
       page.first_index > 0 && createPageLink("← First", "search", parameters, "from", 0),

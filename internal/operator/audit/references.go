@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pilgrim-cloud/declog/client"
+	"github.com/pilgrim-cloud/declog/internal/protocol/ledger"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// No index relates a denied claim to its authorization. These bound the search, per outcome and after the execute-by time.
+const (
+	maxExaminedDenials = 2000
+	denialSearchTime   = 24 * time.Hour
+)
+
+// References is what later entries say about a decision, apart from its execution.
+type References struct {
+	Label     *Summary `json:"label,omitempty"`
+	IsHarmful bool     `json:"harmful"`
+	// Withdrawal says which entry has withdrawn the commit or the approval.
+	Withdrawal string    `json:"withdrawal,omitempty"`
+	Denials    []Summary `json:"denials,omitempty"`
+	// Warnings tell which parts could not be fetched.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// AddWarning does nothing if err is nil.
+func (r *References) AddWarning(text string, err error) {
+	if err != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s: %v", text, err))
+	}
+}
+
+// FetchReferences reports each failure as a warning. It needs the reader role.
+func FetchReferences(ctx context.Context, cluster *client.Client, decision *verify.Decision) (references References) {
+	if decision.GetProposal() == nil {
+		return references
+	}
+	var label *verify.Decision
+	var withdrawal *pb.ClaimRecord
+	var labelRequest, searches errgroup.Group
+	labelRequest.Go(func() (err error) {
+		label, err = fetchLabel(ctx, cluster, decision)
+		return err
+	})
+	authorization, err := cluster.FollowEscalation(ctx, decision)
+	isAuthorized := err == nil && (authorization.Outcome == pb.Outcome_OUTCOME_COMMITTED || authorization.Outcome == pb.Outcome_OUTCOME_RESOLVED_APPROVED)
+	if isAuthorized {
+		searches.Go(func() (err error) {
+			withdrawal, err = fetchWithdrawal(ctx, cluster, authorization)
+			return err
+		})
+		searches.Go(func() (err error) {
+			references.Denials, err = fetchDenials(ctx, cluster, authorization)
+			return err
+		})
+	}
+	labelErr := labelRequest.Wait()
+	if err = cmp.Or(err, searches.Wait()); errors.Is(labelErr, client.ErrPermission) { // The searches then covered only the client's own entries.
+		err = labelErr
+	}
+	references.AddWarning("It is unknown whether operators have labelled this", labelErr)
+	if isAuthorized || decision.Outcome == pb.Outcome_OUTCOME_ESCALATED {
+		references.AddWarning("A withdrawal or denied claims may be missing", err)
+	}
+	if label != nil {
+		references.Label, references.IsHarmful = new(SummarizeDecision(label)), label.GetAction().GetLabel().GetHarmful()
+	}
+	if isAuthorized && withdrawal == nil && references.IsHarmful {
+		withdrawal = &pb.ClaimRecord{Denial: pb.ClaimDenial_CLAIM_DENIAL_LABELLED, DeniedIndex: authorization.Index, WithdrawalIndex: &label.Index}
+	}
+	if withdrawal != nil {
+		references.Withdrawal = describeWithdrawal(withdrawal)
+	}
+	return references
+}
+
+// describeWithdrawal returns the cause that a gate would report, as a sentence.
+func describeWithdrawal(withdrawal *pb.ClaimRecord) string {
+	denial := (&verify.Decision{Entry: &pb.Entry{Claim: withdrawal}}).CheckAccepted()
+	cause := strings.TrimPrefix(denial.Error(), verify.ErrWithdrawn.Error()+": ")
+	return strings.ToUpper(cause[:1]) + cause[1:] + "."
+}
+
+// fetchLabel returns the label of a decision, or of the escalation that it resolves, or nil.
+func fetchLabel(ctx context.Context, cluster *client.Client, decision *verify.Decision) (*verify.Decision, error) {
+	if resolution := decision.GetAction().GetResolution(); resolution != nil {
+		decision = &verify.Decision{Index: resolution.GetEscalationIndex(), Entry: decision.Entry} // The later time only widens the search.
+	}
+	label, err := cluster.GetLabel(ctx, decision)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	}
+	return label, err
+}
+
+// fetchWithdrawal returns the denial that a suspension or a revocation before the execute-by time causes, or nil.
+func fetchWithdrawal(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (*pb.ClaimRecord, error) {
+	var entries []*pb.Entry
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_SUSPENDED, pb.Outcome_OUTCOME_CONFIGURED} {
+		for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, EndTimeMs: authorization.GetExecuteBy().UnixMilli() + 1}, authorization.Index) {
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, found.Entry)
+		}
+	}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+	pinned := cluster.GetLog() // The configuration in a receipt is only an excerpt.
+	if reference := authorization.Entry.GetConfiguration(); reference.GetSequence() > 0 {
+		installation, err := cluster.GetByIndex(ctx, reference.GetEntryIndex())
+		if err != nil {
+			return nil, err
+		}
+		pinned = installation.Configuration
+	}
+	if reason, index := ledger.FindWithdrawal(pinned, authorization.Entry, entries); index != nil {
+		return &pb.ClaimRecord{Denial: reason, DeniedIndex: authorization.Index, WithdrawalIndex: index}, nil
+	}
+	return nil, nil
+}
+
+// fetchDenials returns those that it has found even if it fails.
+func fetchDenials(ctx context.Context, cluster *client.Client, authorization *verify.Decision) (denials []Summary, firstErr error) {
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_CLAIM_DENIED, pb.Outcome_OUTCOME_ALREADY_CLAIMED} {
+		examinedCount := 0
+		for found, err := range cluster.Search(ctx, &pb.SearchQuery{Outcome: outcome, EndTimeMs: authorization.GetExecuteBy().Add(denialSearchTime).UnixMilli()}, authorization.Index) {
+			if examinedCount++; err == nil && examinedCount > maxExaminedDenials {
+				err = fmt.Errorf("the search for the outcome %s stopped at entry %d, after %d results", FormatEnum(outcome), found.Index, maxExaminedDenials)
+			}
+			if firstErr = cmp.Or(firstErr, err); err != nil {
+				break
+			}
+			if slices.Contains(found.GetClaim().GetEntryIndexes(), authorization.Index) {
+				denials = append(denials, SummarizeDecision(found))
+			}
+		}
+	}
+	slices.SortFunc(denials, func(a, b Summary) int { return cmp.Compare(a.Index, b.Index) })
+	return denials, firstErr
+}
