@@ -45,6 +45,10 @@ type committee struct {
 	window time.Duration
 	// hasShippedPolicies replaces the policies of testdata, which have automatic waivers.
 	hasShippedPolicies bool
+	// hasFloodingClient registers floodingClientName.
+	hasFloodingClient bool
+	// maxPendingPerIngress, if not 0, replaces the default.
+	maxPendingPerIngress uint32
 	// scenarioName is set by loadShippedCommittee.
 	scenarioName string
 }
@@ -83,6 +87,14 @@ func (c committee) getFixture() *genesistest.Fixture {
 			configuration.ByzantineCount = uint32(c.byzantineCount)
 			configuration.Parameters.SnapshotIntervalBlocks = snapshotIntervalBlocks
 			configuration.Policies = c.listPolicies()
+			if c.hasFloodingClient {
+				configuration.Clients = append(configuration.Clients, &pb.Client{
+					Name: floodingClientName, PublicKey: floodingClientKey.GetPublicKey(), Roles: []pb.Role{pb.Role_ROLE_PROPOSER},
+				})
+			}
+			if c.maxPendingPerIngress > 0 {
+				configuration.Parameters.MaxPendingPerIngress = c.maxPendingPerIngress
+			}
 			if c.window > 0 {
 				configuration.Parameters.CooldownMs, configuration.Parameters.MaxProposalLifetimeMs = c.window.Milliseconds(), c.window.Milliseconds()
 				configuration.Parameters.ExecutionWindowMs = c.window.Milliseconds()

@@ -100,7 +100,7 @@ func (s *ActionSubmitter) SubmitAction(action *Action, done func(index uint64, e
 
 // HasUnsent reports whether an action waits for a ballot.
 func (s *ActionSubmitter) HasUnsent() bool {
-	return len(s.queue) > 0 && s.config.Outbox.IsSettled(s.queue[0].sentSequence)
+	return len(s.queue) > 0 && s.config.Outbox.IsSettled(s.queue[0].sentSequence) && s.config.Outbox.AllowsClaimsAndActions()
 }
 
 // TakeUnsent returns the encoded action for the ballot with this sequence, or nil.

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,9 @@ func (in *Ingress) CheckClient(client string) error {
 	if err := in.CheckCapacity(); err != nil {
 		return err
 	}
+	if err := in.config.Debts.CheckClient(client); err != nil {
+		return err
+	}
 	return in.monitor.gate.CheckClient(client)
 }
 
@@ -51,8 +55,9 @@ func (in *Ingress) Reserve(client string) (*load.Reservation, error) {
 
 // reserveCapacity charges an admission to the client that signed it.
 func (in *Ingress) reserveCapacity(entered *admission) error {
-	err := in.checkCapacity()
-	if client := getClient(entered.attempt); err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
+	client := getClient(entered.attempt)
+	err := cmp.Or(in.checkCapacity(), in.config.Debts.CheckClient(client))
+	if err == nil && (entered.Reservation == nil || entered.Reservation.Client != client) {
 		entered.Reservation.Release()
 		entered.Reservation, err = in.Reserve(client)
 	}

@@ -18,6 +18,8 @@ const (
 	minClaimCostBytes = ballot.MaxClaimBytes / ballot.MaxClaims
 	// maxQueuedClaimBytes is the content of 16 ballots.
 	maxQueuedClaimBytes = 16 * ballot.MaxClaimBytes
+	// claimOverheadBytes is the disk space of the blocks that a lone claim causes.
+	claimOverheadBytes = 4 << 10
 )
 
 // ClaimSubmitter orders the claims of this validator's clients.
@@ -27,11 +29,13 @@ type ClaimSubmitter struct {
 	claims        []*queuedClaim
 	byteCount     int
 	bytesByClient map[string]int
+	// reservedBytesByClient is the disk space of the claims that were admitted since the hot window became full.
+	reservedBytesByClient map[string]uint64
 }
 
 // NewClaimSubmitter returns a ClaimSubmitter with an empty queue.
 func NewClaimSubmitter(config Config) *ClaimSubmitter {
-	return &ClaimSubmitter{config: config, bytesByClient: map[string]int{}}
+	return &ClaimSubmitter{config: config, bytesByClient: map[string]int{}, reservedBytesByClient: map[string]uint64{}}
 }
 
 // Claim is a claim with a valid signature.
@@ -115,19 +119,46 @@ func (s *ClaimSubmitter) addClaim(claim *queuedClaim) error {
 	if s.bytesByClient[claim.client]+costBytes > maxQueuedClaimBytes-s.byteCount {
 		return fmt.Errorf("%w: %d claims are queued", ErrOverloaded, len(s.claims))
 	}
+	if err := s.config.Debts.CheckClient(claim.client); err != nil {
+		return err
+	}
+	if err := s.reserveDiskSpace(claim.Claim); err != nil {
+		return err
+	}
 	s.claims, s.byteCount = append(s.claims, claim), s.byteCount+costBytes
 	s.bytesByClient[claim.client] += costBytes
 	return nil
 }
 
+// reserveDiskSpace lets no client take more of a full hot window's reserve than remains, so that the gates of the others keep working.
+// It assumes that the client does the same at every validator.
+func (s *ClaimSubmitter) reserveDiskSpace(claim *Claim) error {
+	usage := s.config.Store.GetWindowUsage()
+	if !usage.IsFull {
+		return nil
+	}
+	reservedBytes := s.reservedBytesByClient[claim.client]
+	costBytes := uint64(2*len(claim.encoded) + claimOverheadBytes) // The block and the entry each hold the claim.
+	if reservedBytes*uint64(len(s.config.Log.Validators))+costBytes > usage.ReserveBytes {
+		return fmt.Errorf("%w: its hot window of %d bytes is full, and client %q has no share left of the remaining reserve of %d bytes",
+			ErrUnavailable, usage.LimitBytes, claim.client, usage.ReserveBytes)
+	}
+	s.reservedBytesByClient[claim.client] += costBytes
+	return nil
+}
+
 // HasUnsent reports whether a claim waits for a ballot.
 func (s *ClaimSubmitter) HasUnsent() bool {
-	return slices.ContainsFunc(s.claims, func(claim *queuedClaim) bool { return s.config.Outbox.IsSettled(claim.sentSequence) })
+	return s.config.Outbox.AllowsClaimsAndActions() &&
+		slices.ContainsFunc(s.claims, func(claim *queuedClaim) bool { return s.config.Outbox.IsSettled(claim.sentSequence) })
 }
 
 // TakeUnsent returns the encoded claims for the ballot with this sequence, and a bound of their size in it.
 func (s *ClaimSubmitter) TakeUnsent(sequence uint64) (encodedClaims [][]byte, byteCount int) {
 	const framingBytes = 5
+	if !s.config.Outbox.AllowsClaimsAndActions() {
+		return nil, 0
+	}
 	for _, claim := range s.claims {
 		if !s.config.Outbox.IsSettled(claim.sentSequence) {
 			continue
@@ -160,9 +191,13 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 	}
 	s.claims = slices.DeleteFunc(s.claims, func(claim *queuedClaim) bool {
 		index, isAnswered := indexes[claim.requestID]
-		isFinished := isAnswered || errs[claim.requestID] != nil
+		err := errs[claim.requestID]
+		if !isAnswered && err == nil && claim.sentSequence == 0 {
+			err = s.config.Debts.CheckClient(claim.client)
+		}
+		isFinished := isAnswered || err != nil
 		if isFinished {
-			s.finishClaim(claim, index, errs[claim.requestID])
+			s.finishClaim(claim, index, err)
 		}
 		return isFinished
 	})
@@ -173,6 +208,9 @@ func (s *ClaimSubmitter) HandleFinalized(result *ledger.Result) {
 
 // Reconcile abandons the claims that were not ordered in time, so that their clients turn to another validator.
 func (s *ClaimSubmitter) Reconcile() {
+	if len(s.reservedBytesByClient) > 0 && !s.config.Store.GetWindowUsage().IsFull {
+		clear(s.reservedBytesByClient)
+	}
 	oldest := s.config.GetElapsed() - 4*s.config.GetOrderingTimeout()
 	for len(s.claims) > 0 && s.claims[0].queuedAt < oldest {
 		s.finishClaim(s.claims[0], 0, fmt.Errorf("%w: the claim was not ordered in time", ErrUnavailable))

@@ -21,6 +21,12 @@ type Outbox interface {
 	RequestBallot()
 	// IsSettled reports whether the ballot with this sequence was finalized or given up.
 	IsSettled(sequence uint64) bool
+	// RequestHeartbeat has a ballot ordered now, even without content.
+	RequestHeartbeat()
+	// GetAttemptQuota returns the usage of this validator's quota of block space, and what remains for attempts, which may be negative.
+	GetAttemptQuota() (usedBytes, unusedBytes int)
+	// AllowsClaimsAndActions reports whether that quota leaves room for claims and governance actions.
+	AllowsClaimsAndActions() bool
 }
 
 // PanelChooser sets the panel and the first stage of an attempt, and returns the validators that will judge and check it.
@@ -48,6 +54,7 @@ type Config struct {
 	Evidence    *evidence.Service
 	Archive     *archive.Service
 	Outbox      Outbox
+	Debts       *load.Debts
 	Panels      PanelChooser
 	Voter       Voter
 	// GetUnusablePeers returns the peers that do not answer probes.

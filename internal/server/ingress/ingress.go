@@ -35,6 +35,8 @@ type Ingress struct {
 	unsent        []*admission
 	// uncovered lists the decided admissions that wait for a signed checkpoint.
 	uncovered []*admission
+	// uncharged holds this validator's admitted attempts that are not available yet, by attempt ID.
+	uncharged map[signing.Digest]*pb.Attempt
 	// retrySearchCount is the number of searches that wait for the archive.
 	retrySearchCount      int
 	retrySearchesByClient map[string]int
@@ -58,7 +60,10 @@ type admission struct {
 
 // New returns an Ingress without admissions.
 func New(config Config) *Ingress {
-	return &Ingress{config: config, admissions: map[signing.Digest]*admission{}, retrySearchesByClient: map[string]int{}, monitor: newLoadMonitor(config)}
+	return &Ingress{
+		config: config, admissions: map[signing.Digest]*admission{}, uncharged: map[signing.Digest]*pb.Attempt{},
+		retrySearchesByClient: map[string]int{}, monitor: newLoadMonitor(config),
+	}
 }
 
 func (in *Ingress) submit(submission *Submission, waiter Waiter) (cancel func()) {
@@ -215,6 +220,10 @@ func (in *Ingress) HandleFinalized(result *ledger.Result) {
 			in.fail(entered, fmt.Errorf("%w: a quorum did not store the evidence in time", ErrUnavailable))
 		case ignored[entered.attemptID] != nil:
 			in.handleLedgerError(entered, ignored[entered.attemptID])
+		case entered.sentSequence == 0:
+			if err := in.config.Debts.CheckClient(getClient(entered.attempt)); err != nil {
+				in.fail(entered, err)
+			}
 		}
 	}
 	in.UpdateCapacity()
@@ -300,7 +309,8 @@ func (in *Ingress) ReleaseCovered(logSize uint64) {
 
 // FailAll ends every undecided admission, in a deterministic order.
 func (in *Ingress) FailAll(err error) {
-	in.monitor.removeClosed()
+	in.monitor.adoptLedger()
+	clear(in.uncharged)
 	for _, keyID := range slices.SortedFunc(maps.Keys(in.admissions), signing.CompareDigests) {
 		in.fail(in.admissions[keyID], err)
 	}

@@ -22,6 +22,8 @@ type pendingAttempt struct {
 	*pb.Attempt
 	proposalID signing.Digest
 	storedAt   time.Duration
+	// isOwn means that the attempt counts toward this validator's max_pending_per_ingress.
+	isOwn bool
 }
 
 // loadMonitor connects the state machines of package load to the ledger and the peers.
@@ -45,10 +47,12 @@ type loadMonitor struct {
 }
 
 func newLoadMonitor(config Config) *loadMonitor {
-	return &loadMonitor{
+	m := &loadMonitor{
 		config: config, gate: load.NewGate(), window: load.NewStorageWindow(len(config.Log.Validators)), reports: load.NewReports(config.Self, len(config.Log.Validators)),
 		steering: load.NewSteering(config.Log.Leaders), pending: map[signing.Digest]pendingAttempt{}, sampledAt: config.GetElapsed(),
 	}
+	m.adoptLedger()
+	return m
 }
 
 func getClient(attempt *pb.Attempt) string {
@@ -94,25 +98,39 @@ func (m *loadMonitor) handleFinalized(result *ledger.Result) {
 	}
 	m.gate.RecordDecisions(clients)
 	for _, id := range result.Available {
-		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil && m.pending[id].Attempt == nil {
-			m.pending[id] = pendingAttempt{attempt.Header, attempt.ProposalID, now}
-			m.countPending(attempt.Header, 1)
+		if attempt := m.config.Speculative.FindAttempt(id); attempt != nil {
+			m.addPending(attempt)
 		}
 	}
 }
 
+func (m *loadMonitor) addPending(attempt *ledger.Attempt) {
+	if m.pending[attempt.ID].Attempt == nil {
+		m.pending[attempt.ID] = pendingAttempt{attempt.Header, attempt.ProposalID, m.config.GetElapsed(), attempt.GetIngresses().Contains(m.config.Self)}
+		m.countPending(m.pending[attempt.ID], 1)
+	}
+}
+
 func (m *loadMonitor) removePending(id signing.Digest) {
-	m.countPending(m.pending[id].Attempt, -1)
+	m.countPending(m.pending[id], -1)
 	delete(m.pending, id)
 }
 
-func (m *loadMonitor) countPending(attempt *pb.Attempt, change int) {
+func (m *loadMonitor) countPending(attempt pendingAttempt, change int) {
 	m.pendingBytes += int64(change) * int64(attempt.GetEncoding().GetPackedSize())
-	m.gate.AddPending(getClient(attempt), change)
+	m.gate.AddPending(getClient(attempt.Attempt), change)
+	if attempt.isOwn {
+		m.gate.AddOwnPending(getClient(attempt.Attempt), change)
+	}
 }
 
-// removeClosed is for a ledger that has skipped blocks.
-func (m *loadMonitor) removeClosed() {
+// adoptLedger is for a ledger that was restored from a snapshot.
+func (m *loadMonitor) adoptLedger() {
+	for attempt := range m.config.Speculative.ListAttempts() {
+		if attempt.IsAvailable() {
+			m.addPending(attempt)
+		}
+	}
 	for id := range m.pending {
 		if m.config.Speculative.FindAttempt(id) == nil {
 			m.removePending(id)
@@ -144,7 +162,10 @@ func (m *loadMonitor) updateLimits(unstored []*admission) {
 	if m.reports.UpdateOwn(report, delay == 0 && sample.PendingCount+sample.ClusterStoredCount == 0, now) {
 		m.config.Network.Broadcast(runloop.LaneOrdering, &pb.PeerMessage{Body: &pb.PeerMessage_LoadReport{LoadReport: report}})
 	}
-	m.gate.SetLimits(load.Limits{MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay})
+	m.gate.SetLimits(load.Limits{
+		MaxUnstored: maxUnstored, MaxPending: min(m.findReportedLimit(), m.votes.Update(sample)), StorageDelay: delay,
+		MaxOwn: int(m.config.Speculative.GetGovernance().Log.Parameters.GetMaxPendingPerIngress()),
+	})
 
 	// The leader's blocks would queue behind the evidence.
 	avoided := validatorset.NewRange(len(log.Validators)).Subtract(m.config.Speculative.GetResponsive()).Union(m.config.GetUnusablePeers()).Union(m.config.Panels.GetLagging())

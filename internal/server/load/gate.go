@@ -15,6 +15,8 @@ const (
 	// quietWindowFactor enlarges MaxUnstored for a quiet client, by at most minBurstSize.
 	quietWindowFactor = 4
 	pendingRetryDelay = 250 * time.Millisecond
+	// ownShareFactor is the multiple of the unused part of MaxOwn that one client may hold. A lone client gets four fifths.
+	ownShareFactor = 4
 )
 
 // ErrOverloaded matches every OverloadError.
@@ -55,12 +57,14 @@ func (c *clientCounts) sumCapped(client string) (sum int) {
 	return sum
 }
 
-// Limits are the two windows of admission.
+// Limits are the windows of admission.
 type Limits struct {
 	// MaxUnstored bounds this validator's submissions that await storage.
 	MaxUnstored int
 	// MaxPending bounds the cluster's proposals that await votes.
-	MaxPending   int
+	MaxPending int
+	// MaxOwn, if not 0, is the ledger's limit on this validator's undecided submissions.
+	MaxOwn       int
 	StorageDelay time.Duration
 }
 
@@ -71,6 +75,8 @@ type Gate struct {
 	mutex             sync.Mutex
 	limits            Limits
 	unstored, pending clientCounts
+	// ownPending is the part of pending that this validator has submitted.
+	ownPending clientCounts
 	// recent counts the cluster's decisions, and decays.
 	recent clientCounts
 	// hasRefused is set by a refusal for MaxUnstored.
@@ -82,7 +88,7 @@ func NewGate() *Gate {
 	return &Gate{
 		limits:   Limits{MaxUnstored: maxBurstSize, MaxPending: math.MaxInt32},
 		unstored: clientCounts{byClient: map[string]int{}}, pending: clientCounts{byClient: map[string]int{}},
-		recent: clientCounts{byClient: map[string]int{}},
+		recent: clientCounts{byClient: map[string]int{}}, ownPending: clientCounts{byClient: map[string]int{}},
 	}
 }
 
@@ -106,6 +112,23 @@ func (g *Gate) AddPending(client string, change int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pending.addCount(client, change)
+}
+
+// AddOwnPending follows AddPending for a proposal that this validator has submitted.
+func (g *Gate) AddOwnPending(client string, change int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.ownPending.addCount(client, change)
+}
+
+// checkOwnShare leaves the first submission of a client to the ledger, whose limit is higher if some are retries.
+func (g *Gate) checkOwnShare(client string) error {
+	clientCount, totalCount := g.ownPending.byClient[client]+g.unstored.byClient[client], g.ownPending.total+g.unstored.total
+	if g.limits.MaxOwn == 0 || clientCount == 0 || clientCount < ownShareFactor*(g.limits.MaxOwn-totalCount) {
+		return nil
+	}
+	return &OverloadError{RetryAfter: pendingRetryDelay, Cause: fmt.Sprintf(
+		"max_pending_per_ingress is %d; there are %d undecided proposals, and %d are of client %q", g.limits.MaxOwn, totalCount, clientCount, client)}
 }
 
 // RecordDecisions counts one decision for each element of clients.
@@ -155,6 +178,9 @@ func (g *Gate) checkClient(client string) error {
 		return &OverloadError{RetryAfter: pendingRetryDelay, Cause: fmt.Sprintf(
 			"the validators that commits need have capacity for %d undecided proposals; there are %d, and %d are of client %q",
 			maxPending, g.pending.total+g.unstored.total, g.pending.byClient[client]+g.unstored.byClient[client], client)}
+	}
+	if err := g.checkOwnShare(client); err != nil {
+		return err
 	}
 	if !g.hasStorageCapacity(client) {
 		g.hasRefused = true

@@ -249,6 +249,15 @@ func (o *Outbox) RequestHeartbeat() {
 // AllowsAttempts reports whether this validator's quota of block space leaves room for new proposals.
 func (o *Outbox) AllowsAttempts() bool { return o.quotas.allowsAttempts(o.config.Self) }
 
+// AllowsClaimsAndActions reports whether that quota leaves room for claims and governance actions.
+func (o *Outbox) AllowsClaimsAndActions() bool { return o.quotas.allowsClaimsAndActions(o.config.Self) }
+
+// GetAttemptQuota returns the usage of that quota, and what remains for attempts, which may be negative.
+func (o *Outbox) GetAttemptQuota() (usedBytes, unusedBytes int) {
+	usedBytes = o.quotas.accounts[o.config.Self].fresh.bytes
+	return usedBytes, maxAttemptUsageBytes - usedBytes
+}
+
 // GetSequence returns the sequence of the latest ballot that this run has signed.
 func (o *Outbox) GetSequence() uint64 { return o.sequence }
 

@@ -17,6 +17,7 @@ const (
 	// invalidAttemptCostBytes is charged per block, because every ledger must examine a forged attempt itself.
 	invalidAttemptCostBytes = 64 << 10
 	maxFreshUsageBytes      = 4 << 20
+	maxAttemptUsageBytes    = maxFreshUsageBytes / 2
 	maxStaleUsageBytes      = 1 << 20
 	// forgedClaimCostBytes is charged per claim, because every ledger has verified its signature in vain.
 	forgedClaimCostBytes = 2 << 10
@@ -84,7 +85,12 @@ func (q *quotas) allowsUnverified(author int) bool {
 
 // allowsAttempts leaves half of an honest author's quota to its statements, whatever its clients submit.
 func (q *quotas) allowsAttempts(author int) bool {
-	return q.accounts[author].fresh.bytes <= maxFreshUsageBytes/2
+	return q.accounts[author].fresh.bytes <= maxAttemptUsageBytes
+}
+
+// allowsClaimsAndActions leaves a quarter of the quota to statements, so that the leader keeps taking an honest author's ballots.
+func (q *quotas) allowsClaimsAndActions(author int) bool {
+	return q.accounts[author].fresh.bytes <= maxFreshUsageBytes/4*3
 }
 
 // prepareBlock must precede the execution of each block.

@@ -39,6 +39,7 @@ func (r *Replica) finalizeBlock(id signing.Digest, block *pb.Block) {
 	r.archiver.settlePartitions()
 	r.archive.HandleExecuted(block.GetHeader().GetHeight(), executed.Batch)
 	r.mempool.HandleFinalized(block, executed)
+	r.ingress.ChargeBlockSpace(executed.Batch, result)
 	r.actions.HandleFinalized(result)
 	r.claims.HandleFinalized(result)
 	r.voter.HandleFinalized(id, result)

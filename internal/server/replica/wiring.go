@@ -4,6 +4,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/environment"
 	"github.com/pilgrim-cloud/declog/internal/server/execution"
 	"github.com/pilgrim-cloud/declog/internal/server/ingress"
+	"github.com/pilgrim-cloud/declog/internal/server/load"
 	"github.com/pilgrim-cloud/declog/internal/server/mempool"
 	"github.com/pilgrim-cloud/declog/internal/server/statesync"
 	"github.com/pilgrim-cloud/declog/internal/server/voting"
@@ -80,7 +81,7 @@ func (r *Replica) connectParts(progress *pb.ArchiveProgress) {
 	ingressConfig := ingress.Config{
 		Environment: r.environment, Speculative: r.speculative, Finalized: r.finalized, Keys: keys, Evidence: r.evidence,
 		Archive: r.archive, Outbox: r.outbox, Panels: r.panels, Voter: r.voter, CheckReadiness: r.checkReadiness,
-		GetUnusablePeers: r.prober.getReport, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes,
+		GetUnusablePeers: r.prober.getReport, GetFreeMemoryBytes: r.config.GetFreeMemoryBytes, Debts: load.NewDebts(),
 	}
 	r.ingress, r.actions, r.claims = ingress.New(ingressConfig), ingress.NewActionSubmitter(ingressConfig), ingress.NewClaimSubmitter(ingressConfig)
 	*content = ballotContent{

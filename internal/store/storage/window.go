@@ -169,6 +169,8 @@ type WindowUsage struct {
 	UsedBytes, LimitBytes uint64
 	// IsFull means that the data which cannot be deleted yet leaves no room for new proposals.
 	IsFull bool
+	// ReserveBytes is what claims may still add. It leaves room for the blocks of an idle log.
+	ReserveBytes uint64
 	// NeedsSeal means that the window is full, and that the oldest data which cannot be deleted awaits a snapshot or a seal.
 	NeedsSeal bool
 	// FirstIndex is the end of the deleted entries.
@@ -184,6 +186,10 @@ func (s *Store) GetWindowUsage() WindowUsage {
 	usage := WindowUsage{
 		UsedBytes: s.getUsedBytes(trimmedCount), LimitBytes: s.hotBytes, FirstIndex: s.window.getStartIndex(trimmedCount),
 		IsFull: s.exceedsWindow(pinned, admissionThreshold) || s.isEvictionSuspended && s.exceedsWindow(trimmedCount, partitionsPerWindow),
+	}
+	usage.ReserveBytes = s.hotBytes - min(s.getUsedBytes(pinned), s.hotBytes)
+	if maxBytes := s.hotBytes + s.hotBytes/(2*partitionsPerWindow); s.isEvictionSuspended {
+		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
 	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.LowWatermark.Height)

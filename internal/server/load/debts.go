@@ -1,0 +1,53 @@
+package load
+
+import (
+	"fmt"
+	"sync"
+)
+
+const (
+	// debtDivisor is the ratio of the unused quota to the debt that one client may have.
+	debtDivisor = 8
+	// repaidBytesPerBlock is shared by all debts. It is below what a block refunds to the quota, less a heartbeat.
+	repaidBytesPerBlock = 1 << 10
+)
+
+// Debts attributes the usage of this validator's quota of block space to its clients. A client's debt is the size of its
+// ordered requests that earned no credit, such as those that expired first. It is safe for concurrent use.
+type Debts struct {
+	mutex    sync.Mutex
+	bytes    clientCounts
+	maxBytes int
+}
+
+// NewDebts returns Debts without a debtor.
+func NewDebts() *Debts { return &Debts{bytes: clientCounts{byClient: map[string]int{}}} }
+
+// RecordBlock takes each client's cost less its credit in one block, and the used and unused bytes of the quota after it.
+// It reports whether CheckClient refuses any client.
+func (d *Debts) RecordBlock(netBytesByClient map[string]int, usedBytes, unusedBytes int) (isRefusing bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for client, netBytes := range netBytesByClient {
+		d.bytes.addCount(client, max(netBytes, -d.bytes.byClient[client]))
+	}
+	d.maxBytes = max(unusedBytes, 0) / debtDivisor
+	repaidBytes := max(repaidBytesPerBlock/max(len(d.bytes.byClient), 1), 1)
+	for client, debtBytes := range d.bytes.byClient {
+		remainingBytes := max(min(debtBytes-repaidBytes, usedBytes), 0)
+		d.bytes.addCount(client, remainingBytes-debtBytes)
+		isRefusing = isRefusing || remainingBytes > d.maxBytes
+	}
+	return isRefusing
+}
+
+// CheckClient returns an OverloadError if the debt of client exceeds its share of the unused quota.
+func (d *Debts) CheckClient(client string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if debtBytes := d.bytes.byClient[client]; debtBytes > d.maxBytes {
+		return &OverloadError{RetryAfter: maxRetryDelay, Cause: fmt.Sprintf(
+			"%d bytes of requests of client %q were ordered without effect, for example after their expiry; the limit is %d", debtBytes, client, d.maxBytes)}
+	}
+	return nil
+}
