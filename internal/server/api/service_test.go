@@ -212,7 +212,8 @@ func TestOverloadIsRetryable(t *testing.T) {
 	}), 4, 0)
 	c.setJudgeLatency(t, 60_000) // No proposal is decided before c.ctx expires.
 	service := connectAs(t, genesistest.ClientName, c.endpoints[0])
-	for index := range uint64(maxPendingPerIngress) {
+	const clientShare = (4*maxPendingPerIngress + 4) / 5
+	for index := range uint64(clientShare) {
 		require.Value(service.Submit(c.ctx, require.Value(c.client.SignRequest(c.newRequest(index, workload.Valid), true))))
 	}
 	excess := require.Value(c.client.SignRequest(c.newRequest(maxPendingPerIngress, workload.Valid), true))
