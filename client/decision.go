@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -27,11 +28,15 @@ func (c *Client) GetByIndex(ctx context.Context, index uint64) (*verify.Decision
 
 // GetByID returns the decision on a proposal, ErrPending if it is undecided, or ErrNotFound if it is unknown.
 // For a proposal outside the hot window it searches the archive, in a time proportional to history.
+// Without the reader role, it cannot tell an unknown proposal from another client's, and returns ErrPermission for both.
 func (c *Client) GetByID(ctx context.Context, proposalID signing.Digest) (*verify.Decision, error) {
 	request := &pb.GetDecisionRequest{Selector: selectProposal(proposalID), KnownLogSize: c.knownLogSize.Load()}
 	decision, err := c.fetchDecision(ctx, request, baseHedgeDelay)
 	if errors.Is(err, ErrNotFound) {
-		return c.searchProposal(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0)
+		decision, err = c.searchProposal(ctx, &pb.SearchQuery{ProposalId: proposalID[:]}, 0)
+	}
+	if errors.Is(err, ErrNotFound) {
+		return nil, cmp.Or(c.requireReaderRole(ctx, "proposal "+proposalID.String()+", which is not among its own decided or pending proposals"), err)
 	}
 	return decision, err
 }

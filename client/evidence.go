@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -12,10 +14,27 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
+// maxManifestBytes bounds an encoded manifest with the framing of its contents.
+const maxManifestBytes = bundle.MaxItems * (2 << 10)
+
 // GetBundle returns the evidence of a decision, verified against the manifest digest that its client signed.
 func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bundle.Bundle, error) {
 	request := &pb.GetEvidenceRequest{Index: decision.Index}
-	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
+	// The entry has only the compressed size, so a slow download learns its bound from the manifest.
+	var contentBytes atomic.Uint64
+	contentBytes.Store(c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(getEvidenceHedgeDelay(decision), func() {
+		if manifest, err := c.GetManifest(ctx, decision); err == nil {
+			var totalBytes uint64
+			for _, item := range manifest.GetItems() {
+				totalBytes += item.GetSize()
+			}
+			contentBytes.Store(totalBytes)
+		}
+	}).Stop()
+	return fetchEvidence(ctx, c, decision, request, contentBytes.Load, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
 		evidence := &pb.Evidence{Manifest: response.GetManifest(), Contents: response.GetContents()}
 		return bundle.Open(evidence, getManifestDigest(decision), c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
 	})
@@ -24,7 +43,7 @@ func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bun
 // GetManifest returns the verified list of a decision's evidence items.
 func (c *Client) GetManifest(ctx context.Context, decision *verify.Decision) (*pb.Manifest, error) {
 	request := &pb.GetEvidenceRequest{Index: decision.Index, ManifestOnly: true}
-	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) (*pb.Manifest, error) {
+	return fetchEvidence(ctx, c, decision, request, func() uint64 { return 0 }, func(response *pb.GetEvidenceResponse) (*pb.Manifest, error) {
 		if digest := signing.HashManifest(response.GetManifest()); !bytes.Equal(digest[:], getManifestDigest(decision)) {
 			return nil, fmt.Errorf("manifest has digest %s, expected %x", digest, getManifestDigest(decision))
 		}
@@ -43,7 +62,7 @@ func (c *Client) GetItem(ctx context.Context, decision *verify.Decision, name st
 		return nil, fmt.Errorf("%w: the evidence of entry %d has no item named %q", ErrNotFound, decision.Index, name)
 	}
 	request := &pb.GetEvidenceRequest{Index: decision.Index, ItemName: name}
-	return fetchEvidence(ctx, c, decision, request, func(response *pb.GetEvidenceResponse) ([]byte, error) {
+	return fetchEvidence(ctx, c, decision, request, manifest.GetItems()[position].GetSize, func(response *pb.GetEvidenceResponse) ([]byte, error) {
 		if count := len(response.GetContents()); count != 1 {
 			return nil, fmt.Errorf("received %d items, expected 1", count)
 		}
@@ -55,7 +74,11 @@ func getManifestDigest(decision *verify.Decision) []byte {
 	return decision.GetProposal().GetManifestDigest()
 }
 
-func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decision, request *pb.GetEvidenceRequest, open func(*pb.GetEvidenceResponse) (T, error)) (T, error) {
+func getEvidenceHedgeDelay(decision *verify.Decision) time.Duration {
+	return getHedgeDelay(2 * getPackedSize(decision))
+}
+
+func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decision, request *pb.GetEvidenceRequest, getContentBytes func() uint64, open func(*pb.GetEvidenceResponse) (T, error)) (T, error) {
 	send := func(ctx context.Context, target *endpoint, _ []*endpoint) (T, error) {
 		var zero T
 		response, err := target.getService().GetEvidence(ctx, request)
@@ -68,5 +91,5 @@ func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decis
 		}
 		return value, nil
 	}
-	return execute(ctx, c.pool, operation[T]{send: send, hedgeDelay: getHedgeDelay(2 * getPackedSize(decision))})
+	return execute(ctx, c.pool, operation[T]{send: send, hedgeDelay: getEvidenceHedgeDelay(decision), getMaxBytes: func() uint64 { return getContentBytes() + maxManifestBytes }})
 }

@@ -61,6 +61,8 @@ type operation[T any] struct {
 	// send makes one request and verifies its answer. silent lists the endpoints with a request in flight.
 	send       func(ctx context.Context, target *endpoint, silent []*endpoint) (T, error)
 	hedgeDelay time.Duration
+	// getMaxBytes, if not nil, bounds an honest response. A longer one no longer counts as progress, so it suppresses no hedge.
+	getMaxBytes func() uint64
 	// first, if not nil, is asked first.
 	first *endpoint
 	// earlyHedges, if not nil, starts a further request whenever it delivers a value.
@@ -88,6 +90,7 @@ type request struct {
 	responder *responder
 	// recentBytes arrived before the latest expiry of the hedge timer, and after the previous one.
 	recentBytes int64
+	totalBytes  uint64
 }
 
 type answer[T any] struct {

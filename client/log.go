@@ -39,12 +39,22 @@ const (
 // log size among more validators than may lie, and includes every entry that the client has verified. It may be stale if they
 // do not confirm within seconds that they are up to date. An error ends the sequence. The decisions have no Certificate.
 func (c *Client) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return c.ReadAvailableLog(ctx, firstIndex, confirmationTimeout, func() {})
+}
+
+// ReadAvailableLog is ReadLog that waits at most maxWait for the confirmation, and calls onStaleEnd if it accepts an end without one.
+func (c *Client) ReadAvailableLog(ctx context.Context, firstIndex uint64, maxWait time.Duration, onStaleEnd func()) iter.Seq2[*verify.Decision, error] {
 	return c.readToEnd(ctx, firstIndex, func() (uint64, error) {
-		confirmationCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		timeout := min(maxWait, confirmationTimeout)
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		confirmationCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if logSize, err := c.findLogSize(confirmationCtx, pageRequest{requiresCurrent: true}); confirmationCtx.Err() == nil || ctx.Err() != nil {
 			return logSize, err
 		}
+		onStaleEnd()
 		return c.findLogSize(ctx, pageRequest{})
 	})
 }

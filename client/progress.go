@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -9,6 +11,9 @@ import (
 
 // minUploadRate, in bytes per second, bounds the time for which a validator can delay a hedge by reading an upload slowly.
 const minUploadRate = 64 << 10
+
+// uploadWindowBytes is the validators' HTTP/2 stream window. That much of an upload may be in buffers.
+const uploadWindowBytes = 2 << 20
 
 type countingBody struct {
 	io.ReadCloser
@@ -21,6 +26,21 @@ func (b countingBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// limitedBody fails after maxBytes. The RPC library would drain an oversized body to its end.
+type limitedBody struct {
+	io.ReadCloser
+	byteCount, maxBytes int
+}
+
+func (b *limitedBody) Read(buffer []byte) (int, error) {
+	if b.byteCount > b.maxBytes {
+		return 0, fmt.Errorf("response exceeds the limit of %d bytes", b.maxBytes)
+	}
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.byteCount += byteCount
+	return byteCount, err
+}
+
 // cancelSlowerDownloads cancels each request whose response has not arrived twice as fast as an earlier one since the previous call.
 // The client's own link is then the limit, and the responses would only share it. It reports whether it canceled any.
 func (e *execution[T]) cancelSlowerDownloads() bool {
@@ -28,6 +48,9 @@ func (e *execution[T]) cancelSlowerDownloads() bool {
 	count := len(e.inFlight)
 	e.inFlight = slices.DeleteFunc(e.inFlight, func(pending *request) bool {
 		pending.recentBytes = pending.responder.receivedBytes.Swap(0)
+		if pending.totalBytes += uint64(pending.recentBytes); e.getMaxBytes != nil && pending.totalBytes > e.getMaxBytes() {
+			pending.recentBytes = 0
+		}
 		if pending.recentBytes > 0 && pending.recentBytes <= 2*fastestBytes {
 			pending.cancel()
 			return true
@@ -43,6 +66,10 @@ type upload struct {
 	responder *responder
 	// deadline is the end of a transfer at minUploadRate.
 	deadline time.Time
+	// nextProbeAt is the earliest start of a probe: a concurrent upload that tests whether another route is faster.
+	// probePause is the latest pause between probes. submission.mutex guards both.
+	nextProbeAt time.Time
+	probePause  time.Duration
 }
 
 // isProgressing reports whether the validator still reads the bundle, as its flow control frames show. u may be nil.
@@ -52,4 +79,63 @@ func (u *upload) isProgressing() bool {
 	}
 	connection := u.responder.connection.Load()
 	return connection != nil && time.Since(connection.GetLastReadTime()) < baseHedgeDelay
+}
+
+// reserveProbe reports whether a probe may compete with current now.
+func (s *submission) reserveProbe(current *upload) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Now().Before(current.nextProbeAt) {
+		return false
+	}
+	current.nextProbeAt = time.Now().Add(getHedgeDelay(s.bundle.GetSize()) + baseHedgeDelay)
+	return true
+}
+
+func (s *submission) postponeProbe(winner *upload) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	winner.probePause = abandonFactor * max(winner.probePause, 2*getHedgeDelay(s.bundle.GetSize()))
+	winner.nextProbeAt = time.Now().Add(winner.probePause)
+}
+
+// trackUpload records a large upload that starts now, and returns its context. If current is not nil, the upload is a probe.
+// A probe that is neither acknowledged nor twice as fast as current after one hedge delay is canceled with errKeepWaiting,
+// because the two probably share the client's link.
+func (s *submission) trackUpload(ctx context.Context, current *upload) (_ context.Context, stop func()) {
+	size := s.bundle.GetSize()
+	started := &upload{responder: getResponder(ctx), deadline: time.Now().Add(time.Duration(size/minUploadRate) * time.Second)}
+	if current == nil {
+		s.upload.Store(started)
+		return ctx, func() { s.upload.CompareAndSwap(started, nil) }
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	initialBytes := current.responder.sentBytes.Load()
+	timer := time.AfterFunc(getHedgeDelay(size), func() {
+		isFaster := started.responder.sentBytes.Load()-uploadWindowBytes > 2*(current.responder.sentBytes.Load()-initialBytes)
+		if isFaster {
+			s.postponeProbe(started)
+		}
+		if isFaster || s.findProgressingUpload() == nil {
+			s.upload.Store(started)
+			return
+		}
+		if started.isProgressing() { // A silent validator shows nothing about the link.
+			s.postponeProbe(current)
+		}
+		cancel(errKeepWaiting)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+		s.upload.CompareAndSwap(started, nil)
+	}
+}
+
+// findProgressingUpload returns nil unless a validator still reads an unacknowledged large bundle.
+func (s *submission) findProgressingUpload() *upload {
+	if current := s.upload.Load(); s.isUnacknowledged.Load() && current.isProgressing() {
+		return current
+	}
+	return nil
 }

@@ -2,15 +2,22 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/pilgrim-cloud/declog/bundle"
+	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/clock"
+	"github.com/pilgrim-cloud/declog/internal/net/identity"
 	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
@@ -41,19 +48,55 @@ func TestDownloadEndsOnASlowLinkAndDespiteSlowValidators(t *testing.T) {
 	}
 }
 
-// readSlowly is a validator that answers an upload after 10 s. If isActive is set, its connection has traffic meanwhile.
-func readSlowly(isActive bool) behavior {
+func TestEndlessResponseDoesNotCancelHonestHedges(t *testing.T) {
+	const partCount, partBytes, partTime = 400, 1000, 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newInProcessCluster(newMockLog(), answerHonestly, answerHonestly, answerHonestly)
+		liar := c.pool.listEndpoints()[0]
+		download := func(ctx context.Context, target *endpoint, _ []*endpoint) (bool, error) {
+			for count := 0; (count < partCount || target == liar) && clock.Sleep(ctx, partTime); count++ {
+				getResponder(ctx).receivedBytes.Add(partBytes)
+			}
+			return true, ctx.Err()
+		}
+		op := operation[bool]{send: download, hedgeDelay: baseHedgeDelay, first: liar, getMaxBytes: func() uint64 { return partCount * partBytes }}
+		require.NoError(t, getError(execute(newContext(t, 3*partCount*partTime), c.pool, op)))
+	})
+}
+
+func TestEndlessResponseFailsAtTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/proto")
+		_, _ = io.Copy(response, readableConnection{})
+	}))
+	server.EnableHTTP2, server.TLS = true, require.Value(identity.NewServerConfig(getFixture().ValidatorKeys[0], func([]byte) error { return nil }))
+	server.StartTLS()
+	defer server.Close()
+	c := require.Value(New(getFixture().Log, genesistest.ClientName, getFixture().ClientKey, []string{server.Listener.Addr().String()}))
+	defer c.Close()
+	_, err := c.pool.listEndpoints()[0].getService().ReadLog(newContext(t, testTimeout), &pb.ReadLogRequest{})
+	if err == nil || !strings.Contains(err.Error(), "response exceeds the limit") {
+		t.Errorf("error is %v, expected that of the size limit", err)
+	}
+}
+
+const uploadPartCount, uploadPartBytes = 256, 32 << 10
+
+// readOverLink is a validator that receives an upload over link, which carries one part in each partTime.
+func readOverLink(link chan struct{}, partTime time.Duration) behavior {
 	return func(ctx context.Context, request any, honest func() (any, error)) (any, error) {
 		if _, isUpload := request.(*pb.SubmitRequest); isUpload {
 			connection := rpc.NewCoalescingConnection(readableConnection{})
 			getResponder(ctx).connection.Store(connection)
-			for range 100 {
-				if isActive {
-					require.Value(connection.Read(make([]byte, 1)))
-				}
-				if !clock.Sleep(ctx, 100*time.Millisecond) {
+			for range uploadPartCount {
+				link <- struct{}{}
+				isSent := clock.Sleep(ctx, partTime)
+				if <-link; !isSent {
 					return nil, ctx.Err()
 				}
+				require.Value(connection.Read(make([]byte, 1)))
+				getResponder(ctx).sentBytes.Add(uploadPartBytes)
 			}
 		}
 		return honest()
@@ -64,15 +107,33 @@ type readableConnection struct{ net.Conn }
 
 func (readableConnection) Read(buffer []byte) (int, error) { return len(buffer), nil }
 
-func TestUploadIsRepeatedOnlyIfItMakesNoProgress(t *testing.T) {
-	for _, isActive := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			c, _ := newInProcessCluster(newMockLog(), slices.Repeat([]behavior{readSlowly(isActive)}, 3)...)
-			request := newRequest("a")
-			request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "large", Kind: "note", Content: make([]byte, 1<<20)}}))
-			if _, err := c.Submit(newContext(t, time.Minute), request); err != nil || (c.GetCounters().Hedges == 0) != isActive {
-				t.Errorf("with isActive %t, the error is %v after %d hedges", isActive, err, c.GetCounters().Hedges)
-			}
+func TestUploadLeavesASlowRouteAndEndsOnASlowLink(t *testing.T) {
+	newRoute := func(partTime time.Duration) behavior { return readOverLink(make(chan struct{}, 1), partTime) }
+	request := newRequest("a")
+	request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "large", Kind: "note", Content: make([]byte, uploadPartCount*uploadPartBytes)}}))
+	// If otherPartTime is 0, all validators share the first route.
+	for name, test := range map[string]struct{ firstPartTime, otherPartTime, timeout time.Duration }{
+		"silent route":                 {time.Hour, 100 * time.Millisecond, 35 * time.Second},
+		"slow route":                   {400 * time.Millisecond, time.Millisecond, 6 * time.Second},
+		"slow route and medium routes": {400 * time.Millisecond, 30 * time.Millisecond, 14 * time.Second},
+		"slow link":                    {100 * time.Millisecond, 0, 29 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first, other := newRoute(test.firstPartTime), newRoute(test.otherPartTime)
+				var uploadCount atomic.Int64
+				selectRoute := func(ctx context.Context, message any, honest func() (any, error)) (any, error) {
+					if _, isUpload := message.(*pb.SubmitRequest); isUpload && uploadCount.Add(1) > 1 && test.otherPartTime > 0 {
+						return other(ctx, message, honest)
+					}
+					return first(ctx, message, honest)
+				}
+				c, _ := newInProcessCluster(newMockLog(), selectRoute, selectRoute, selectRoute)
+				request.CreatedAt = time.Now()
+				if _, err := c.Submit(newContext(t, test.timeout), request); err != nil || uploadCount.Load() > 3 {
+					t.Errorf("error is %v after %d uploads, expected a decision after at most 3", err, uploadCount.Load())
+				}
+			})
 		})
 	}
 }

@@ -25,9 +25,10 @@ import (
 
 // proposalFile is the format that docs/reference/cli.md describes.
 type proposalFile struct {
-	IdempotencyKey string    `json:"idempotency_key,omitempty"`
-	CreatedAt      time.Time `json:"created_at,omitzero"`
-	Change         struct {
+	IdempotencyKey      string    `json:"idempotency_key,omitempty"`
+	CreatedAt           time.Time `json:"created_at,omitzero"`
+	IsUniqueToCreatedAt bool      `json:"is_unique_to_created_at,omitzero"`
+	Change              struct {
 		Action   string         `json:"action"`
 		Resource string         `json:"resource"`
 		Content  jsontext.Value `json:"content"`
@@ -58,7 +59,7 @@ func ReadProposalFileWithLimit(path string, maxBundleBytes uint64) (Request, err
 	if err != nil {
 		return Request{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return Request{IdempotencyKey: file.IdempotencyKey, CreatedAt: file.CreatedAt, Change: file.getChange(), Bundle: evidence}, nil
+	return Request{IdempotencyKey: file.IdempotencyKey, CreatedAt: file.CreatedAt, IsUniqueToCreatedAt: file.IsUniqueToCreatedAt, Change: file.getChange(), Bundle: evidence}, nil
 }
 
 func readProposalFile(path string) (*proposalFile, error) {
@@ -190,7 +191,7 @@ func WriteProposalFile(path string, request Request) error {
 	if err != nil {
 		return err
 	}
-	file := proposalFile{IdempotencyKey: request.IdempotencyKey, CreatedAt: request.CreatedAt, Evidence: make([]evidenceReference, len(fileNames))}
+	file := proposalFile{IdempotencyKey: request.IdempotencyKey, CreatedAt: request.CreatedAt, IsUniqueToCreatedAt: request.IsUniqueToCreatedAt, Evidence: make([]evidenceReference, len(fileNames))}
 	file.Change.Action, file.Change.Resource = request.Change.GetAction(), request.Change.GetResource()
 	file.Change.Content = jsontext.Value(request.Change.GetContent())
 	for index, item := range request.Bundle.Manifest.GetItems() {

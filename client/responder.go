@@ -24,8 +24,8 @@ type responder struct {
 	key atomic.Pointer[serverKey]
 	// connection is that of the latest call.
 	connection atomic.Pointer[rpc.CoalescingConnection]
-	// receivedBytes counts the bodies of the responses.
-	receivedBytes atomic.Int64
+	// sentBytes and receivedBytes count the bodies of the requests and of the responses.
+	sentBytes, receivedBytes atomic.Int64
 }
 
 type responderContextKey struct{}
@@ -64,9 +64,9 @@ func (p *pool) isCurrentValidator(key serverKey) bool {
 }
 
 // poolTransport uses the connections of the caller's latest epoch, which only its validators can have accepted.
-type poolTransport struct{}
+type poolTransport struct{ maxResponseBytes int }
 
-func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	tracked := getResponder(ctx)
 	var connection atomic.Pointer[tls.Conn]
@@ -79,7 +79,11 @@ func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		},
 	}
-	response, err := getPool(ctx).current.Load().transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	request = request.WithContext(httptrace.WithClientTrace(ctx, trace))
+	if tracked != nil && request.ContentLength > smallUploadBytes {
+		request.Body = countingBody{request.Body, &tracked.sentBytes}
+	}
+	response, err := getPool(ctx).current.Load().transport.RoundTrip(request)
 	if err != nil {
 		return nil, attributeAlert(err, connection.Load(), tracked)
 	}
@@ -87,6 +91,7 @@ func (poolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
+	response.Body = &limitedBody{ReadCloser: response.Body, maxBytes: t.maxResponseBytes}
 	if tracked != nil {
 		response.Body = countingBody{response.Body, &tracked.receivedBytes}
 	}

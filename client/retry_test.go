@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,6 +43,8 @@ func TestOnlyARequestThatValidatorsMayHaveForgottenIsSearched(t *testing.T) {
 	created.CreatedAt, unattested.CreatedAt = now, time.Time{}
 	redated := created
 	created.IsUniqueToCreatedAt = true
+	path := filepath.Join(t.TempDir(), "proposal.json")
+	require.NoError(t, WriteProposalFile(path, created))
 	for name, test := range map[string]struct {
 		request Request
 		// expectedStart is zero if no search is expected.
@@ -49,6 +52,7 @@ func TestOnlyARequestThatValidatorsMayHaveForgottenIsSearched(t *testing.T) {
 	}{
 		"recent evidence":            {newAttestedRequest(now.Add(-20 * time.Minute)), time.Time{}},
 		"new request, old evidence":  {created, time.Time{}},
+		"new request from a file":    {require.Value(ReadProposalFile(path)), time.Time{}},
 		"retry with a new CreatedAt": {redated, now.Add(-150 * time.Minute)},
 		"old evidence":               {newAttestedRequest(now.Add(-40 * time.Minute)), now.Add(-70 * time.Minute)},
 		"evidence from the future":   {newAttestedRequest(now.Add(time.Hour)), time.UnixMilli(genesistest.CreatedAtMs).Add(-30 * time.Minute)},

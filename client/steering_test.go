@@ -137,7 +137,7 @@ func TestHedgeFollowsTheStorageDelay(t *testing.T) {
 	}
 	for delayMs, expected := range map[uint32]bool{50: true, 1500: false} {
 		lookup := &pb.GetDecisionResponse{IngressHint: &pb.IngressHint{StorageDelayMs: delayMs}}
-		if isApproved := (&submission{client: c}).approveHedge(lookup, time.Second, nil); isApproved != expected {
+		if isApproved := (&submission{client: c}).approveHedge(lookup, time.Second, nil, nil); isApproved != expected {
 			t.Errorf("a hedge after 1 s at a storage delay of %d ms is approved: %t, expected %t", delayMs, isApproved, expected)
 		}
 	}

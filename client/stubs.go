@@ -29,7 +29,7 @@ func getPool(ctx context.Context) *pool { return ctx.Value(poolKey{}).(*pool) }
 func (key stubKey) loadStub() declogv1connect.DecisionServiceClient {
 	stub, isFound := sharedStubs.Load(key)
 	if !isFound {
-		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{}), "https://"+key.address,
+		stub, _ = sharedStubs.LoadOrStore(key, declogv1connect.NewDecisionServiceClient(rpc.NewHTTPClient(poolTransport{key.maxResponseBytes}), "https://"+key.address,
 			rpc.NewClientOptions(), connect.WithReadMaxBytes(key.maxResponseBytes), connect.WithInterceptors(followEpochs(key.address)),
 		))
 	}

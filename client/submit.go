@@ -247,7 +247,7 @@ func (s *submission) send(ctx context.Context, target *endpoint, silent []*endpo
 // sendIfNeeded sends the bundle to target, unless a lookup there shows that it is not needed or would be refused.
 func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent []*endpoint) (*verify.Decision, error) {
 	if !s.isRetry.Swap(true) {
-		return s.sendBundle(ctx, target)
+		return s.sendBundle(ctx, target, nil)
 	}
 	pool, startedAt, waitingTime := s.client.pool, time.Now(), time.Since(*s.sentAt.Load())
 	stopWatching := pool.watchEndpoint(target, 0, s.earlyHedges)
@@ -271,14 +271,16 @@ func (s *submission) sendIfNeeded(ctx context.Context, target *endpoint, silent 
 		}
 		return s.pollDecision(ctx, target)
 	case len(silent) > 0:
-		if !s.approveHedge(response, waitingTime, silent) {
+		current := s.findProgressingUpload()
+		if !s.approveHedge(response, waitingTime, silent, current) {
 			return nil, errKeepWaiting
 		}
 		pool.recordHedge()
+		return s.sendBundle(ctx, target, current)
 	case response.GetRetryAfterMs() > 0:
 		return nil, rpc.NewRetryableError(connect.CodeResourceExhausted, errOverloaded, time.Duration(response.GetRetryAfterMs())*time.Millisecond)
 	}
-	return s.sendBundle(ctx, target)
+	return s.sendBundle(ctx, target, nil)
 }
 
 // pollDecision waits at target for the decision on a stored proposal.
@@ -294,14 +296,14 @@ func (s *submission) pollDecision(ctx context.Context, target *endpoint) (*verif
 
 // approveHedge reports whether to upload again. It does not if the validator that gave lookup is about as slow as
 // the silent ones, so a slow cluster gets no additional load.
-func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime time.Duration, silent []*endpoint) bool {
+func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime time.Duration, silent []*endpoint, current *upload) bool {
 	pool, minWaitingTime := s.client.pool, getStorageDelay(lookup.GetIngressHint())*5/4
 	if lookup.GetState() == pb.ProposalState_PROPOSAL_STATE_ORDERED {
 		minWaitingTime *= 3
 	} else if s.isUnacknowledged.Load() {
 		minWaitingTime /= 8
 	}
-	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || s.isUnacknowledged.Load() && s.upload.Load().isProgressing() {
+	if lookup.GetRetryAfterMs() > 0 || waitingTime < minWaitingTime || current != nil && !s.reserveProbe(current) {
 		return false
 	}
 	for _, ingress := range silent {
@@ -310,13 +312,16 @@ func (s *submission) approveHedge(lookup *pb.GetDecisionResponse, waitingTime ti
 	return pool.spendHedgeCredits() || waitingTime.Milliseconds() >= s.client.GetLatestEpoch().Parameters.GetEvidenceTimeoutMs()
 }
 
-func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.Decision, error) {
+// sendBundle uploads to target, as a probe if current is not nil.
+func (s *submission) sendBundle(ctx context.Context, target *endpoint, current *upload) (*verify.Decision, error) {
 	sentAt := time.Now()
 	s.sentAt.Store(&sentAt)
 	s.isUnacknowledged.Store(true)
 	isLarge := s.bundle.GetSize() > smallUploadBytes
 	if isLarge {
-		s.upload.Store(&upload{getResponder(ctx), sentAt.Add(time.Duration(s.bundle.GetSize()/minUploadRate) * time.Second)})
+		var stopTracking func()
+		ctx, stopTracking = s.trackUpload(ctx, current)
+		defer stopTracking()
 	}
 	stopWatching := s.client.pool.watchEndpoint(target, s.bundle.GetSize(), s.earlyHedges)
 	response, err := target.getService().Submit(rpc.RequestAcknowledgement(ctx, func() {
@@ -330,13 +335,16 @@ func (s *submission) sendBundle(ctx context.Context, target *endpoint) (*verify.
 	stopWatching()
 	s.client.pool.recordHint(response.GetIngressHint(), false)
 	switch {
+	case err != nil && errors.Is(context.Cause(ctx), errKeepWaiting):
+		return nil, errKeepWaiting
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		s.discardSignature()
 		return nil, err
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		// Attestations are verified only now, because a correct client would pay for it in every call.
+		// The result only improves the text: the proposal may have been decided under an attestor's former key.
 		if localErr := s.client.checkAttestations(ctx, s.bundle); errors.Is(localErr, ErrInvalid) {
-			return nil, &provenError{localErr}
+			return nil, &claimError{kind: ErrInvalid, text: localErr.Error()}
 		}
 		return nil, err
 	case err != nil:

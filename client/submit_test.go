@@ -269,15 +269,18 @@ func TestLocalChecksSendNothing(t *testing.T) {
 	}
 }
 
-func TestBadAttestationNeedsOnlyOneValidator(t *testing.T) {
+func TestBadAttestationIsFinalOnlyWithAClaimQuorum(t *testing.T) {
 	t.Parallel()
-	c, _ := startCluster(t, newMockLog(), failWith(connect.CodeInvalidArgument), staySilent, staySilent)
+	c, _ := startCluster(t, newMockLog(), failWith(connect.CodeInvalidArgument), failWith(connect.CodeInvalidArgument), failWith(connect.CodeInvalidArgument))
 	request := newRequest("a")
 	forged := bundle.Attest(c.log.ID, signing.GenerateKey(), domains.ListAttestors()[0], "note", "a", nil, 1)
 	request.Bundle = require.Value(bundle.New([]bundle.Item{{Name: "a", Kind: "note", Attestation: forged}}))
 	if _, err := c.Submit(newContext(t, testTimeout), request); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "invalid signature") {
 		t.Fatalf("error is %v, expected ErrInvalid with the cause", err)
 	}
+	// The attestor's key may have been valid when the proposal was decided.
+	c, _ = startCluster(t, newMockLog(), failWith(connect.CodeInvalidArgument), failWith(connect.CodeInvalidArgument), answerHonestly)
+	require.NoError(t, getError(c.Submit(newContext(t, testTimeout), request)))
 }
 
 func TestNewRefusesBadEndpoints(t *testing.T) {

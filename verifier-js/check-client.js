@@ -61,8 +61,9 @@ async function startLyingValidator(handleRequest) {
   return `127.0.0.1:${/** @type {import('node:net').AddressInfo} */ (liar.address()).port}`;
 }
 
-// A large request gets an answer that takes longer than a small one may.
-const slow = await startLyingValidator((upload, response) => upload.resume() && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
+// A large request leaves a stalled connection early, and then gets an answer that takes longer than a small one may.
+let uploadCount = 0;
+const slow = await startLyingValidator((upload, response) => upload.resume() && ++uploadCount > 1 && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
 const largeRequest = {...request, evidence: [{name: 'large', kind: 'note', content: Buffer.alloc(2 << 20)}]};
 const slowCheck = assert.rejects(new Client({...options, endpoints: [slow]}).submit(largeRequest, 60_000), {code: 'already_exists'});
 
@@ -73,6 +74,18 @@ await assert.rejects(new Client({...options, endpoints: aliases}).getResolution(
 // A call ends at its timeout although the validator switches protocols.
 const switching = await startLyingValidator(({socket}) => socket.write('HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n'));
 await assert.rejects(new Client({...options, endpoints: [switching]}).submit(request, 1500), {code: 'deadline_exceeded'});
+
+// Only a createdAtMs that is a part of the idempotency key shortens the search for an earlier decision.
+/** @type {unknown[]} */
+const undecidedTimes = [];
+const recording = await startLyingValidator(async (upload, response) => {
+  undecidedTimes.push(JSON.parse(Buffer.concat(await upload.toArray()).toString()).undecided_at_ms);
+  response.writeHead(409).end('{"code": "already_exists"}');
+});
+for (const idempotencyKey of [undefined, 'job', `job-${request.createdAtMs}`]) {
+  await assert.rejects(new Client({...options, endpoints: [recording]}).submit({...request, idempotencyKey}), {code: 'already_exists'});
+}
+assert.deepEqual(undecidedTimes, [undefined, undefined, String(request.createdAtMs)]);
 
 await slowCheck;
 

@@ -17,7 +17,7 @@ export {APIError};
 /** These end a call once more validators than may lie have returned the same one. */
 const finalCodes = ['invalid_argument', 'permission_denied', 'already_exists', 'aborted', 'not_found'];
 const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, maxBackoffMs] = [300_000, 15_000, 3000, 50, 5000];
-/** An upload extends the request's timeout by its time at this rate, up to the time after which validators end it. */
+/** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
 const defaultIdempotencyWindowMs = 3_600_000;
 
@@ -103,21 +103,26 @@ export class Client {
     /** @type {Map<string, string>} */
     const codesByServerKey = new Map(); // Several endpoints can lead to one validator.
     let lastFailure = 'none';
+    // One slow route must not hold the call, so the limit grows only when requests time out.
+    let maxRequestMs = requestTimeoutMs;
     for (let backoffMs = minBackoffMs, remainingMs; (remainingMs = deadlineMs - Date.now()) > 0; backoffMs = Math.min(2 * backoffMs, maxBackoffMs)) {
       const endpoint = endpoints[this.#endpointIndex];
       let serverKey = '';
+      /** @type {AbortSignal | undefined} */
+      let requestSignal;
       try {
         const message = buildMessage();
         const uploadBytes = message.evidence?.contents.reduce((/** @type {number} */ sum, /** @type {string} */ content) => sum + content.length, 0) ?? 0;
-        const signal = AbortSignal.timeout(Math.min(requestTimeoutMs + Math.min(Math.ceil(uploadBytes / minUploadBytesPerMs), maxUploadMs), remainingMs));
+        requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + Math.min(Math.ceil(uploadBytes / minUploadBytesPerMs), maxUploadMs), maxRequestMs, remainingMs));
         const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
         serverKey = connection.serverKey.toString('hex');
-        const {certificate: receipt} = await this.#callValidator(connection, method, message, signal);
+        const {certificate: receipt} = await this.#callValidator(connection, method, message, requestSignal);
         const decision = verifyReceipt(genesis, receipt, this.knownEpochs);
         requireCondition(decision.proposalId === proposalId && decision.escalationIndex === escalationIndex, `entry ${decision.index} does not answer the request`);
         this.#adoptEpochs(receipt.epochs ?? []);
         return {...decision, receipt};
       } catch (error) {
+        if (requestSignal?.aborted) maxRequestMs *= 3;
         if (error instanceof APIError && error.epoch > this.knownEpochs.length + 1) { // That epoch may have other parameters.
           const signal = AbortSignal.timeout(Math.max(Math.min(handshakeTimeoutMs, deadlineMs - Date.now()), 0));
           await openConnection(endpoint, this.#credentials, signal).then(({socket}) => this.#fetchEpochs(socket, signal)).catch(() => {});

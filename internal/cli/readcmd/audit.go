@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -112,6 +113,16 @@ func (a *auditCommand) checkReceipt(ctx context.Context, cluster *client.Client,
 	return nil
 }
 
+// auditSource prints a note if the end of the log may be stale.
+type auditSource struct {
+	*client.Client
+	command *auditCommand
+}
+
+func (s auditSource) ReadLog(ctx context.Context, firstIndex uint64) iter.Seq2[*verify.Decision, error] {
+	return s.ReadAvailableLog(ctx, firstIndex, s.command.cluster.Timeout/2, func() { _ = s.command.PrintNote(audit.StaleEndNotice) })
+}
+
 func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, progress *audit.Progress, endIndex uint64) error {
 	// The validators' claims only scale the bar.
 	logSize := progress.NextIndex
@@ -122,7 +133,7 @@ func (a *auditCommand) sweepRange(ctx context.Context, cluster *client.Client, p
 	defer bar.Clear()
 	total, resumedIndex, savedAt := max(min(logSize, endIndex), progress.NextIndex)-progress.NextIndex, progress.NextIndex, time.Time{}
 	sweep := audit.Sweep{
-		Source: cluster, EndIndex: endIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
+		Source: auditSource{cluster, a}, EndIndex: endIndex, Parallelism: a.parallelism, Timeout: a.cluster.Timeout,
 		Observe: func(progress *audit.Progress) error {
 			if bar.ShowCount(progress.NextIndex-resumedIndex, total); time.Since(savedAt) < auditSaveInterval {
 				return nil

@@ -21,11 +21,17 @@ type LogCommand struct {
 	count      uint64
 	follow     bool
 
-	allowsStaleEnd bool
+	onStaleEnd func()
+}
+
+// AllowStaleEnd lets ReadEntries succeed without a quorum, with a note on standard error.
+func (l *LogCommand) AllowStaleEnd(app *console.Application) {
+	l.onStaleEnd = func() { _ = app.PrintNote(audit.StaleEndNotice) }
 }
 
 func NewLogCommand(app *console.Application) *cobra.Command {
-	reader := LogCommand{allowsStaleEnd: true}
+	var reader LogCommand
+	reader.AllowStaleEnd(app)
 	command := &cobra.Command{
 		Use:   "log --config C",
 		Short: "Print the log, one verified entry per line",
@@ -78,7 +84,7 @@ func (l *LogCommand) printEntries(ctx context.Context, cluster *client.Client, o
 
 // ReadEntries calls handleEntry for each entry of the selected range.
 func (l *LogCommand) ReadEntries(ctx context.Context, cluster *client.Client, handleEntry func(*verify.Decision) error) error {
-	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout, AllowsStaleEnd: l.allowsStaleEnd}.ReadEntries(ctx, cluster, handleEntry)
+	return audit.LogRange{FirstIndex: l.FirstIndex, Count: l.count, IsFollowed: l.follow, Timeout: l.Cluster.Timeout, OnStaleEnd: l.onStaleEnd}.ReadEntries(ctx, cluster, handleEntry)
 }
 
 func writeLogLine(output io.Writer, decision *verify.Decision, asJSON bool) error {

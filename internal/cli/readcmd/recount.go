@@ -32,11 +32,17 @@ had signed nothing. List the entries that do not pass, then the totals. The time
 			}
 			defer cluster.Close()
 			reader.SelectFirstIndex(command, app, cluster)
-			log, err := reader.Cluster.FetchConfiguration(command.Context(), cluster)
+			getGovernance := cluster.GetGovernance
+			if reader.count > 0 { // A range that ends within the log needs no quorum.
+				getGovernance = cluster.GetReportedGovernance
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), reader.Cluster.Timeout)
+			defer cancel()
+			state, err := getGovernance(ctx)
 			if err != nil {
 				return err
 			}
-			exclusion, err := audit.ParseExclusion(log, names)
+			exclusion, err := audit.ParseExclusion(state.Log, names)
 			if err != nil {
 				return console.NewUsageError("--without: %w", err)
 			}

@@ -11,6 +11,9 @@ import (
 	"github.com/pilgrim-cloud/declog/verify"
 )
 
+// StaleEndNotice describes a read whose end passed no read barrier.
+const StaleEndNotice = "no quorum confirmed the end of the log, so later entries may be missing"
+
 // LogRange selects consecutive entries.
 type LogRange struct {
 	FirstIndex uint64
@@ -19,8 +22,8 @@ type LogRange struct {
 	IsFollowed bool
 	// Timeout bounds the wait for each entry, unless IsFollowed is set.
 	Timeout time.Duration
-	// AllowsStaleEnd keeps the log of a stopped cluster readable.
-	AllowsStaleEnd bool
+	// OnStaleEnd, if not nil, keeps the log of a stopped cluster readable. It is called if the end may be stale.
+	OnStaleEnd func()
 }
 
 // ReadEntries calls handleEntry for each verified entry of the range.
@@ -28,8 +31,8 @@ func (r LogRange) ReadEntries(ctx context.Context, cluster *client.Client, handl
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	entries := cluster.ReadCurrentLog(ctx, r.FirstIndex)
-	if r.AllowsStaleEnd {
-		entries = cluster.ReadLog(ctx, r.FirstIndex)
+	if r.OnStaleEnd != nil {
+		entries = cluster.ReadAvailableLog(ctx, r.FirstIndex, r.Timeout/2, r.OnStaleEnd)
 	}
 	if r.IsFollowed {
 		entries, r.Timeout = cluster.FollowLog(ctx, r.FirstIndex), math.MaxInt64

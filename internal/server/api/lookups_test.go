@@ -24,6 +24,8 @@ func TestRestrictedSearchProvesNoAbsence(t *testing.T) {
 	decision := require.Value(proposer.Submit(c.ctx, c.newRequest(0, workload.Valid)))
 	require.ErrorIs(t, getError(proposer.ListExecution(c.ctx, decision)), client.ErrPermission)
 	require.ErrorIs(t, getError(proposer.GetLabel(c.ctx, decision)), client.ErrPermission)
+	require.ErrorIs(t, getError(proposer.GetByID(c.ctx, [32]byte{1})), client.ErrPermission)
+	require.ErrorIs(t, getError(c.client.GetByID(c.ctx, [32]byte{1})), client.ErrNotFound)
 	require.ErrorIs(t, getError(c.client.GetLabel(c.ctx, decision)), client.ErrNotFound)
 	if execution := require.Value(c.client.ListExecution(c.ctx, decision)); len(execution) != 0 {
 		t.Errorf("the execution has %d entries, expected 0", len(execution))

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
+	"github.com/pilgrim-cloud/declog/internal/operator/audit"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+)
+
+func TestReadingCommandsNeedNoQuorum(t *testing.T) {
+	judges, executable := require.Value(scenario.Load("testdata/error-free-judges.toml")), require.Value(exec.LookPath("declog"))
+	deployment := require.Value(devnet.Create(t.Context(), devnet.Options{Directory: t.TempDir(), ValidatorCount: 4, LoadClientCount: 1, Scenario: judges}))
+	cluster := require.Value(devnet.Start(t.Context(), deployment, executable))
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	runCommand := func(arguments ...string) ([]byte, error) {
+		return exec.CommandContext(t.Context(), executable, append(arguments, "--config", deployment.GetClientConfigPath())...).CombinedOutput()
+	}
+	require.Value(runCommand("submit", filepath.Join(deployment.Directory, "examples", "commit.json")))
+	for _, service := range cluster.Client.ListServices() {
+		require.Value(service.GetDecision(t.Context(), &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{}, WaitMs: 60_000}))
+	}
+	require.NoError(t, cluster.Kill(2))
+	require.NoError(t, cluster.Kill(3))
+	for command, expected := range map[string]string{
+		"explain 0 --no-evidence --timeout 10s": "execution: unknown",
+		"escalations list --from 0":             audit.StaleEndNotice,
+		"log":                                   audit.StaleEndNotice,
+		"audit":                                 audit.StaleEndNotice,
+		"recount --count 1 --without attestor:none": "1 committed entries",
+	} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			if output, err := runCommand(strings.Fields(command)...); err != nil || !strings.Contains(string(output), expected) {
+				t.Errorf("error is %v and output is %q, expected %q", err, output, expected)
+			}
+		})
+	}
+}
