@@ -18,6 +18,8 @@ const (
 	minPollInterval = 50 * time.Millisecond
 	// fullCertificateBytes is the size that a full certificate's hedge delay assumes beside the evidence.
 	fullCertificateBytes = 8 << 20
+	// receiptBytes and ballotProofBytes, which is per validator, are high estimates. A larger response is accepted, but hedged.
+	receiptBytes, ballotProofBytes = 2 << 20, 256 << 10
 )
 
 // GetByIndex returns the decision at index, or ErrNotFound if the log is shorter.
@@ -60,7 +62,11 @@ func (c *Client) GetFullCertificate(ctx context.Context, decision *verify.Decisi
 		return c.GetByIndex(ctx, decision.Index)
 	}
 	request := &pb.GetDecisionRequest{Selector: &pb.GetDecisionRequest_Index{Index: decision.Index}, Full: true}
-	return c.fetchDecision(ctx, request, getHedgeDelay(getPackedSize(decision)+fullCertificateBytes))
+	getContentBytes, stop := c.watchContentSize(ctx, decision)
+	defer stop()
+	ballotBytes := uint64(len(c.GetLatestEpoch().Validators)) * ballotProofBytes
+	getMaxBytes := func() uint64 { return getContentBytes() + maxManifestBytes + receiptBytes + ballotBytes }
+	return c.fetchBoundedDecision(ctx, request, getHedgeDelay(getPackedSize(decision)+fullCertificateBytes), getMaxBytes)
 }
 
 func selectProposal(proposalID signing.Digest) *pb.GetDecisionRequest_ProposalId {
@@ -88,11 +94,16 @@ func (c *Client) waitForDecision(ctx context.Context, request *pb.GetDecisionReq
 }
 
 func (c *Client) fetchDecision(ctx context.Context, request *pb.GetDecisionRequest, hedgeDelay time.Duration) (*verify.Decision, error) {
+	return c.fetchBoundedDecision(ctx, request, hedgeDelay, func() uint64 { return receiptBytes })
+}
+
+func (c *Client) fetchBoundedDecision(ctx context.Context, request *pb.GetDecisionRequest, hedgeDelay time.Duration, getMaxBytes func() uint64) (*verify.Decision, error) {
 	startedAt := time.Now()
 	op := operation[*verify.Decision]{hedgeDelay: hedgeDelay, confirmsInParallel: !request.GetAllowStale()}
 	if request.GetWaitMs() == 0 { // A poll rotates, because a validator may withhold a decision.
 		op.first = c.pool.getReadSource(startedAt)
 	}
+	op.getMaxBytes = getMaxBytes
 	op.send = func(ctx context.Context, target *endpoint, _ []*endpoint) (*verify.Decision, error) {
 		decision, err := c.requestDecision(ctx, target, request)
 		if err == nil {

@@ -15,26 +15,14 @@ import (
 )
 
 // maxManifestBytes bounds an encoded manifest with the framing of its contents.
-const maxManifestBytes = bundle.MaxItems * (2 << 10)
+const maxManifestBytes = bundle.MaxManifestBytes + 16*bundle.MaxItems
 
 // GetBundle returns the evidence of a decision, verified against the manifest digest that its client signed.
 func (c *Client) GetBundle(ctx context.Context, decision *verify.Decision) (*bundle.Bundle, error) {
 	request := &pb.GetEvidenceRequest{Index: decision.Index}
-	// The entry has only the compressed size, so a slow download learns its bound from the manifest.
-	var contentBytes atomic.Uint64
-	contentBytes.Store(c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(getEvidenceHedgeDelay(decision), func() {
-		if manifest, err := c.GetManifest(ctx, decision); err == nil {
-			var totalBytes uint64
-			for _, item := range manifest.GetItems() {
-				totalBytes += item.GetSize()
-			}
-			contentBytes.Store(totalBytes)
-		}
-	}).Stop()
-	return fetchEvidence(ctx, c, decision, request, contentBytes.Load, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
+	getContentBytes, stop := c.watchContentSize(ctx, decision)
+	defer stop()
+	return fetchEvidence(ctx, c, decision, request, getContentBytes, func(response *pb.GetEvidenceResponse) (*bundle.Bundle, error) {
 		evidence := &pb.Evidence{Manifest: response.GetManifest(), Contents: response.GetContents()}
 		return bundle.Open(evidence, getManifestDigest(decision), c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
 	})
@@ -92,4 +80,25 @@ func fetchEvidence[T any](ctx context.Context, c *Client, decision *verify.Decis
 		return value, nil
 	}
 	return execute(ctx, c.pool, operation[T]{send: send, hedgeDelay: getEvidenceHedgeDelay(decision), getMaxBytes: func() uint64 { return getContentBytes() + maxManifestBytes }})
+}
+
+// watchContentSize returns a function that bounds the size of a decision's evidence. The entry has only the compressed size,
+// so the bound is max_bundle_bytes until a slow download has fetched the manifest.
+func (c *Client) watchContentSize(ctx context.Context, decision *verify.Decision) (getContentBytes func() uint64, stop func()) {
+	var contentBytes atomic.Uint64
+	contentBytes.Store(c.GetLatestEpoch().Parameters.GetMaxBundleBytes())
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(getEvidenceHedgeDelay(decision), func() {
+		if manifest, err := c.GetManifest(ctx, decision); err == nil {
+			var totalBytes uint64
+			for _, item := range manifest.GetItems() {
+				totalBytes += item.GetSize()
+			}
+			contentBytes.Store(totalBytes)
+		}
+	})
+	return contentBytes.Load, func() {
+		timer.Stop()
+		cancel()
+	}
 }

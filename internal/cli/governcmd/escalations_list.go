@@ -79,6 +79,7 @@ type listCommand struct {
 
 func newListEscalationsCommand(app *console.Application) *cobra.Command {
 	l := &listCommand{Application: app}
+	l.reader.AllowStaleEnd(app)
 	command := &cobra.Command{
 		Use:   "list [--groups | --follow] --config C",
 		Short: "List escalations, by default the open ones",

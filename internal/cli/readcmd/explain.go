@@ -45,10 +45,10 @@ func explainEntry(ctx context.Context, app *console.Application, cluster *client
 	if !omitsEvidence {
 		explanation.AddRationale(ctx, cluster, decision)
 	}
-	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); errors.Is(err, client.ErrPermission) {
-		explanation.ExecutionError = err.Error()
-	} else if err != nil {
+	if explanation.Execution, err = audit.FetchExecution(ctx, cluster, decision); errors.Is(err, context.Canceled) || errors.Is(err, client.ErrVerification) {
 		return err
+	} else if err != nil { // Only the execution needs a quorum.
+		explanation.ExecutionError = err.Error()
 	}
 	explanation.References = audit.FetchReferences(ctx, cluster, decision)
 	if app.JSONOutput {
