@@ -139,7 +139,7 @@ func (f *repairFetcher) repairOwnRow(bundle run, layout layout, done func([]byte
 }
 
 func (f *repairFetcher) replaceLostRow(bundle run, layout layout, done func([]byte)) {
-	f.losses.confirmLoss(findEntryIndex(bundle.entries[0]), bundle, func(isLost bool) {
+	f.losses.confirmLoss(bundle, func(isLost bool) {
 		if isLost {
 			done(make([]byte, layout.getRunSize(bundle)))
 		} else {

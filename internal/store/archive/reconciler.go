@@ -27,6 +27,9 @@ const (
 	maxScrubPassTime = 30 * 24 * time.Hour
 	// maxScrubLag is how far the scrub catches up with its schedule, so that the latency of its reads does not lower its rate.
 	maxScrubLag = time.Second
+	// The delay between rebuilds of objects with lost evidence doubles from minRefillBackoff to maxRefillBackoff.
+	minRefillBackoff = 10 * time.Second
+	maxRefillBackoff = 10 * time.Minute
 )
 
 // reconciler maintains this validator's objects of sealed segments, one operation at a time: it deletes those that
@@ -64,6 +67,8 @@ type reconciler struct {
 	probeAt             time.Duration
 	firstUnprunedNumber uint64
 	pruneAt             time.Duration
+
+	refillAt, refillBackoff time.Duration
 }
 
 func newReconciler(restorer *restorer, progress *pb.ArchiveProgress, getBuiltCount func() uint64, onLoss func()) *reconciler {
@@ -102,6 +107,7 @@ func (r *reconciler) reconcileObjects() {
 	stored := numberRange{firstNumber, min(r.getBuiltCount(), catalog.getSealedCount())}
 	r.unverified.first = max(r.unverified.first, firstNumber)
 	r.corrupt = slices.DeleteFunc(r.corrupt, func(number uint64) bool { return number < firstNumber })
+	r.restorer.losses.discardSegments(numberRange{0, firstNumber})
 	r.isBusy = true
 	switch {
 	case r.firstUnprunedNumber < firstNumber && now >= r.pruneAt && r.mayPrune(firstNumber):
@@ -115,6 +121,8 @@ func (r *reconciler) reconcileObjects() {
 		r.resumeAfter(0)
 	case len(r.corrupt) > 0 && now >= r.recheckAt:
 		r.recheckSegment(stored)
+	case len(r.restorer.losses.zeroFilledSegments) > 0 && now >= r.refillAt:
+		r.refillSegment(stored)
 	case !stored.isEmpty() && now >= r.scrubAt && len(r.corrupt) < maxCorruptCount:
 		r.scrubSegment(stored)
 	default:
@@ -248,6 +256,33 @@ func (r *reconciler) recheckSegment(stored numberRange) {
 	r.verifySegment(number, stored, func(period time.Duration, _ error) {
 		r.recheckAt = r.env.Scheduler.GetElapsed() + period + retryDelay
 		r.resumeAfter(checkPause)
+	})
+}
+
+// refillSegment rebuilds the next object that has zeros for lost evidence, in case enough shards have returned.
+func (r *reconciler) refillSegment(stored numberRange) {
+	losses := r.restorer.losses
+	number, confirmationCount := losses.zeroFilledSegments[0], losses.confirmationCount
+	losses.zeroFilledSegments = append(losses.zeroFilledSegments[1:], number)
+	finish := func(err error) {
+		r.refillBackoff = min(max(2*r.refillBackoff, minRefillBackoff), maxRefillBackoff)
+		if err == nil && losses.confirmationCount == confirmationCount {
+			losses.discardSegments(numberRange{number, number + 1})
+			r.refillBackoff = 0
+		}
+		r.refillAt = r.env.Scheduler.GetElapsed() + r.refillBackoff
+		r.resumeAfter(checkPause)
+	}
+	if !stored.contains(number) {
+		finish(fs.ErrNotExist)
+		return
+	}
+	runRead(r.readers, func(reader *Reader) (*pb.Segment, error) { return reader.findSegmentByNumber(number) }, func(segment *pb.Segment, err error) {
+		if err != nil {
+			finish(err)
+		} else {
+			r.restorer.restoreObject(segment, finish)
+		}
 	})
 }
 

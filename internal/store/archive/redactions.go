@@ -198,7 +198,13 @@ func (e evidenceRows) addStripe(l layout, entries [][]byte, offset uint64) {
 }
 
 // putObject overwrites with zeros the bundles that were redacted during the build of object, and uploads it.
-func (e *environment) putObject(segment *pb.Segment, object []byte, rows evidenceRows) error {
+func (e *environment) putObject(segment *pb.Segment, object []byte, rows, lostRows evidenceRows) error {
+	if len(lostRows) > 0 {
+		if err := e.copyStoredRows(segment, object, lostRows); err != nil {
+			return err
+		}
+		writeChecksum(object)
+	}
 	if redactions := e.Store.GetRedactions(); len(redactions.ListBundles()) > 0 {
 		for offset, row := range rows {
 			if redactions.FindBundle([]byte(row.manifestDigest)) != nil {

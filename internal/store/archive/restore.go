@@ -24,6 +24,7 @@ type restorer struct {
 	readers, repairReaders *readerFactory
 	areReadable            func(segments numberRange) bool
 	writer                 *bucketWriter
+	losses                 *lossDetector
 	// After a failed upload, no object is rebuilt before restoreAt, unless another write has succeeded.
 	restoreAt, restoreBackoff time.Duration
 }
@@ -142,8 +143,9 @@ func (r *restoration) runSteps(steps []restoreStep, batchSize int) {
 }
 
 func (r *restoration) uploadObject() {
+	lostRows := r.losses.selectLostRows(r.evidenceRows)
 	r.writer.runWrite(func() error {
-		return r.env.putObject(r.segment, r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows)
+		return r.env.putObject(r.segment, r.layout.finishObject([][]byte{r.rows}, r.env.Log.ID, r.segment), r.evidenceRows, lostRows)
 	}, func(err error) {
 		if err == nil {
 			r.restoreBackoff = 0

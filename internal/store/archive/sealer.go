@@ -9,6 +9,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/server/runloop"
 	"github.com/pilgrim-cloud/declog/internal/store/storage"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
+	"github.com/pilgrim-cloud/declog/signing"
 )
 
 const (
@@ -206,8 +207,8 @@ func (s *sealer) repairShard(entry *pb.Entry, done func(error)) {
 			done(err)
 			return
 		}
-		row := run{segment: s.builder.segment, encodings: []*pb.Encoding{entry.GetDecision().GetEncoding()}}
-		s.losses.confirmLoss(entry.GetIndex(), row, func(isLost bool) {
+		row := run{segment: s.builder.segment, encodings: []*pb.Encoding{entry.GetDecision().GetEncoding()}, entries: [][]byte{signing.Marshal(entry)}}
+		s.losses.confirmLoss(row, func(isLost bool) {
 			if isLost {
 				s.builder.lostIndexes[entry.GetIndex()], err = true, nil
 			}
@@ -284,13 +285,14 @@ func (s *sealer) uploadObject() {
 		s.isBusy = false
 		return
 	}
+	lostRows := s.losses.selectLostRows(rows)
 	s.writer.runWrite(func() error {
 		if needsAnchor {
 			if err := s.env.putAnchor(append(slices.Clip(catalog), segment), certificate); err != nil {
 				return err
 			}
 		}
-		return s.env.putObject(segment, object, rows)
+		return s.env.putObject(segment, object, rows, lostRows)
 	}, func(err error) {
 		if err != nil {
 			s.resumeAfter(s.writer.backoff)

@@ -121,5 +121,5 @@ func (s *server) isShardAbsent(request *pb.SegmentReadRequest) bool {
 		return request.GetNumber() >= s.env.getCatalog().getSealedCount()
 	}
 	row, _, err := s.readRange(request)
-	return isLoss(err) || err == nil && !slices.ContainsFunc(row, func(value byte) bool { return value != 0 })
+	return isLoss(err) || err == nil && isZeroFilled(row)
 }

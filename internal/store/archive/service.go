@@ -86,9 +86,12 @@ func NewService(config Config, progress *pb.ArchiveProgress) *Service {
 	s.monitor = &readMonitor{env: env, fetcher: s.fetcher}
 	s.readers = &readerFactory{env: env, fetcher: s.monitor, caches: newUnitCaches()}
 	s.holdings = &holdings{env: env, reports: make([]report, config.Log.Committee.GetSize())}
-	s.losses = &lossDetector{env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence())}
+	s.losses = &lossDetector{
+		env: env, fetcher: s.fetcher, lostEntries: decodeRange(progress.GetLostEvidence()),
+		zeroFilledSegments: slices.Clone(progress.GetZeroFilledSegments()), lostBundles: map[string]bool{},
+	}
 	s.rationales = newRationaleArchiver(env, s.readers, s.writer, progress.GetRationaleHeight())
-	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer}
+	restorer := &restorer{env: env, readers: s.readers, repairReaders: s.connectHotTier(), areReadable: s.holdings.areReadable, writer: s.writer, losses: s.losses}
 	s.reconciler = newReconciler(restorer, progress, func() uint64 { return s.sealer.nextNumber }, s.rationales.requestRescan)
 	s.anchor = &anchorWriter{env: env}
 	s.reconciler.mayPrune = s.anchor.allowsPruning
@@ -121,7 +124,7 @@ func (s *Service) GetProgress() *pb.ArchiveProgress {
 	return &pb.ArchiveProgress{
 		NextSegment: s.sealer.nextNumber, UnverifiedSegments: s.reconciler.getUnverified().encode(),
 		NextScrubbedSegment: s.reconciler.scrubNumber, FirstUnprunedSegment: s.reconciler.firstUnprunedNumber,
-		RetentionScan:   s.retention.scan,
+		RetentionScan: s.retention.scan, ZeroFilledSegments: slices.Clone(s.losses.zeroFilledSegments),
 		CorruptSegments: slices.Clone(s.reconciler.corrupt), RationaleHeight: s.rationales.savedHeight, LostEvidence: s.losses.getLostEvidence(),
 	}
 }

@@ -161,8 +161,10 @@ type ArchiveProgress struct {
 	// Contains the entries whose evidence this validator has archived as lost.
 	LostEvidence  *IndexRange    `protobuf:"bytes,7,opt,name=lost_evidence,json=lostEvidence,proto3" json:"lost_evidence,omitempty"`
 	RetentionScan *RetentionScan `protobuf:"bytes,8,opt,name=retention_scan,json=retentionScan,proto3" json:"retention_scan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Segments whose object may have zeros for lost evidence. Their rebuild is repeated.
+	ZeroFilledSegments []uint64 `protobuf:"varint,9,rep,packed,name=zero_filled_segments,json=zeroFilledSegments,proto3" json:"zero_filled_segments,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -251,6 +253,13 @@ func (x *ArchiveProgress) GetRetentionScan() *RetentionScan {
 	return nil
 }
 
+func (x *ArchiveProgress) GetZeroFilledSegments() []uint64 {
+	if x != nil {
+		return x.ZeroFilledSegments
+	}
+	return nil
+}
+
 // RetentionScan is the state of the search for expired entries whose configuration or ballots retention has deleted.
 type RetentionScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +336,7 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xb9\x03\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xeb\x03\n" +
 	"\x0fArchiveProgress\x12!\n" +
 	"\fnext_segment\x18\x01 \x01(\x04R\vnextSegment\x12F\n" +
 	"\x13unverified_segments\x18\x02 \x01(\v2\x15.declog.v1.IndexRangeR\x12unverifiedSegments\x122\n" +
@@ -336,7 +345,8 @@ const file_declog_v1_repair_proto_rawDesc = "" +
 	"\x10corrupt_segments\x18\x05 \x03(\x04R\x0fcorruptSegments\x12)\n" +
 	"\x10rationale_height\x18\x06 \x01(\x04R\x0frationaleHeight\x12:\n" +
 	"\rlost_evidence\x18\a \x01(\v2\x15.declog.v1.IndexRangeR\flostEvidence\x12?\n" +
-	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\"\x92\x01\n" +
+	"\x0eretention_scan\x18\b \x01(\v2\x18.declog.v1.RetentionScanR\rretentionScan\x120\n" +
+	"\x14zero_filled_segments\x18\t \x03(\x04R\x12zeroFilledSegments\"\x92\x01\n" +
 	"\rRetentionScan\x120\n" +
 	"\x14catalog_first_number\x18\x01 \x01(\x04R\x12catalogFirstNumber\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12\x1d\n" +
