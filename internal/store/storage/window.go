@@ -192,11 +192,17 @@ func (s *Store) GetWindowUsage() WindowUsage {
 		usage.ReserveBytes = min(usage.ReserveBytes, maxBytes-min(usage.UsedBytes, maxBytes))
 	}
 	end := partitions[pinned].End
-	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && end.Height > s.window.LowWatermark.Height)
+	usage.NeedsSeal = usage.IsFull && (pinned == len(partitions)-1 || end != nil && !s.isSealed(*end))
 	return usage
 }
 
-// The caller of the next five methods holds s.mutex.
+// The caller of the next six methods holds s.mutex.
+
+// isSealed requires a later block or the index, because a segment can end within the entries of its last block.
+func (s *Store) isSealed(end Position) bool {
+	lowWatermark := s.window.LowWatermark
+	return end.Height < lowWatermark.Height || end.Height == lowWatermark.Height && end.Index <= max(lowWatermark.Index, s.archived.Index)
+}
 
 func (s *Store) isArchived(p partition) bool {
 	return p.End != nil && p.End.Height <= s.window.LowWatermark.Height && s.archived.contains(*p.End)
@@ -227,7 +233,7 @@ func (s *Store) advanceWindow(captured *manifest) {
 		oldest, next := w.Partitions[position], w.Partitions[position+1]
 		isSafe := snapshot.contains(*oldest.End) && next.FirstSegment <= captured.ScanStart.getSegment()
 		isDue := s.isArchived(oldest) && s.exceedsWindow(position, evictionThreshold) ||
-			oldest.End.Height <= w.LowWatermark.Height && s.exceedsWindow(position, partitionsPerWindow)
+			s.isSealed(*oldest.End) && s.exceedsWindow(position, partitionsPerWindow)
 		if s.isEvictionSuspended || !isSafe || !isDue {
 			break
 		}

@@ -149,3 +149,20 @@ func TestLogIsFoundWithoutManifestsAfterEviction(t *testing.T) {
 		t.Errorf("recovered safety state {%v}, expected round %d", recovered.Safety, windowTestHeight)
 	}
 }
+
+func TestFullWindowKeepsTheUnsealedEntriesOfASealedBlock(t *testing.T) {
+	h := newHistory(windowTestHeight)
+	for height := uint64(20); height < 40; height++ {
+		store, _ := openWindowStore(t, vfs.NewMem(), OpenMemoryIndex)
+		store.SuspendEviction(false)
+		sealed := Position{h.sizes[height-1], height + 1}
+		h.runWithLowWatermark(t, store, 1, func(position Position) {
+			if position.contains(sealed) {
+				store.SetLowWatermark(sealed, sealed)
+			}
+		})
+		if firstIndex := store.GetWindowUsage().FirstIndex; firstIndex == 0 || firstIndex > sealed.Index {
+			t.Errorf("FirstIndex is %d, expected 1 to %d for the sealed position %+v", firstIndex, sealed.Index, sealed)
+		}
+	}
+}
