@@ -174,13 +174,43 @@ func TestRecoveryDoesNotWaitForAnUnresponsiveStore(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		buckets[0] = faultyBucket{buckets[0], func(key string, _ uint64) error {
-			if !strings.Contains(key, "anchor") {
+			if strings.Contains(key, "/") && !strings.Contains(key, "anchor") { // The listing of the anchors succeeds too.
 				<-ctx.Done()
 			}
 			return nil
 		}}
 		if s.checkRecovery(t, buckets, sealedSize); ctx.Err() != nil {
 			s.failf("the recovery waited until the unresponsive store answered")
+		}
+	})
+}
+
+func TestRecoveryDoesNotWaitForTheAnchorsOfAnUnresponsiveStore(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 4}, func(s *simulation, buckets []archive.Bucket, sealedSize uint64) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		buckets[0] = faultyBucket{buckets[0], func(string, uint64) error {
+			<-ctx.Done()
+			return nil
+		}}
+		if s.checkRecovery(t, buckets, sealedSize); ctx.Err() != nil {
+			s.failf("the recovery waited until the unresponsive store answered")
+		}
+	})
+}
+
+func TestRecoveryUsesTheAnchorOfTheOnlyLaggingStore(t *testing.T) {
+	runWithArchive(t, committee{validatorCount: 7, byzantineCount: 1}, func(s *simulation, buckets []archive.Bucket, sealedSize uint64) {
+		backup := storage.NewObjectDirectory(vfs.NewMem(), bucketDirectory)
+		for _, name := range listFiles(s.nodes[0].bucket.files, bucketDirectory) {
+			requireNoError(backup.Put(strings.TrimPrefix(name, bucketDirectory), readFile(s.nodes[0].bucket.files, name)))
+		}
+		for endCount := s.nodes[0].getArchiveStatus().GetSealedSegments() + 4; s.nodes[0].getArchiveStatus().GetSealedSegments() < endCount; {
+			s.sealEntries(10)
+		}
+		buckets = []archive.Bucket{backup, buckets[1], buckets[2]}
+		if s.checkRecovery(t, buckets, sealedSize); s.openArchive(buckets).Archive.CheckEnd() == nil {
+			s.failf("CheckEnd returned nil, expected an error for the later segments")
 		}
 	})
 }

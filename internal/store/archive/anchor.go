@@ -24,7 +24,7 @@ func formatAnchorKey(logID signing.Digest, segmentNumber uint64) string {
 	return fmt.Sprintf("%s/%s-%d", formatLogKey(logID), anchorName, segmentNumber%anchorCount)
 }
 
-func formatSealedAnchorKey(logID signing.Digest) string {
+func formatSealedAnchorPrefix(logID signing.Digest) string {
 	return fmt.Sprintf("%s/%s-sealed", formatLogKey(logID), anchorName)
 }
 
@@ -99,7 +99,7 @@ func (w *anchorWriter) updateAnchor(certificate *pb.QuorumCertificate, lacksObje
 		return
 	}
 	w.isBusy = true
-	key, version, encoded := formatSealedAnchorKey(w.env.Log.ID), w.env.getAnchorVersion(catalog), w.encoded
+	key, version, encoded := formatSealedAnchorPrefix(w.env.Log.ID)+w.env.formatOwnSuffix(), w.env.getAnchorVersion(catalog), w.encoded
 	var err error
 	w.env.Scheduler.RunJob(runloop.PoolArchive, func() {
 		if isCurrent {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/proto"
@@ -212,6 +213,14 @@ func TestRationalesAreFoundWithAndWithoutTheCache(t *testing.T) {
 	for height := uint64(1); height <= 20; height++ {
 		executing.HandleExecuted(height, ledger.DecodeBatch(require.Value(n.store.GetBlock(height)).GetPayload()))
 	}
+	// This store has the texts but no block, so only the cache can give the digests.
+	store, _, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", LogID: n.fixture.Log.ID, OpenIndex: storage.OpenMemoryIndex})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	for index := range uint64(20 * n.attemptsPerBlock) {
+		store.AppendRationale(sha256.Sum256(makeRationale(index)), makeRationale(index))
+	}
+	executing.env.Store = store
 	// The segment does not end, so the texts stay in the scan.
 	segment := &pb.Segment{FirstHeight: 1, EndHeight: 22}
 	for _, service := range []*Service{executing, restarted} {

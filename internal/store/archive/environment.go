@@ -42,6 +42,8 @@ func (e *environment) formatOwnKey(segment *pb.Segment) string {
 	return formatObjectKey(e.Log.ID, segment.GetNumber(), getHeaderRoot(segment), getShardIndex(e.Self, segment.GetShardCount()))
 }
 
+func (c Config) formatOwnSuffix() string { return formatOwnerSuffix(c.Log.ListPeers()[c.Self]) }
+
 func (e *environment) sendMessage(peer int, message *pb.ArchiveMessage) {
 	e.Network.Send(peer, runloop.LaneBulk, &pb.PeerMessage{Body: &pb.PeerMessage_Archive{Archive: message}})
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -148,8 +149,14 @@ func formatObjectKey(logID signing.Digest, number uint64, headerRoot []byte, sha
 	return fmt.Sprintf("%s%.8x-shard-%d", formatSegmentPrefix(logID, number), headerRoot, shardIndex)
 }
 
-func formatRationaleKey(logID signing.Digest, number uint64, partNumber int) string {
-	return fmt.Sprintf("%srationales-%d", formatSegmentPrefix(logID, number), partNumber)
+// formatOwnerSuffix ends the keys of objects whose content depends on the validator, because validators may share a bucket.
+func formatOwnerSuffix(validator *pb.Validator) string {
+	return fmt.Sprintf("-%.8x", sha256.Sum256([]byte(validator.GetName())))
+}
+
+// formatRationaleKey takes an empty ownerSuffix for the keys of releases before protocol version 3.
+func formatRationaleKey(logID signing.Digest, number uint64, partNumber int, ownerSuffix string) string {
+	return fmt.Sprintf("%srationales-%d%s", formatSegmentPrefix(logID, number), partNumber, ownerSuffix)
 }
 
 func getHeaderRoot(segment *pb.Segment) []byte {

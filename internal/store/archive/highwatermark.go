@@ -61,6 +61,7 @@ type watermarkWaiter struct {
 
 type watermarkCopy struct {
 	bucket Bucket
+	key    string
 	pool   runloop.Pool
 	// interval follows a write, and retryInterval a failed one.
 	interval, retryInterval time.Duration
@@ -81,9 +82,12 @@ func (c *watermarkCopy) coversHeight(height uint64) bool {
 func LoadWatermark(config Config, local Bucket, memory *WatermarkMemory, onLoad func()) *Watermark {
 	w := &Watermark{logID: config.Log.ID, scheduler: config.Scheduler, logger: config.Logger, onLoad: onLoad, memory: cmp.Or(memory, &WatermarkMemory{})}
 	w.loadedHeight = w.memory.height
-	w.copies = []*watermarkCopy{{bucket: config.Bucket, pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff}}
+	key := formatWatermarkKey(w.logID)
+	w.copies = []*watermarkCopy{{
+		bucket: config.Bucket, key: key + config.formatOwnSuffix(), pool: runloop.PoolWatermark, interval: remoteWatermarkInterval, retryInterval: maxWriteBackoff,
+	}}
 	if local != nil {
-		w.local = &watermarkCopy{bucket: local, pool: runloop.PoolOrdering, retryInterval: retryDelay}
+		w.local = &watermarkCopy{bucket: local, key: key, pool: runloop.PoolOrdering, retryInterval: retryDelay}
 		w.copies = append(w.copies, w.local)
 	}
 	for _, target := range w.copies {
@@ -98,7 +102,7 @@ func CreateWatermark(bucket Bucket, logID signing.Digest) error {
 	if _, err := bucket.Get(formatWatermarkKey(logID)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return writeWatermark(bucket, logID, 0)
+	return writeWatermark(bucket, formatWatermarkKey(logID), 0)
 }
 
 // IsLocalCopyMissing reports whether the local copy is absent or unread.
@@ -157,7 +161,7 @@ func (w *Watermark) loadCopy(target *watermarkCopy) {
 	var height uint64
 	var isStored bool
 	var err error
-	w.scheduler.RunJob(target.pool, func() { height, isStored, err = readWatermark(target.bucket, w.logID) }, func() {
+	w.scheduler.RunJob(target.pool, func() { height, isStored, err = readWatermark(target.bucket, w.logID, target.key) }, func() {
 		if errors.Is(err, errCorruptObject) && target.hasTarget { // A target follows recovery, which peers have vouched for.
 			err = nil
 		}
@@ -182,7 +186,7 @@ func (w *Watermark) writeCopy(target *watermarkCopy) {
 	target.isBusy = true
 	height := target.targetHeight
 	var err error
-	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, w.logID, height) }, func() {
+	w.scheduler.RunJob(target.pool, func() { err = writeWatermark(target.bucket, target.key, height) }, func() {
 		delay := target.interval
 		switch {
 		case err == nil && !target.hasWritten: // The write at the start must not delay that for the first new entry.
@@ -228,20 +232,24 @@ func formatWatermarkKey(logID signing.Digest) string {
 	return path.Join(formatLogKey(logID), watermarkName)
 }
 
-func writeWatermark(bucket Bucket, logID signing.Digest, height uint64) error {
+func writeWatermark(bucket Bucket, key string, height uint64) error {
 	record := binary.BigEndian.AppendUint64(nil, height)
-	return bucket.Put(formatWatermarkKey(logID), binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable)))
+	return bucket.Put(key, binary.BigEndian.AppendUint32(record, crc32.Checksum(record, castagnoliTable)))
 }
 
 // readWatermark returns the greater of the recorded height and that of the last archived block, and whether either exists.
-func readWatermark(bucket Bucket, logID signing.Digest) (height uint64, isStored bool, err error) {
-	record, err := bucket.Get(formatWatermarkKey(logID))
+func readWatermark(bucket Bucket, logID signing.Digest, key string) (height uint64, isStored bool, err error) {
+	record, err := bucket.Get(key)
+	if errors.Is(err, fs.ErrNotExist) && key != formatWatermarkKey(logID) { // Releases before protocol version 3 named no owner.
+		key = formatWatermarkKey(logID)
+		record, err = bucket.Get(key)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return 0, false, err
 	case len(record) != 8+checksumBytes || !hasValidChecksum(record):
-		return 0, false, fmt.Errorf("%s: %w", formatWatermarkKey(logID), errCorruptObject)
+		return 0, false, fmt.Errorf("%s: decode the watermark: %w", key, errCorruptObject)
 	default:
 		height, isStored = binary.BigEndian.Uint64(record), true
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
@@ -15,6 +15,10 @@ import (
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/verify"
 )
+
+// anchorTimeout is the time for which OpenOffline waits for further object stores once t+1+f have returned anchors.
+// Unless more than t of those are stale, they confirm the latest redactions.
+const anchorTimeout = 5 * time.Second
 
 // Offline reads the archive straight from object stores, without a validator or a data directory. It is safe for concurrent use.
 type Offline struct {
@@ -27,28 +31,63 @@ type Offline struct {
 // OpenOffline selects the longest catalog that more than f of buckets have, that a quorum's certificate covers, and whose end
 // is readable. It adds the epochs of the anchors to verifier, and passes reportError each failed read of an anchor.
 func OpenOffline(verifier *verify.Verifier, buckets []Bucket, reportError func(bucketIndex int, err error)) (*Offline, error) {
-	stores, sets, errs := make([]*offlineStore, len(buckets)), make([]anchorSet, len(buckets)), make([][]error, len(buckets))
-	var group sync.WaitGroup
+	type storeResult struct {
+		index int
+		set   anchorSet
+		errs  []error
+	}
+	stores, sets, results := make([]*offlineStore, len(buckets)), make([]anchorSet, len(buckets)), make(chan storeResult, len(buckets))
 	for index, bucket := range buckets {
 		stores[index] = &offlineStore{bucket: bucket, index: index}
-		group.Go(func() { sets[index], errs[index] = readAnchors(verifier, stores[index]) })
+		stores[index].isSuspect.Store(true)
+		go func() {
+			set, errs := readAnchors(verifier, stores[index])
+			results <- storeResult{index, set, errs}
+		}()
 	}
-	group.Wait()
-	for index, store := range stores {
-		store.isSuspect.Store(len(sets[index].anchors) == 0)
-		for _, err := range errs[index] {
-			reportError(index, err)
+	var timeout <-chan time.Time
+	for outstanding, usableCount := slices.Clone(stores), 0; len(outstanding) > 0; {
+		select {
+		case result := <-results:
+			store, log := stores[result.index], verifier.GetLatestEpoch()
+			sets[store.index], outstanding = result.set, slices.DeleteFunc(outstanding, func(other *offlineStore) bool { return other == store })
+			for _, err := range result.errs {
+				reportError(store.index, err)
+			}
+			if len(result.set.anchors) > 0 {
+				store.isSuspect.Store(false)
+				usableCount++
+			}
+			if timeout = nil; usableCount > log.Committee.GetFaultTolerance()+log.ByzantineCount {
+				timeout = time.After(anchorTimeout)
+			}
+		case <-timeout:
+			if o, err := selectAnchor(verifier, stores, sets); err == nil {
+				for _, store := range outstanding {
+					reportError(store.index, fmt.Errorf("its anchors are ignored: the read timed out %v after those of the other object stores", anchorTimeout))
+				}
+				return o, nil
+			}
 		}
 	}
+	return selectAnchor(verifier, stores, sets)
+}
+
+func selectAnchor(verifier *verify.Verifier, stores []*offlineStore, sets []anchorSet) (*Offline, error) {
 	log := verifier.GetLatestEpoch()
 	votes := anchorVotes{sets, log.ByzantineCount}
 	err := fmt.Errorf("fewer than %d object stores have the same anchor of log %s", log.ByzantineCount+1, log.ID)
-	for _, anchor := range votes.listCandidates() {
-		env := &environment{Config: Config{Log: log}}
-		env.catalog.Store(new(Catalog(anchor.GetCatalog())))
-		o := &Offline{readers: &readerFactory{env: env, caches: newUnitCaches()}, stores: stores, anchor: anchor, votes: votes}
-		if err = o.verifyAnchor(verifier); err == nil {
-			return o, nil
+	for _, isConfirmed := range []bool{true, false} {
+		for _, anchor := range votes.listCandidates(isConfirmed) {
+			env := &environment{Config: Config{Log: log}}
+			env.catalog.Store(new(Catalog(anchor.GetCatalog())))
+			o := &Offline{readers: &readerFactory{env: env, caches: newUnitCaches()}, stores: stores, anchor: anchor, votes: votes}
+			if !isConfirmed && !o.isConfirmedByTrailers() {
+				continue
+			}
+			if err = o.verifyAnchor(verifier); err == nil {
+				return o, nil
+			}
 		}
 	}
 	return nil, err

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +34,16 @@ type anchorSet struct {
 func readAnchors(verifier *verify.Verifier, store *offlineStore) (set anchorSet, errs []error) {
 	logID := verifier.GetLatestEpoch().ID
 	var absentErr error
-	for _, key := range []string{formatSealedAnchorKey(logID), formatAnchorKey(logID, 1), formatAnchorKey(logID, 0)} {
+	keys, err := store.listDirectory(formatLogKey(logID))
+	if err != nil {
+		if errs = append(errs, fmt.Errorf("list %s: %w", formatLogKey(logID), err)); store.isDown.Load() {
+			return set, errs
+		}
+	}
+	sealedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return !strings.HasPrefix(key, formatSealedAnchorPrefix(logID)) || path.Ext(key) != ""
+	})
+	for _, key := range slices.Concat(sealedKeys, []string{formatAnchorKey(logID, 1), formatAnchorKey(logID, 0)}) {
 		anchor := &pb.ArchiveAnchor{}
 		encoded, err := retryRequest(store, func() ([]byte, error) { return store.bucket.Get(key) })
 		if err == nil {
@@ -40,8 +51,8 @@ func readAnchors(verifier *verify.Verifier, store *offlineStore) (set anchorSet,
 		}
 		switch {
 		case err == nil:
-			if anchor.Catalog = normalizeCatalog(anchor.GetCatalog()); key == formatSealedAnchorKey(logID) {
-				set.sealedCount = Catalog(anchor.GetCatalog()).getSealedCount()
+			if anchor.Catalog = normalizeCatalog(anchor.GetCatalog()); slices.Contains(sealedKeys, key) {
+				set.sealedCount = max(set.sealedCount, Catalog(anchor.GetCatalog()).getSealedCount())
 			}
 			set.anchors, set.redactions = append(set.anchors, anchor), append(set.redactions, storage.NewRedactions(anchor.GetRedactions()))
 		case errors.Is(err, fs.ErrNotExist):
@@ -99,15 +110,16 @@ func (v anchorVotes) findConfirmedMax(getValue func(Catalog) uint64) uint64 {
 	return values[len(values)-1-v.byzantineCount]
 }
 
-// listCandidates returns the anchors whose catalog is confirmed, latest first, without the segments that retention has deleted.
-func (v anchorVotes) listCandidates() (candidates []*pb.ArchiveAnchor) {
+// listCandidates returns the anchors whose catalog is confirmed, or else the others. They are sorted latest first,
+// and lack the segments that retention has deleted.
+func (v anchorVotes) listCandidates(isConfirmed bool) (candidates []*pb.ArchiveAnchor) {
 	getFirstNumber := func(catalog Catalog) uint64 { number, _ := catalog.getFirstRetained(); return number }
 	firstNumber := v.findConfirmedMax(getFirstNumber)
 	for _, set := range v.sets {
 		for _, anchor := range set.anchors {
 			anchor = proto.CloneOf(anchor)
 			catalog := slices.DeleteFunc(anchor.GetCatalog(), func(segment *pb.Segment) bool { return segment.GetNumber() < firstNumber })
-			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmed(func(other anchorSet) bool { return other.hasCatalog(catalog) }) {
+			if len(catalog) > 0 && getFirstNumber(catalog) <= firstNumber && v.isConfirmed(func(other anchorSet) bool { return other.hasCatalog(catalog) }) == isConfirmed {
 				anchor.Catalog, candidates = catalog, append(candidates, anchor)
 			}
 		}
@@ -116,6 +128,54 @@ func (v anchorVotes) listCandidates() (candidates []*pb.ArchiveAnchor) {
 		return cmp.Compare(Catalog(b.GetCatalog()).getSealedCount(), Catalog(a.GetCatalog()).getSealedCount())
 	})
 	return candidates
+}
+
+// isConfirmedByTrailers reports whether the catalog has no gap, and more than f object stores have each of its records
+// in a trailer. Unlike anchors, trailers are not replaced as the log grows.
+func (o *Offline) isConfirmedByTrailers() bool {
+	catalog := o.readers.env.getCatalog()
+	nextNumber, _ := catalog.getFirstRetained()
+	for _, segment := range catalog {
+		if segment.GetSubtreeFirstNumber() != nextNumber {
+			return false
+		}
+		results := make(chan bool, len(o.stores))
+		for _, store := range o.stores {
+			go func() { results <- o.hasTrailer(store, segment) }()
+		}
+		missingCount := o.votes.byzantineCount + 1
+		for answerCount := 0; answerCount < len(o.stores) && missingCount > 0; answerCount++ {
+			if <-results {
+				missingCount--
+			}
+		}
+		if missingCount > 0 {
+			return false
+		}
+		nextNumber = segment.GetNumber() + 1
+	}
+	return true
+}
+
+func (o *Offline) hasTrailer(store *offlineStore, segment *pb.Segment) bool {
+	logID := o.readers.env.Log.ID
+	layout, err := o.readers.env.getLayout(segment)
+	if err != nil {
+		return false
+	}
+	keys, _ := store.listDirectory(formatDirectoryKey(logID, segment.GetNumber())) // A store that fails confirms nothing.
+	for layout.shardIndex = range layout.GetShardCount() {
+		if key := formatObjectKey(logID, segment.GetNumber(), getHeaderRoot(segment), layout.shardIndex); slices.Contains(keys, key) {
+			trailer := layout.encodeTrailer(logID, segment)
+			stored, err := retryRequest(store, func() ([]byte, error) {
+				return store.bucket.GetRange(key, layout.getRowsSize(segment), uint64(len(trailer)))
+			})
+			if err == nil && bytes.Equal(stored, trailer) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // CheckEnd returns an error if more than f object stores show a segment after GetIndexRange that may have been sealed.

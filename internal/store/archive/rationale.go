@@ -106,7 +106,7 @@ func packRationales(texts [][]byte) []byte {
 // putRationales stores packed as the first part of a segment, from partNumber on, that is absent or equal. It returns that number.
 func (e *environment) putRationales(segmentNumber uint64, partNumber int, packed []byte) (int, error) {
 	for ; ; partNumber++ {
-		key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber)
+		key := formatRationaleKey(e.Log.ID, segmentNumber, partNumber, e.formatOwnSuffix())
 		stored, err := e.Bucket.Get(key)
 		if errors.Is(err, fs.ErrNotExist) {
 			stored, err = packed, e.Bucket.Put(key, packed)
@@ -135,6 +135,19 @@ func (r *Reader) ListRationaleSegments(index uint64) (numbers []uint64, err erro
 	return numbers, nil
 }
 
+// listOwnerSuffixes includes this validator's predecessors, whose objects an operator may have copied to its bucket.
+func (s *Service) listOwnerSuffixes() []string {
+	suffixes := []string{s.env.formatOwnSuffix(), ""}
+	for log := s.env.Log; log != nil; log = s.env.Log.FindEpoch(log.GetEpoch() - 1) {
+		for index, validator := range log.Validators {
+			if slices.Contains(s.server.ownIndexes, index) && !slices.Contains(suffixes, formatOwnerSuffix(validator)) {
+				suffixes = append(suffixes, formatOwnerSuffix(validator))
+			}
+		}
+	}
+	return suffixes
+}
+
 // FindRationale searches this validator's spool and object store, in the order in which a text moves.
 // It blocks, and is safe for concurrent use.
 func (s *Service) FindRationale(segmentNumbers []uint64, digest signing.Digest) ([]byte, error) {
@@ -161,10 +174,12 @@ func (s *Service) FindRationale(segmentNumbers []uint64, digest signing.Digest) 
 		}
 	}
 	for _, number := range segmentNumbers {
-		for partNumber, isStored := 0, true; isStored; partNumber++ {
-			var text []byte
-			if text, isStored = searchPart(s.env.Bucket, formatRationaleKey(s.env.Log.ID, number, partNumber)); text != nil {
-				return text, nil
+		for _, ownerSuffix := range s.listOwnerSuffixes() {
+			for partNumber, isStored := 0, true; isStored; partNumber++ {
+				var text []byte
+				if text, isStored = searchPart(s.env.Bucket, formatRationaleKey(s.env.Log.ID, number, partNumber, ownerSuffix)); text != nil {
+					return text, nil
+				}
 			}
 		}
 	}

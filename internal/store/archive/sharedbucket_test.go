@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/internal/store/storage"
+	"github.com/pilgrim-cloud/declog/verify"
+)
+
+// newSharedBucketCluster gives all validators the same empty bucket.
+func newSharedBucketCluster(t *testing.T) (*virtualCluster, Bucket) {
+	v, bucket := newVirtualCluster(newSealedCluster(t, 4, 40)), storage.NewObjectDirectory(vfs.NewMem(), "/bucket")
+	for _, service := range v.services {
+		service.env.Bucket = bucket
+	}
+	return v, bucket
+}
+
+// interleavingBucket calls beforePut before each write.
+type interleavingBucket struct {
+	Bucket
+	beforePut func()
+}
+
+func (b interleavingBucket) Put(key string, data []byte) error {
+	b.beforePut()
+	return b.Bucket.Put(key, data)
+}
+
+func TestConcurrentUploadsToASharedBucketKeepAllRationales(t *testing.T) {
+	t.Parallel()
+	v, bucket := newSharedBucketCluster(t)
+	texts := [][]byte{[]byte("of validator 0"), []byte("of validator 1"), []byte("under a key without an owner")}
+	require.NoError(t, bucket.Put(formatSegmentPrefix(v.cluster.fixture.Log.ID, 0)+"rationales-0", packRationales(texts[2:])))
+	putText := func(validator int) {
+		require.Value(v.services[validator].env.putRationales(0, 0, packRationales(texts[validator:][:1])))
+	}
+	v.services[0].env.Bucket = interleavingBucket{bucket, func() { putText(1) }}
+	putText(0)
+	for validator, text := range texts {
+		if _, err := v.services[validator].FindRationale([]uint64{0}, sha256.Sum256(text)); err != nil {
+			t.Errorf("FindRationale of %q returned error %v", text, err)
+		}
+	}
+}
+
+func TestStaleValidatorKeepsTheLaterAnchorOfASharedBucket(t *testing.T) {
+	t.Parallel()
+	v, bucket := newSharedBucketCluster(t)
+	catalog := v.services[0].env.getCatalog()
+	v.services[1].SetCatalog(slices.Clone(catalog[:1]))
+	for index, service := range v.services[:2] {
+		service.anchor.updateAnchor(v.cluster.nodes[index].state.Load().Certificate, false)
+		v.runFor(time.Second)
+	}
+	if set, errs := readAnchors(verify.New(v.cluster.fixture.Log), &offlineStore{bucket: bucket}); set.sealedCount != catalog.getSealedCount() {
+		t.Errorf("sealedCount is %d with errors %v, expected %d", set.sealedCount, errs, catalog.getSealedCount())
+	}
+}
+
+func TestStaleValidatorKeepsTheHigherWatermarkOfASharedBucket(t *testing.T) {
+	t.Parallel()
+	v, bucket := newSharedBucketCluster(t)
+	loadWatermark := func(validator int, local Bucket, expectedHeight uint64) *Watermark {
+		t.Helper()
+		watermark := LoadWatermark(v.services[validator].env.Config, local, nil, func() {})
+		v.runFor(time.Second)
+		if height, err := watermark.GetLoadedHeight(); err != nil || height != expectedHeight {
+			t.Errorf("validator %d loaded height %d with error %v, expected %d", validator, height, err, expectedHeight)
+		}
+		return watermark
+	}
+	// A local copy has the key without an owner, which releases before protocol version 3 also used in the bucket.
+	loadWatermark(2, bucket, 0).Raise(5)
+	v.runFor(time.Second)
+	current, stale := loadWatermark(0, nil, 5), loadWatermark(1, nil, 5)
+	current.Raise(100)
+	v.runFor(time.Second)
+	stale.Raise(10)
+	v.runFor(time.Second)
+	loadWatermark(0, nil, 100)
+}
