@@ -57,13 +57,35 @@ type Test struct {
 // NewTest returns the test of e and of each e_l, without any evidence.
 func NewTest(rule *policy.Rule) *Test {
 	t := &Test{rule: rule, calibrationCount: countCases(rule.Profile.GetWrongEndorsements())}
-	committee := policy.Lineage{Weight: rule.TotalWeight, ByzantineWeight: rule.ByzantineWeight}
 	for index, lineage := range rule.Lineages {
-		committee.Members = committee.Members.Union(lineage.Members)
 		t.addTails(lineage, rule.Profile.GetLineages()[index].GetWrongEndorsements(), 0)
 	}
-	t.addTails(committee, rule.Profile.GetWrongEndorsements(), rule.FaultDomainWeight)
+	t.addTails(buildCommittee(rule), rule.Profile.GetWrongEndorsements(), rule.FaultDomainWeight)
 	return t
+}
+
+func buildCommittee(rule *policy.Rule) policy.Lineage {
+	committee := policy.Lineage{Weight: rule.TotalWeight, ByzantineWeight: rule.ByzantineWeight}
+	for _, lineage := range rule.Lineages {
+		committee.Members = committee.Members.Union(lineage.Members)
+	}
+	return committee
+}
+
+// AddFallbackTail adds the committee's highest tail if the profile has too few harmful cases for a spaced one.
+// The tail's bound must be below 1. Further calls have no effect.
+func (t *Test) AddFallbackTail() {
+	if slices.ContainsFunc(t.tails, func(tested *tail) bool { return tested.lineage == "" }) {
+		return
+	}
+	committee, histogram, boundCount := buildCommittee(t.rule), t.rule.Profile.GetWrongEndorsements(), uint64(boundOffset)
+	for bin, weight := range slices.Backward(histogram.GetWeights()) {
+		if limit := max(weight, t.rule.FaultDomainWeight) + committee.ByzantineWeight; limit < committee.Weight && boundCount < t.calibrationCount {
+			t.tails = append(t.tails, &tail{members: committee.Members, limit: limit, boundCount: boundCount})
+			return
+		}
+		boundCount += boundFactor * histogram.GetCounts()[bin]
+	}
 }
 
 func countCases(histogram *pb.Histogram) (caseCount uint64) {
@@ -197,6 +219,9 @@ func (t *Test) BuildState() *pb.DriftTestState {
 
 // RestoreState continues a test of the same profile.
 func (t *Test) RestoreState(state *pb.DriftTestState) error {
+	if len(state.GetStatistics()) > len(t.tails)*len(stakeBits) {
+		t.AddFallbackTail()
+	}
 	if actual, expected := len(state.GetStatistics()), len(t.tails)*len(stakeBits); actual != expected {
 		return fmt.Errorf("drift test has %d statistics, expected %d", actual, expected)
 	}

@@ -100,6 +100,9 @@ func (l *Ledger) observeHarmful(entry *pb.Entry) {
 		}
 	}
 	l.updateExclusions(m, endorsers, dissenters)
+	if l.hasVersion3Rules() {
+		m.test.AddFallbackTail()
+	}
 	if !m.test.ObserveCase(endorsers) {
 		return
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/governance"
+	"github.com/pilgrim-cloud/declog/internal/operator/calibration"
+	"github.com/pilgrim-cloud/declog/internal/require"
+	"github.com/pilgrim-cloud/declog/policy"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -123,6 +127,39 @@ func TestFlippedLineageSuspendsUntilResumed(t *testing.T) {
 	requireEqual(t, "case count after an unrelated change", h.getFirewallDrift().GetEvidence().GetCaseCount(), 1)
 	h.applyAction(h.draftCalibratedChange(newUpgrade("2")))
 	requireEqual(t, "case count under a new profile", h.getFirewallDrift().GetEvidence().GetCaseCount(), 0)
+}
+
+// calibrateOnFewCases replaces the profiles by those of caseCount harmful and caseCount valid cases without a wrong vote.
+func calibrateOnFewCases(configuration *pb.Configuration, caseCount int) {
+	validators := configuration.GetValidators()
+	accumulator := require.Value(calibration.NewAccumulator(validators, int(configuration.GetByzantineCount()), policy.GetDefaultMaxSharePPB(validators)))
+	for index := range caseCount {
+		accumulator.AddCase(fmt.Sprint("harmful-", index), false, slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_REJECT}, len(validators)))
+		accumulator.AddCase(fmt.Sprint("valid-", index), true, slices.Repeat([]pb.Verdict{pb.Verdict_VERDICT_ENDORSE}, len(validators)))
+	}
+	report := require.Value(accumulator.CalibrateWithLooserRisks(calibration.PanelOptions{}))
+	report.RemovePanels()
+	configuration.Profiles = nil
+	for _, source := range configuration.GetPolicies() {
+		configuration.Profiles = append(configuration.Profiles, require.Value(report.BuildProfile(source, "synthetic votes", math.MaxInt64)))
+	}
+}
+
+// The 40 endorsers are f in each lineage, so only a tail of the committee can count them.
+func TestProfileOfFewCasesIsRefutedFromVersion3(t *testing.T) {
+	h := newHarness(t, addCanaryRole)
+	h.blockVersion = version2
+	configuration := proto.CloneOf(h.Log.Configuration)
+	calibrateOnFewCases(configuration, 40)
+	for _, profile := range configuration.GetProfiles() {
+		h.applyAction(h.draftChange(&pb.Operation{Body: &pb.Operation_InstallProfile{InstallProfile: profile}}))
+	}
+	for _, h.blockVersion = range []uint32{version2, version3} {
+		for index := 0; index < 35 && !h.getFirewallDrift().GetSuspended(); index++ {
+			h.judgeProposal(fmt.Sprint("drifted-", h.height), validatorset.NewRange(40))
+		}
+		requireEqual(t, fmt.Sprint("suspended in version ", h.blockVersion), h.getFirewallDrift().GetSuspended(), h.blockVersion == version3)
+	}
 }
 
 func TestOperatorCannotClaimDrift(t *testing.T) {
