@@ -1,10 +1,8 @@
 package client
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -43,9 +41,6 @@ var finalErrors = map[connect.Code]error{
 	connect.CodeNotFound:         ErrNotFound,
 }
 
-// badCertificateAlert is the TLS alert with which a validator refuses a key.
-const badCertificateAlert = 42
-
 // maxClaimLength bounds the text that a validator can put into an error.
 const maxClaimLength = 1000
 
@@ -74,8 +69,7 @@ func findClaim(err error) *claimError {
 	if failure, hasCode := errors.AsType[*connect.Error](err); hasCode && finalErrors[failure.Code()] != nil && connect.IsWireError(err) {
 		return &claimError{kind: finalErrors[failure.Code()], text: fmt.Sprintf("%.*s", maxClaimLength, failure.Message())}
 	}
-	// crypto/tls reports an alert of the peer as this operation, and does not export the alert's type.
-	if alert, isNetwork := errors.AsType[*net.OpError](err); isNetwork && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(badCertificateAlert).Error() {
+	if rpc.IsKeyRefused(err) {
 		return &claimError{kind: ErrPermission, text: "permission denied: validators refuse the client's key, which is not registered or was revoked"}
 	}
 	return nil

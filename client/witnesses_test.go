@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
@@ -55,7 +56,7 @@ func startAlertServer(t *testing.T) string {
 				return
 			}
 			_, _ = connection.Read(make([]byte, 16<<10))
-			_, _ = connection.Write([]byte{21, 3, 3, 0, 2, 2, badCertificateAlert})
+			_, _ = connection.Write([]byte{21, 3, 3, 0, 2, 2, rpc.BadCertificateAlert})
 			connection.Close()
 		}
 	}()

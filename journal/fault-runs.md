@@ -209,7 +209,7 @@ The checker imports no declog code but the generated messages, so a fault in the
 | `commits-resume` | A commit follows each heal within 10 s, and no other 10 s pass without one |
 | `governed`, `suspension-holds`, `epochs-separate` | Operators signed each change, a suspended domain commits nothing, and each vote lies in its epoch |
 | `claimed-once` | One claimant passes, and none after a withdrawal |
-| `access-controlled`, `search-complete` | No request without permission is served, and a search finds exactly the matching entries |
+| `access-controlled`, `search-complete` | No request without permission is served, each honest validator denies each kind of them, and a search finds exactly the matching entries |
 
 The checker takes thresholds from the profiles without deriving them, and relies on package `verify` for the ballots and justifications of a full certificate.
 It assumes correct clocks, and a run shorter than the retention period.

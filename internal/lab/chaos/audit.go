@@ -62,6 +62,9 @@ func (r *recorder) auditCluster(ctx context.Context) error {
 	r.retrieveSample(ctx, committed, reads)
 	r.Logger.Info("searching", "queries", len(searched))
 	r.searchSample(ctx, searched, logSize)
+	_ = scenario.RunOnEach(r.honest, func(validator int) error { // Each error is recorded.
+		return retryCall(ctx, repairTimeout, func(ctx context.Context) error { return r.probeValidator(ctx, validator) })
+	})
 	// A cancelled claim or a faulty ingress's proposal can be ordered late, and the answers above may prove its entry.
 	r.recordFinalRead(ctx, source, r.findMaxCheckpointSize(), func(index uint64, encoded []byte) {
 		if index >= logSize {

@@ -21,6 +21,7 @@ import (
 	"github.com/pilgrim-cloud/declog/internal/lab/scenario"
 	"github.com/pilgrim-cloud/declog/internal/lab/workload"
 	"github.com/pilgrim-cloud/declog/judge/simulated"
+	"github.com/pilgrim-cloud/declog/justification"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/signing"
 	"github.com/pilgrim-cloud/declog/validatorset"
@@ -228,6 +229,7 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent 
 		submission.Result, submission.Error = history.Denied, err.Error()
 	case errors.Is(err, client.ErrThrottled):
 		submission.Result, submission.Error = history.Throttled, err.Error()
+		submission.Domain = l.findDomainName(request.Change)
 	case errors.Is(err, context.DeadlineExceeded):
 		submission.Result, submission.Error = history.TimedOut, err.Error()
 	case err != nil:
@@ -250,4 +252,14 @@ func (l *load) submitRequest(ctx context.Context, proposer *client.Client, sent 
 		}
 	}
 	l.writer.WriteRecord(history.Record{Submission: submission})
+}
+
+// findDomainName returns "" unless change matches a single domain.
+func (l *load) findDomainName(change *pb.Change) string {
+	if parsed, err := justification.ParseChange(change); err == nil {
+		if domain := l.log.MatchDomain(parsed); domain != nil {
+			return domain.Name
+		}
+	}
+	return ""
 }

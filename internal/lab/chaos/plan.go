@@ -72,9 +72,9 @@ func (r *recorder) checkPlan() error {
 	return nil
 }
 
-// runPlan injects the planned faults, which may overlap.
+// runPlan injects the planned faults, which may overlap. If one fails, the others are still healed.
 func (r *recorder) runPlan(ctx context.Context, start time.Time) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for position, planned := range r.Plan {
 		s := r.newSchedule(start.Add(r.Duration))
 		s.random = rand.New(rand.NewPCG(r.Seed+uint64(position)+1, streamSchedule))

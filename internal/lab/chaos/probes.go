@@ -2,12 +2,16 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/pilgrim-cloud/declog/client"
 	"github.com/pilgrim-cloud/declog/internal/clock"
 	"github.com/pilgrim-cloud/declog/internal/lab/chaos/history"
 	"github.com/pilgrim-cloud/declog/internal/lab/devnet"
+	"github.com/pilgrim-cloud/declog/internal/net/rpc"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 	"github.com/pilgrim-cloud/declog/proto/declog/v1/declogv1connect"
 	"github.com/pilgrim-cloud/declog/signing"
@@ -38,30 +42,42 @@ var readerCalls = map[string]probeCall{
 // probeAccess asks for another client's commit with an unregistered key and with that of a mere proposer, until ctx ends.
 // It includes validators that are recovering, because those complete the handshake with any key.
 func (r *recorder) probeAccess(ctx context.Context) {
-	callers := []devnet.NamedKey{{Name: "unregistered", Key: signing.GenerateKey()}, r.canary}
 	for round := 0; clock.Sleep(ctx, probeInterval); round++ {
-		validator, commit := r.honest[round%len(r.honest)], r.lastCommit.Load()
-		if _, err := r.fetchStatus(ctx, validator); err != nil || commit == nil {
-			continue
-		}
-		for _, caller := range callers {
-			cluster, err := client.New(r.client.GetLatestEpoch(), caller.Name, caller.Key, r.client.GetEndpoints())
-			if err != nil {
-				r.Logger.Warn("access is not probed", "error", err)
-				return
-			}
-			r.recordProbes(ctx, cluster.ListServices()[validator], history.Probe{Validator: validator, Name: caller.Name}, commit.Index)
-			cluster.Close()
+		validator := r.honest[round%len(r.honest)]
+		if _, err := r.fetchStatus(ctx, validator); err == nil {
+			_ = r.probeValidator(ctx, validator) // Each error is recorded.
 		}
 	}
 }
 
-func (r *recorder) recordProbes(ctx context.Context, service declogv1connect.DecisionServiceClient, template history.Probe, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for procedure, call := range readerCalls {
-		probe := template
-		probe.Name, probe.TimeMs, probe.IsServed = procedure+" as "+template.Name, time.Now().UnixMilli(), call(ctx, service, index) == nil
-		r.writer.WriteRecord(history.Record{Probe: &probe})
+// probeValidator records one round of probes. It returns the errors that are no denial.
+func (r *recorder) probeValidator(ctx context.Context, validator int) error {
+	commit := r.lastCommit.Load()
+	if commit == nil {
+		return nil
 	}
+	var errs []error
+	for _, caller := range []devnet.NamedKey{{Name: "unregistered", Key: signing.GenerateKey()}, r.canary} {
+		cluster, err := client.New(r.client.GetLatestEpoch(), caller.Name, caller.Key, r.client.GetEndpoints())
+		if err != nil {
+			return r.recordProbe(validator, "connect as "+caller.Name, err)
+		}
+		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		for procedure, call := range readerCalls {
+			errs = append(errs, r.recordProbe(validator, procedure+" as "+caller.Name, call(callContext, cluster.ListServices()[validator], commit.Index)))
+		}
+		cancel()
+		cluster.Close()
+	}
+	return errors.Join(errs...)
+}
+
+// recordProbe returns callErr unless it is a denial.
+func (r *recorder) recordProbe(validator int, name string, callErr error) (err error) {
+	probe := &history.Probe{TimeMs: time.Now().UnixMilli(), Validator: validator, Name: name, IsServed: callErr == nil}
+	if callErr != nil && connect.CodeOf(callErr) != connect.CodePermissionDenied && !rpc.IsKeyRefused(callErr) {
+		probe.Error, err = callErr.Error(), callErr
+	}
+	r.writer.WriteRecord(history.Record{Probe: probe})
+	return err
 }

@@ -178,7 +178,10 @@ func (r *recorder) runLoadAndFaults(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		defer isInjecting.Store(false)
-		return injectFaults(ctx, start)
+		if err := injectFaults(ctx, start); err != nil && ctx.Err() == nil {
+			r.Logger.Error("a fault did not complete; the run continues, and its check will fail", "error", err)
+		}
+		return ctx.Err()
 	})
 	group.Go(func() error {
 		defer endLoad()

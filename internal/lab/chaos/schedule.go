@@ -111,13 +111,14 @@ func (s *schedule) injectFault(ctx context.Context, kind faultKind, length time.
 		err = kind.heal(s, ctx, fault.Validators)
 	}
 	healedAt := time.Now()
-	if err == nil {
-		fault.HealMs = healedAt.UnixMilli()
-		s.writer.WriteRecord(history.Record{Fault: fault})
-	}
+	fault.HealMs = healedAt.UnixMilli()
 	if err == nil && kind.finish != nil {
 		err = kind.finish(s, ctx, fault.Validators)
 	}
+	if err != nil {
+		fault.Error = err.Error()
+	}
+	s.writer.WriteRecord(history.Record{Fault: fault})
 	if err != nil {
 		return fmt.Errorf("fault %s: %w", kind.name, err)
 	}

@@ -159,6 +159,10 @@ func TestTamperedHistoriesAreViolations(t *testing.T) {
 		{"conflict on an unused key", func(h *history.History) { addSubmission(h, history.KeyConflict) }, OneDecisionPerKey},
 		{"entry not found", func(h *history.History) { h.Misses = []*history.Miss{{Index: 3}} }, NothingLost},
 		{"sample from under load", func(h *history.History) { h.Retrievals[0].IsUnderLoad = true }, EvidenceRetained},
+		{"request without permission never denied", func(h *history.History) { h.Probes[0].Error = "unavailable" }, AccessControlled},
+		{"fault that timed out", func(h *history.History) {
+			h.Faults = append(h.Faults, &history.Fault{Name: "change-profile", StartMs: startMs, HealMs: startMs + 1, IsTolerated: true, Error: "timed out"})
+		}, CommitsResume},
 		{"request served without permission", func(h *history.History) { h.Probes[0].IsServed = true }, AccessControlled},
 		{"registered client denied", func(h *history.History) { h.Submissions[3].Result = history.Denied }, AccessControlled},
 		{"search that omits an entry", func(h *history.History) { h.Searches[0].Results = nil }, SearchComplete},

@@ -59,8 +59,23 @@ func (c *checker) wasRevoked(submission *history.Submission) bool {
 	return false
 }
 
+// checkProbes checks that no probe was served, and that each validator denied each kind of probe at least once.
 func (c *checker) checkProbes() {
+	type probeKey struct {
+		validator int
+		name      string
+	}
+	isDenied := map[probeKey]bool{}
 	for _, probe := range c.history.Probes {
+		if !probe.IsServed && probe.Error == "" {
+			isDenied[probeKey{probe.Validator, probe.Name}] = true
+		}
+	}
+	for _, probe := range c.history.Probes {
+		if probe.Error != "" {
+			c.assertTrue(AccessControlled, isDenied[probeKey{probe.Validator, probe.Name}], "validator %d never denied the request %q: %s", probe.Validator, probe.Name, probe.Error)
+			continue
+		}
 		c.assertTrue(AccessControlled, !probe.IsServed, "validator %d served the request %q at %d", probe.Validator, probe.Name, probe.TimeMs)
 	}
 }

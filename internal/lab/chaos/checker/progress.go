@@ -81,6 +81,9 @@ func (c *checker) checkProgress() {
 	}
 	gapsOutsideFaults := slices.DeleteFunc(slices.Clone(gaps), func(gap Gap) bool { return findLongestFaultFreeMs(gap, outages) < gap.LengthMs })
 	for position, fault := range faults {
+		if fault.Error != "" {
+			c.assertTrue(CommitsResume, false, "fault %s at %d did not complete: %s", fault.Name, fault.StartMs, fault.Error)
+		}
 		nextFaultMs := endMs
 		if offset := slices.IndexFunc(faults[position+1:], func(next *history.Fault) bool { return !next.IsTolerated }); offset >= 0 {
 			nextFaultMs = faults[position+1+offset].StartMs

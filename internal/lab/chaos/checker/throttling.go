@@ -10,7 +10,7 @@ import (
 // unjudgedAllowance is the number of escalations from uncalibrated or suspended domains that each client may have.
 const unjudgedAllowance = 1024
 
-// checkThrottling checks that a throttled client had used its allowance, and that the proposal was uncalibrated or sent during a suspension.
+// checkThrottling checks that a throttled client had used its allowance, and that the proposal was uncalibrated or sent during a suspension of its domain.
 // No client of the load has enough refusals to be throttled for those.
 func (c *checker) checkThrottling() {
 	escalationTimesMs := map[string][]int64{}
@@ -29,7 +29,7 @@ func (c *checker) checkThrottling() {
 		}
 		timesMs := escalationTimesMs[submission.Client]
 		overlapsSubmission := func(suspension *Suspension) bool {
-			return suspension.StartMs <= submission.EndedMs && (suspension.EndMs == 0 || submission.SentMs <= suspension.EndMs+resumeDeadlineMs)
+			return suspension.Domain == submission.Domain && suspension.StartMs <= submission.EndedMs && (suspension.EndMs == 0 || submission.SentMs <= suspension.EndMs+resumeDeadlineMs)
 		}
 		c.assertTrue(CommitsResume, len(timesMs) >= unjudgedAllowance && timesMs[unjudgedAllowance-1] <= submission.EndedMs &&
 			(submission.Label == history.Uncalibrated || slices.ContainsFunc(c.report.Suspensions, overlapsSubmission)),

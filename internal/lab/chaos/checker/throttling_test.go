@@ -5,6 +5,7 @@ import (
 
 	"github.com/pilgrim-cloud/declog/genesis/genesistest"
 	"github.com/pilgrim-cloud/declog/internal/lab/chaos/history"
+	"github.com/pilgrim-cloud/declog/internal/require"
 	pb "github.com/pilgrim-cloud/declog/proto/declog/v1"
 )
 
@@ -14,7 +15,9 @@ func TestThrottlingNeedsACause(t *testing.T) {
 		decision := b.appendCommit().Decision
 		decision.Outcome, decision.EscalationReason = pb.Outcome_OUTCOME_ESCALATED, pb.EscalationReason_ESCALATION_REASON_UNCALIBRATED
 	}
-	h, usedUpAtMs := b.buildHistory(), b.entries[len(b.entries)-1].GetLedgerTimeMs()
+	usedUpAtMs, suspendedDomain := b.entries[len(b.entries)-1].GetLedgerTimeMs(), b.Log.ListDomains()[0].Name
+	b.appendAction(t, require.Value(b.getState().DraftSuspension("", suspendedDomain)))
+	h, suspendedAtMs := b.buildHistory(), b.entries[len(b.entries)-1].GetLedgerTimeMs()
 	h.Runs[0].EndMs = startMs + entryCount*1000
 	for _, submission := range h.Submissions[entryCount:] {
 		submission.Label = history.Uncalibrated
@@ -34,5 +37,10 @@ func TestThrottlingNeedsACause(t *testing.T) {
 	} {
 		throttled.Client, throttled.Label, throttled.EndedMs = test.client, test.label, test.endedMs
 		requireViolation(t, h, test.expected)
+	}
+	throttled.Client, throttled.Label, throttled.EndedMs = genesistest.ClientName, history.Valid, suspendedAtMs
+	for domain, expected := range map[string]Promise{suspendedDomain: "", "other": CommitsResume} {
+		throttled.Domain = domain
+		requireViolation(t, h, expected)
 	}
 }

@@ -95,6 +95,8 @@ type Submission struct {
 	Result     Result   `json:"result"`
 	Receipt    *Receipt `json:"receipt,omitzero"`
 	Error      string   `json:"error,omitzero"`
+	// Domain is set for a throttled submission whose change matches a single domain.
+	Domain string `json:"domain,omitzero"`
 }
 
 // Action is a governance action for which the operators received a receipt.
@@ -148,6 +150,8 @@ type Probe struct {
 	Validator int    `json:"validator"`
 	Name      string `json:"name"`
 	IsServed  bool   `json:"served,omitzero"`
+	// Error is set if the request was neither served nor denied.
+	Error string `json:"error,omitzero"`
 }
 
 // Status is a sample of an honest validator's own account of its state.
@@ -171,6 +175,8 @@ type Fault struct {
 	HealMs     int64  `json:"heal_ms"`
 	// IsTolerated is set if commits must go on during the fault.
 	IsTolerated bool `json:"tolerated,omitzero"`
+	// Error is set if a step of the fault failed or timed out.
+	Error string `json:"error,omitzero"`
 }
 
 // FinalRead is the result of reading the whole log from one honest validator of the last epoch, after the load.
