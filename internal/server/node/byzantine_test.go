@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -155,12 +156,14 @@ func startSlowPeer(t *testing.T, deployment *devnet.Deployment, handler slowHand
 	})
 }
 
+var slowPeerTimeout = flag.Duration("slow-peer-timeout", testTimeout, "timeout of TestSlowPeerDoesNotStopDecisions")
+
 // TestSlowPeerDoesNotStopDecisions sends each connection to the slow peer more evidence than its buffers hold.
 func TestSlowPeerDoesNotStopDecisions(t *testing.T) {
 	t.Parallel()
 	const proposalCount, bundleBytes = 96, 512 << 10
 	deployment, handler := createDeployment(t), slowHandler{new(atomic.Int64)}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), *slowPeerTimeout)
 	defer cancel()
 	startSlowPeer(t, deployment, handler)
 	c := startNodes(t, deployment, vfs.NewMem(), vfs.NewMem(), vfs.NewMem())
