@@ -44,6 +44,7 @@ func drawRetries(random *rand.Rand) (plan retryPlan) {
 type clientProcess struct {
 	once   sync.Once
 	client *client.Client
+	isOpen atomic.Bool
 	// remainingCount is the number of arrivals after which a short-lived process ends.
 	remainingCount atomic.Int64
 }
@@ -64,6 +65,8 @@ type Callers struct {
 	residents sync.Map // from name to *clientProcess
 	mutex     sync.Mutex
 	ended     client.Counters
+	// releaseMutex is held during releaseDescriptors.
+	releaseMutex sync.Mutex
 }
 
 // GetClient returns the long-lived client of identity.
@@ -76,6 +79,7 @@ func (c *Callers) openClient(process *clientProcess, identity devnet.NamedKey) *
 	process.once.Do(func() {
 		// New fails only for invalid endpoints or keys, which Template and ReadLoadKeys have checked.
 		process.client, _ = client.New(c.Template.GetLatestEpoch(), identity.Name, identity.Key, c.Template.GetEndpoints())
+		process.isOpen.Store(true)
 	})
 	return process.client
 }
@@ -83,6 +87,7 @@ func (c *Callers) openClient(process *clientProcess, identity devnet.NamedKey) *
 // Call runs submit with the arrival's client, and concurrently again for each retry that is due before any call has returned.
 // It returns when all have.
 func (c *Callers) Call(arrival Arrival, submit func(*client.Client)) {
+	c.releaseDescriptors()
 	var sender *client.Client
 	if arrival.process == nil {
 		sender = c.GetClient(arrival.Client)
