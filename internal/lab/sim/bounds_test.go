@@ -10,7 +10,7 @@ import (
 )
 
 // unmeasuredTypes are bounded by their own packages' tests, or hold what a real node keeps on disk.
-var unmeasuredTypes = []string{"storage.Store", "storage.ObjectDirectory", "archive.unitCaches", "archive.builder", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
+var unmeasuredTypes = []string{"declogv1.Segment", "storage.Store", "storage.ObjectDirectory", "archive.unitCaches", "archive.builder", "genesis.Log", "evidence.itemCache", "evidence.cachingVerifier", "erasure.Coder", "signing.Committee"}
 
 // measureState returns the approximate number of bytes that are reachable from value without following
 // functions, or interfaces other than those of messages and lists.
@@ -55,8 +55,7 @@ func (n *node) measureState() int {
 
 // TestStateDoesNotGrowWithHistory compares the memory of idle replicas after rounds of load, faults and floods.
 func TestStateDoesNotGrowWithHistory(t *testing.T) {
-	// The catalog of the archive grows by a few kB in each round, so one must be large enough for a leak to exceed that.
-	const smallCount, largeCount, maxGrowthBytesPerRequest = 50, 1000, 16
+	const smallCount, largeCount = 50, 1000
 	runScenario(t, func(s *simulation) {
 		s.startCluster(committee{validatorCount: 7, byzantineCount: 1, window: 30 * time.Second})
 		flooder, observed := s.nodes[6], s.nodes[0]
@@ -83,7 +82,7 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 			sizes = append(sizes, size)
 		}
 		s.tracef("state sizes: %v", sizes)
-		if growth := sizes[3] - slices.Max(sizes[:2]); growth > largeCount*maxGrowthBytesPerRequest {
+		if growth := sizes[3] - slices.Max(sizes[:2]); growth >= largeCount { // One byte per request is a leak.
 			s.failf("the state of %v after each round has %v bytes", observed, sizes)
 		}
 	})

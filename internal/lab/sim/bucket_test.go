@@ -162,8 +162,18 @@ func (s *simulation) checkSealedHistory() {
 	}
 	for ; height < min(lowWatermark.Height, uint64(len(s.checker.finalizedIDs))); height += 1 + s.random.Uint64N(8) {
 		block, err := readHistory(n, func(r *archive.Reader) (*pb.Block, error) { return r.GetBlock(height) })
-		if (!errors.Is(err, archive.ErrPruned) || !s.isExpired(0)) && (err != nil || signing.HashBlockHeader(block.GetHeader()) != s.checker.finalizedIDs[height-1]) {
+		if (!errors.Is(err, archive.ErrPruned) || !s.isBlockExpired(height)) && (err != nil || signing.HashBlockHeader(block.GetHeader()) != s.checker.finalizedIDs[height-1]) {
 			s.failf("%v does not return the sealed block %d: %v", n, height, err)
 		}
 	}
+}
+
+// isBlockExpired reports whether there are entries up to height, and all of them are older than the retention period.
+func (s *simulation) isBlockExpired(height uint64) bool {
+	for _, decision := range slices.Backward(s.checker.entries) {
+		if decision.Entry.GetHeight() <= height {
+			return s.isExpired(decision.Index)
+		}
+	}
+	return false
 }

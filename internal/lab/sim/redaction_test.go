@@ -51,14 +51,18 @@ func (s *simulation) decideLeak() *leakedBundle {
 	return leaked
 }
 
-// redactBundle redacts an item that no other request has.
-func (l *leakedBundle) redactBundle() {
+// submitRedaction submits the redaction of an item that no other request has.
+func (l *leakedBundle) submitRedaction() {
 	items := slices.DeleteFunc(slices.Clone(l.source.Bundle.Manifest.GetItems()), func(item *pb.Item) bool {
 		return slices.ContainsFunc(l.requests, func(other *request) bool {
 			return other != l.request && bytes.Contains(signing.Marshal(other.source.Bundle.Manifest), item.GetDigest())
 		})
 	})
 	l.operator.submitChange(require.Value(l.operator.state.DraftRedaction("leak", [][]byte{items[0].GetDigest()}, l.receipt.GetEntry())))
+}
+
+func (l *leakedBundle) redactBundle() {
+	l.submitRedaction()
 	l.runUntilChanged()
 	l.runFor(2 * time.Second)
 }

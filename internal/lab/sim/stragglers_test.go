@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pilgrim-cloud/declog/internal/knownbug"
 	"github.com/pilgrim-cloud/declog/internal/lab/adversary"
 	"github.com/pilgrim-cloud/declog/internal/operator/domains"
 	"github.com/pilgrim-cloud/declog/internal/require"
@@ -36,6 +37,8 @@ type stragglerResult struct {
 	// p99 and pullCount leave out the first settlingDuration. The counts are per proposal.
 	p99                       time.Duration
 	judgeCallCount, pullCount float64
+	// undecidableCount is the number of proposals that escalated at their deadline, which p99 leaves out.
+	undecidableCount int
 }
 
 const settlingDuration = 3 * time.Second
@@ -48,9 +51,9 @@ var stragglerCases = []stragglerCase{
 	{name: "three paused", faultyCount: 3, apply: func(n *node) { n.setPaused(true) }},
 	{name: "eight down", faultyCount: 8, apply: (*node).cutPower},
 	{name: "eight delayed", faultyCount: 8, apply: delayNode},
-	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2}},
-	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1}},
-	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2}},
+	{name: "liars and eight down", liarCount: 4, faultyCount: 8, apply: (*node).cutPower, limits: &stragglerResult{200 * time.Millisecond, 250 * time.Millisecond, 46, 2, 0}},
+	{name: "late evidence", faultyCount: 32, apply: func(n *node) { n.evidenceDelay = 1500 * time.Millisecond }, limits: &stragglerResult{time.Minute, 2 * time.Second, 42, 1, 0}},
+	{name: "uneven judges", hasUnevenJudges: true, limits: &stragglerResult{100 * time.Millisecond, time.Minute, 33, 2, 0}},
 }
 
 // measureStragglers submits to five working validators in turn.
@@ -117,7 +120,9 @@ func (s *simulation) measureStragglers(members committee, c stragglerCase, inter
 		}
 		// A proposal waits for its deadline if all working judges have answered and too few of them endorse.
 		isUndecidable := answerCounts[r] >= len(s.nodes)-c.liarCount-c.faultyCount && r.receipt.GetEntry().GetDecision().GetEscalationReason() == pb.EscalationReason_ESCALATION_REASON_DEADLINE
-		if index >= settlingCount && !isUndecidable {
+		if isUndecidable {
+			result.undecidableCount++
+		} else if index >= settlingCount {
 			settled = append(settled, latencies[index])
 		}
 	}
@@ -139,9 +144,25 @@ func TestStragglersCauseNeitherLatencyNorMuchWork(t *testing.T) {
 				if result.slowTraffic > c.limits.slowTraffic || result.p99 > c.limits.p99 || result.judgeCallCount > c.limits.judgeCallCount || result.pullCount > c.limits.pullCount {
 					s.failf("result is %+v, expected at most %+v", result, *c.limits)
 				}
+				if c.liarCount == 0 && result.undecidableCount > 0 {
+					s.failf("%d proposals escalated at their deadline without a liar, expected 0", result.undecidableCount)
+				}
 			})
 		})
 	}
+}
+
+// The liars and the absent validators use up most of the budget for unusable votes, so a few wrong rejections exceed it.
+func TestStragglersKeepNoProposalUntilItsDeadline(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1)
+	s.durabilityCheckRate = 0
+	faults := stragglerCase{liarCount: 4, faultyCount: 8, apply: (*node).cutPower}
+	var violation error
+	if result := s.measureStragglers(loadShippedCommittee("healthy"), faults, 25*time.Millisecond, time.Second); result.undecidableCount > 0 {
+		violation = fmt.Errorf("%d valid proposals escalated at their deadline, expected 0", result.undecidableCount)
+	}
+	knownbug.ExpectFailure(t, "W1", violation)
 }
 
 // BenchmarkPanelSizes reports simulated time at 100 proposals per second, for the 7 s from each fault's onset.

@@ -1,0 +1,11 @@
+# The straggler test left out proposals that reach their deadline
+
+Found by a model that reviewed the tests. **Open** for the case with liars.
+
+The test now counts those proposals, and permits none without liars. With 4 liars and 8 of 64 validators down, seed 1 has one among 160; seeds 0, 2, 3 and 4 have none.
+
+**Cause.** All working judges have answered, and their random errors leave the endorsements short of a commit. The absent validators could still commit the proposal, so it waits for them until its deadline.
+
+**Why it stays.** A commit would break the rule, and an earlier escalation would turn a short outage into an escalation.
+
+**Test.** `TestStragglersKeepNoProposalUntilItsDeadline` is expected to fail.
