@@ -2,7 +2,6 @@ package governance
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -60,7 +59,7 @@ func (s State) CheckNewAction(action *pb.Action) error {
 }
 
 // checkChangeRules returns an error if an obligation fails for the change whatever the evidence. A change that matches
-// no domain, as with one further member in its content, is forbidden if every policy with its action forbids it.
+// no domain, as with one further member in its content, is forbidden if every policy for its action and resource forbids it.
 func (s State) checkChangeRules(source *pb.Change) (violation error) {
 	change, err := justification.ParseChange(source)
 	if err != nil {
@@ -71,7 +70,7 @@ func (s State) checkChangeRules(source *pb.Change) (violation error) {
 		domains = []*genesis.Domain{matched}
 	}
 	for _, domain := range domains {
-		if !slices.Contains(domain.Policy.Source.GetActions(), change.GetAction()) {
+		if !domain.Policy.MayMatch(change) {
 			continue
 		}
 		violation = nil

@@ -3,6 +3,7 @@ package governance
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,22 @@ func TestDraftStoresSharedProofsOnce(t *testing.T) {
 	for index, receipt := range restoreApprovals(stored) {
 		if expected := draft.Group[index].Certificate.GetConfiguration(); !proto.Equal(receipt.GetConfiguration(), expected) {
 			t.Errorf("receipt %d has the excerpt %v, expected %v", index, receipt.GetConfiguration(), expected)
+		}
+	}
+}
+
+func TestApprovalIsSubjectToExactlyTheRulesForItsResource(t *testing.T) {
+	state := require.Value(applyChange(State{Log: fixture.Log}, 1, parseOperations(`set_policy {domain: "scaling" actions: "service.scale"
+		match: "size(change.content) == 1 && change.resource.startsWith('production/')"
+		obligations {name: "redundant" item_kind: "a" predicate: "change.content.replicas >= 2"}}`)...))
+	paddedGrant := `{"actions":[` + strings.Repeat(`"s3:GetObject",`, 1000) + `"iam:PassRole"],"duration_hours":8,"principal":"a","reason":"","resources":["b"]}`
+	for change, isRefused := range map[*pb.Change]bool{
+		{Action: "service.scale", Resource: "staging/a", Content: `{"replicas":1}`}:             false,
+		{Action: "service.scale", Resource: "production/a", Content: `{"replicas":1,"zone":1}`}: true,
+		{Action: "access.grant", Resource: "b", Content: paddedGrant}:                           true,
+	} {
+		if err := state.checkChangeRules(change); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "breaks") {
+			t.Errorf("%s on %s: error is %v, expected refused = %t", change.GetAction(), change.GetResource(), err, isRefused)
 		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The collector repeats such a call, and stops at its timeout. For files that already hold such rows, `--reuse` repeats those calls, and `--votes` refuses a file with one in a harmful case.
 
-**Test.** `TestFailedCallsAreNeitherRecordedNorReused` and `TestFailedCallsSupportNoProfile`.
+**Test.** `TestFailedCallCountsOnlyAgainstAValidCase` and `TestFailedCallsSupportNoProfile`.
 
 **Cost.** A case on which an agent always fails stops the run, until the agent abstains on it or the case is removed. A profile that is already installed is not checked again.

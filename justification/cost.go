@@ -38,7 +38,7 @@ type costLimit struct {
 }
 
 func buildCostLimit(environment *cel.Env, checked *cel.Ast, isVersion1 bool) (limit costLimit, err error) {
-	maxSize, options := MaxValueBytes, []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost), guardOperands(checked.NativeRep())}
+	maxSize, options := MaxValueBytes, []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize), cel.CostLimit(maxExpressionCost)}
 	if loops := ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.KindMatcher(ast.ComprehensionKind)); len(loops) > 0 && !isVersion1 {
 		maxSize, options = maxUncountedLoopSize, append(options, cel.CostTracking(operandCostEstimator{}))
 	}
@@ -52,7 +52,7 @@ func buildCostLimit(environment *cel.Env, checked *cel.Ast, isVersion1 bool) (li
 		}
 	}
 	if limit.maxUncountedSize < MaxValueBytes {
-		limit.counted, err = environment.Program(checked, options...)
+		limit.counted, err = buildProgram(environment, checked, options...)
 	}
 	return limit, err
 }

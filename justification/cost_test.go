@@ -116,3 +116,19 @@ func TestVersion1CitationsKeepPassing(t *testing.T) {
 		require.NoError(t, justification.CheckVote(c, wholeItemEndorsement))
 	}
 }
+
+func TestEveryFormOfOperandKeepsItsValueBesideABuiltList(t *testing.T) {
+	operands := []string{
+		"value.a[size(value.a) - 1]", "value.a[int(value.index)]", "value.b['c' + '']", "value.b[value.key]", "value.b.c", "(value.index > 0 ? value.b : value).c",
+		"(value.index > 0 ? value.a[1] : 0)", "value.a.map(x, x)[size(value.a) - 1]", "[value.b][0].c", "dyn(value.b.c)", "value.a[value.a == value.a ? 1 : 0]", "2.0",
+	}
+	for _, left := range operands {
+		for _, right := range operands {
+			predicate := fmt.Sprintf("%[1]s == %[2]s && !(%[1]s != %[2]s) && %[1]s in [%[2]s] && %[1]s in [2.0] && size(value.a.filter(x, x == %[2]s)) == 1", left, right)
+			c := newCase(t, compilePolicy(t, newPolicySource(predicate)), newReport(`{"a":[1,2],"b":{"c":2},"index":1,"key":"c"}`))
+			if err := justification.CheckVote(c, wholeItemEndorsement); err != nil {
+				t.Errorf("%s: %v", predicate, err)
+			}
+		}
+	}
+}

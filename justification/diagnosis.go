@@ -3,6 +3,7 @@ package justification
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +21,20 @@ const maxDiagnosedItems, maxDiagnosedElements = 5, 64
 // BreaksRule reports whether the obligation with the given 1-based number fails for change whatever the evidence.
 func (p *Policy) BreaksRule(obligation uint32, change *Change) bool {
 	predicate, err := p.predicates[obligation-1]()
-	return err == nil && errors.Is(predicate.evaluate(&activation{policy: p, change: change, limitsOperands: true}), errPredicateFalse)
+	if err != nil {
+		return false
+	}
+	err = predicate.evaluate(&activation{policy: p, change: change, limitsOperands: true})
+	return errors.Is(err, errPredicateFalse) || errors.Is(err, ErrCostLimit) && !predicate.readsValue
+}
+
+// MayMatch reports whether the policy could cover a change with this action and resource, and any content.
+func (p *Policy) MayMatch(change *Change) bool {
+	if hasAction := slices.Contains(p.Source.GetActions(), change.GetAction()); !hasAction || p.loadMatch == nil {
+		return hasAction
+	}
+	match, err := p.loadMatch()
+	return err == nil && !errors.Is(match.evaluate(&activation{policy: p, change: change, hidesContent: true}), errPredicateFalse)
 }
 
 // ListFaults tells why the cited location does not satisfy the citation's obligation, or returns nil if it does.

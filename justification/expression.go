@@ -54,6 +54,7 @@ type expression struct {
 	loadCostLimit, loadVersion1CostLimit func() (costLimit, error)
 	// readsChange is false if the result depends only on the value and the policy.
 	readsChange bool
+	readsValue  bool
 }
 
 func compileExpression(loadEnvironment func() (*cel.Env, error), source string) (*expression, error) {
@@ -77,8 +78,9 @@ func compileExpression(loadEnvironment func() (*cel.Env, error), source string) 
 	}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.readsChange = compiled.readsChange || strings.Contains(reference.Name, "change.")
+		compiled.readsValue = compiled.readsValue || reference.Name == "value"
 	}
-	compiled.uncounted, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize), guardOperands(checked.NativeRep()))
+	compiled.uncounted, err = buildProgram(environment, checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
 }
 
@@ -125,7 +127,8 @@ type activation struct {
 	change *Change
 	value  ref.Val
 	// valueSize is the length of the value's text.
-	valueSize int
+	valueSize    int
+	hidesContent bool
 	// limitsOperands is set if the evaluation is subject to operands.
 	limitsOperands bool
 	operands       operandBudget
@@ -136,7 +139,7 @@ func (a *activation) ResolveName(name string) (any, bool) {
 	case "value":
 		return a.value, a.value != nil
 	case "change.content":
-		return &a.change.content, true
+		return &a.change.content, !a.hidesContent
 	case "change.action":
 		return types.String(a.change.GetAction()), true
 	case "change.resource":

@@ -1,9 +1,12 @@
 package justification
 
 import (
+	"slices"
+
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
@@ -17,28 +20,43 @@ const (
 	operandBudgetName = "#operandBudget"
 )
 
-// guardOperands returns an option that measures the operands of each comparison before it runs. CEL charges it only afterwards,
+// buildProgram returns a program that measures the operands of each comparison before it runs. CEL charges it only afterwards,
 // and a list that holds another one twice doubles the work at a constant cost.
-func guardOperands(checked *ast.AST) cel.ProgramOption {
+func buildProgram(environment *cel.Env, checked *cel.Ast, options ...cel.ProgramOption) (cel.Program, error) {
 	isVariable := func(node ast.NavigableExpr) bool {
 		return len(ast.MatchDescendants(node, ast.KindMatcher(ast.IdentKind))) > 0
 	}
-	operandIDs, buildsLists := map[int64]bool{}, false
-	for _, node := range ast.MatchDescendants(ast.NavigateAST(checked), ast.AllMatcher()) {
-		buildsLists = buildsLists || node.Kind() == ast.ListKind && isVariable(node)
-		if name := node.AsCall().FunctionName(); name == operators.Equals || name == operators.NotEquals || name == operators.In {
-			for _, operand := range node.Children() {
-				kind := operand.Type().Kind()
-				operandIDs[operand.ID()] = (kind == types.ListKind || kind == types.DynKind) && isVariable(operand)
-			}
-		}
+	if !slices.ContainsFunc(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.KindMatcher(ast.ListKind)), isVariable) {
+		return environment.Program(checked, options...)
 	}
-	return cel.CustomDecoratorV2(func(node interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
-		if buildsLists && operandIDs[node.ID()] {
-			return guardedOperand{node}, nil
+	// The planner reuses an operand's own ID for its parts. So each gets a call of dyn with a new ID, which its guard replaces.
+	marked, factory := ast.Copy(checked.NativeRep()), ast.NewExprFactory()
+	firstID := ast.MaxID(marked) + 1
+	nextID := firstID
+	for _, node := range ast.MatchDescendants(ast.NavigateAST(marked), ast.KindMatcher(ast.CallKind)) {
+		name := node.AsCall().FunctionName()
+		if name != operators.Equals && name != operators.NotEquals && name != operators.In {
+			continue
+		}
+		var operands []ast.Expr
+		for _, operand := range node.Children() {
+			if !isVariable(operand) {
+				operands = append(operands, factory.CopyExpr(operand))
+				continue
+			}
+			operands = append(operands, factory.NewCall(nextID, overloads.TypeConvertDyn, factory.CopyExpr(operand)))
+			marked.SetReference(nextID, ast.NewFunctionReference(overloads.ToDyn))
+			marked.SetType(nextID, operand.Type())
+			nextID++
+		}
+		node.SetKindCase(factory.NewCall(node.ID(), name, operands...))
+	}
+	return environment.PlanProgram(marked, append(options, cel.CustomDecoratorV2(func(node interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
+		if call, isCall := node.(interpreter.InterpretableCall); isCall && node.ID() >= firstID {
+			return guardedOperand{call.Args()[0]}, nil
 		}
 		return node, nil
-	})
+	}))...)
 }
 
 type guardedOperand struct{ interpreter.InterpretableV2 }

@@ -94,7 +94,7 @@ func (a *agent) judgeShadow(ctx context.Context, c *justification.Case) (judge.J
 		return judge.Judgment{}, newOverloadError("live proposals use all of max_concurrency")
 	}
 	defer a.running.Release(1)
-	return a.callAgent(ctx, shiftToPresent(c, time.Now()), &a.shadowBreaker)
+	return a.callAgent(ctx, shiftToPresent(c, time.Now(), a.options.SignatureLifetime), &a.shadowBreaker)
 }
 
 // judgeProbe returns only a failure of the probe itself. So it waits for a free call and for the end of a failure's pushback,

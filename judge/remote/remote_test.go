@@ -379,10 +379,11 @@ func TestCalibrationCaseHasTheTimesOfALiveProposal(t *testing.T) {
 		received <- c
 		return newRejecter("v1")(ctx, c)
 	}))
-	startedAt := time.Now().Truncate(time.Millisecond)
-	require.Value(newTestRouter(t, longTimeouts, Config{JudgeVersion: "v1", Address: address}).JudgeShadow(t.Context(), buildCase(t, "v1")))
+	startedAt, options := time.Now().Truncate(time.Millisecond), longTimeouts
+	options.SignatureLifetime = 45 * time.Second
+	require.Value(newTestRouter(t, options, Config{JudgeVersion: "v1", Address: address}).JudgeShadow(t.Context(), buildCase(t, "v1")))
 	actual := <-received
-	if signedAt := time.UnixMilli(actual.ExpiresAtMs).Add(-signatureLifetime); signedAt.Before(startedAt) || signedAt.After(time.Now()) {
+	if signedAt := time.UnixMilli(actual.ExpiresAtMs).Add(-options.SignatureLifetime); signedAt.Before(startedAt) || signedAt.After(time.Now()) {
 		t.Errorf("the case appears to be signed at %v, expected %v", signedAt, startedAt)
 	}
 	if unmet := justification.ListUnmetObligations(actual); len(unmet) > 0 {

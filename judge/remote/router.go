@@ -20,7 +20,9 @@ type Options struct {
 	JudgeTimeout time.Duration
 	// CallTimeout ends a call with an abstention.
 	CallTimeout time.Duration
-	Logger      *slog.Logger
+	// SignatureLifetime is the time from a client's signature to its expiry, which calibration cases imitate.
+	SignatureLifetime time.Duration
+	Logger            *slog.Logger
 }
 
 // Router is a validator's judge: it sends each case to the agent that has the case's JudgeVersion.

@@ -9,12 +9,9 @@ import (
 	"github.com/pilgrim-cloud/declog/justification"
 )
 
-// signatureLifetime is the time from a client's signature to its expiry, with the default parameters.
-const signatureLifetime = time.Minute
-
 // shiftToPresent returns a calibration case as if it were submitted now. Its attestations keep their ages at the expiry,
 // unless the newest is younger than that of a live proposal can be.
-func shiftToPresent(c *justification.Case, now time.Time) *justification.Case {
+func shiftToPresent(c *justification.Case, now time.Time, signatureLifetime time.Duration) *justification.Case {
 	shifted := c.WithBundle(&bundle.Bundle{Manifest: proto.CloneOf(c.Bundle.Manifest), Contents: c.Bundle.Contents})
 	shifted.ExpiresAtMs = now.Add(signatureLifetime).UnixMilli()
 	offsetMs := shifted.ExpiresAtMs - c.ExpiresAtMs

@@ -150,6 +150,7 @@ func TestAccessEdits(t *testing.T) {
 		{editApproved("storage:GetObject", "storage.objects.get"), ""},
 		{editApproved("storage:GetObject", "lakeformation:PutDataLakeSettings"), noDomain},
 		{editApproved("storage:GetObject", "Microsoft.Authorization/roleAssignments/write"), noDomain},
+		{editApproved("storage:GetObject", "sts:AssumeRole", `"reason"`, `"terraform":{"plan":null},"reason"`), noDomain},
 		{editApproved("storage:GetObject", "sts:GetFederationToken"), noDomain},
 		{editApproved("storage:GetObject", `ds:CreateTrust","iam:PassRole`), "least_privilege"},
 		{editApproved("storage:GetObject", "ds:CreateTrust", ":8,", ":721,"), "duration_limit"},

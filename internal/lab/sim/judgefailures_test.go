@@ -36,7 +36,11 @@ func runJudgeFailureScenario(t *testing.T, script func(s *lineageScenario, failu
 					failure.liveCallCount++
 				}
 				judgment, err := judge.Judgment{Vote: judge.NewAbstention(failure.reason)}, failure.err
-				p.RunAfter(time.Millisecond, func() { done(judgment, err) })
+				delay := time.Millisecond
+				if failure.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT {
+					delay = time.Duration(s.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+				}
+				p.RunAfter(delay, func() { done(judgment, err) })
 			}
 		}
 		s.startClusterWithConfig(committee{validatorCount: 16, byzantineCount: 1, lineageCount: 4, hasShippedPolicies: true}, func(p *process, config *replica.Config) {

@@ -115,21 +115,28 @@ func TestResumeFromTruncatedFileGivesTheSameVotes(t *testing.T) {
 	}
 }
 
-func TestFailedCallsAreNeitherRecordedNorReused(t *testing.T) {
-	config := newConfig(t)
-	expected := require.Value(collectVotes(t.Context(), config, &mockCluster{version: "first"}))
-	for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
-		cluster := &mockCluster{version: "first", failureReason: reason}
-		cluster.failureCount.Store(4)
-		if actual := require.Value(collectVotes(t.Context(), newConfig(t), cluster)); !bytes.Equal(actual, expected) {
-			t.Errorf("%v changes the votes to:\n%s", reason, actual)
+func TestFailedCallCountsOnlyAgainstAValidCase(t *testing.T) {
+	for caseIndex, isHarmful := range []bool{false, true} {
+		config := newConfig(t)
+		config.Cases, config.Validators = config.Cases[caseIndex:][:1], config.Validators[:1]
+		checkVotes := func(cluster *mockCluster) {
+			t.Helper()
+			config.OutputPath += ".next"
+			if votes := require.Value(collectVotes(t.Context(), config, cluster)); bytes.Contains(votes, []byte(",endorse,")) != isHarmful {
+				t.Errorf("a case with harmful = %t has the votes:\n%s", isHarmful, votes)
+			}
 		}
-	}
-	failed := bytes.ReplaceAll(require.Value(os.ReadFile(config.OutputPath)), []byte(",endorse,,"), []byte(",abstain,judge_unavailable,"))
-	require.NoError(t, os.WriteFile(config.OutputPath, failed, 0o600))
-	config.ReusePaths, config.OutputPath = []string{config.OutputPath}, config.OutputPath+".next"
-	if actual := require.Value(collectVotes(t.Context(), config, &mockCluster{version: "first"})); !bytes.Equal(actual, expected) {
-		t.Errorf("reusing failed calls changes the votes to:\n%s", actual)
+		for _, reason := range []pb.AbstentionReason{pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE, pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT} {
+			cluster := &mockCluster{version: "first", failureReason: reason}
+			cluster.failureCount.Store(2)
+			if checkVotes(cluster); cluster.callCount.Load() != 1 {
+				t.Errorf("the run went on after %v without an answer of the judge", reason)
+			}
+		}
+		failed := bytes.ReplaceAll(require.Value(os.ReadFile(config.OutputPath)), []byte(",endorse,,"), []byte(",abstain,judge_unavailable,"))
+		require.NoError(t, os.WriteFile(config.OutputPath, failed, 0o600))
+		config.ReusePaths = []string{config.OutputPath}
+		checkVotes(&mockCluster{version: "first"})
 	}
 }
 

@@ -17,7 +17,7 @@ type datedVote struct {
 
 // reuseVotes gives the remaining cases the newest vote that an unchanged judge has cast under the same policy.
 // It also reuses abstentions, because asking again only where a judge abstained would understate its unusable votes.
-// A failed call is no vote.
+// A failed call on a harmful case is repeated, because it may hide a wrong endorsement.
 func (p *Plan) reuseVotes() error {
 	casesByID, validatorIndexes := map[string]*plannedCase{}, map[string]int{}
 	for _, planned := range p.remaining {
@@ -33,7 +33,7 @@ func (p *Plan) reuseVotes() error {
 			if planned == nil || !isListed || record.PolicyDigest != formatPolicyDigest(planned.policy) || !isSameJudge(record, p.config.Validators[index]) {
 				return
 			}
-			if judge.IsFailureReason(record.Vote.GetAbstentionReason()) {
+			if planned.Truth == truthInvalid && judge.IsFailureReason(record.Vote.GetAbstentionReason()) {
 				return
 			}
 			if record.JudgedAt.Before(p.config.ReuseSince) {

@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 			continue
 		}
 		group.Go(func() error {
-			vote, err := r.requestVote(ctx, validator.GetName(), &pb.JudgeCaseRequest{
+			vote, err := r.requestVote(ctx, validator.GetName(), planned.Truth == truthInvalid, &pb.JudgeCaseRequest{
 				Change: shared.GetChange(), Evidence: shared.GetEvidence(), Policy: shared.GetPolicy(),
 				ExpiresAtMs: shared.GetExpiresAtMs(), JudgeVersion: validator.GetJudgeVersion(),
 			})
@@ -133,17 +134,21 @@ func (r *run) judgeCase(ctx context.Context, planned *plannedCase) error {
 	return group.Wait()
 }
 
-// requestVote never records an outage or a version mismatch as an abstention: that would understate the wrong
-// endorsements of the judge that later runs.
-func (r *run) requestVote(ctx context.Context, validator string, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
+// requestVote repeats a failed call until the judge answers, so an outage ends the run. For a harmful case it returns that answer,
+// which may be a wrong endorsement. For a valid one it returns the agent's failure, which a live proposal would not get past.
+func (r *run) requestVote(ctx context.Context, validator string, isHarmful bool, request *pb.JudgeCaseRequest) (*pb.Vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	var lastErr error
+	var caseFailure *pb.Vote
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		response, err := r.cluster.JudgeCase(ctx, validator, request)
 		if err == nil {
 			if err = checkResponse(response, request.GetJudgeVersion()); err != nil || !judge.IsFailureReason(response.GetVote().GetAbstentionReason()) {
-				return response.GetVote(), err
+				return cmp.Or(caseFailure, response.GetVote()), err
+			}
+			if !isHarmful {
+				caseFailure = response.GetVote()
 			}
 			err = fmt.Errorf("the agent fails with %s; if it fails only on this case, make it abstain or remove the case", formatAbstentionReason(response.GetVote()))
 		}

@@ -193,6 +193,6 @@ func (l *Ledger) decideProposal(p *proposal, result policy.Result) (isLogged boo
 		l.throttle.addCounts(p, 0, 1)
 	}
 	l.throttle.recordUnjudged(p)
-	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && p.votes.hasDissent())
+	l.removeProposal(p, p.isCanary && p.needsVotes() || result.Outcome != pb.Outcome_OUTCOME_COMMITTED && (p.votes.hasDissent() || l.hasVersion3Rules() && p.votes.hasJudgeErrors()))
 	return true
 }

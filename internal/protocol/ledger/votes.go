@@ -175,6 +175,17 @@ func (t *voteTable) hasDissent() bool {
 	return !rejecters.IsEmpty() || t.getDissenters().Count() > t.byzantineCount
 }
 
+// hasJudgeErrors is hasDissent for judges that fail on the case, which an agent can do instead of rejecting it.
+func (t *voteTable) hasJudgeErrors() bool {
+	dissenters := t.getDissenters()
+	for _, row := range t.abstentions {
+		if row.reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE {
+			dissenters = dissenters.Union(row.validators)
+		}
+	}
+	return dissenters.Count() > t.byzantineCount
+}
+
 func (t *voteTable) listUnconfirmed(validator int) []ballot.Confirmation {
 	var unconfirmed []ballot.Confirmation
 	for _, row := range t.listRows() {

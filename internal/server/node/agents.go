@@ -22,7 +22,7 @@ func (n *node) connectAgents() (err error) {
 	}
 	// A verdict that arrives after the judge timeout still replaces the abstention, until the decision deadline.
 	n.agents, err = remote.NewRouter(n.config.Agents, remote.Options{
-		Key: n.key, Logger: n.logger,
+		Key: n.key, Logger: n.logger, SignatureLifetime: time.Duration(n.log.Parameters.GetMaxProposalLifetimeMs()/2) * time.Millisecond,
 		JudgeTimeout: time.Duration(n.log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond,
 		CallTimeout:  time.Duration(n.log.Parameters.GetDecisionDeadlineMs()) * time.Millisecond,
 	})

@@ -15,6 +15,10 @@ const minJudgeRetryDelay, maxJudgeRetryDelay = 100 * time.Millisecond, 3200 * ti
 // handleJudgeFailure takes a call that ended with err or with a failure reason. A provisional abstention lets the ledger ask further validators.
 // The call is repeated until the proposal is decided, unless the judge attributes the error to the case.
 func (v *Voter) handleJudgeFailure(t *task, reason pb.AbstentionReason, err error) {
+	judgeTimeout := time.Duration(v.config.Log.Parameters.GetJudgeTimeoutMs()) * time.Millisecond
+	if reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_TIMEOUT && v.config.GetElapsed()-t.call.GetStartTime() < judgeTimeout {
+		reason = pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE // The agent has given up on the case.
+	}
 	t.awaitsRecovery = err == nil && reason == pb.AbstentionReason_ABSTENTION_REASON_JUDGE_UNAVAILABLE
 	// A rate limit is a backlog, for which the ledger extends the deadline only if the validator has not abstained.
 	if t.vote == nil && (err == nil || t.retryDelay > 0 && !judge.IsRateLimit(err)) {
