@@ -127,7 +127,8 @@ func TestStatusReportsAnEndingEpoch(t *testing.T) {
 
 func TestStatusReportsExpiredAndMissingProfiles(t *testing.T) {
 	c := startStatusCluster(t, 4, scenario.Archive{})
-	c.runCommand(0, "governance apply --votes votes.csv --valid-for 15s"+operatorKeyFlags)
+	validity := time.Since(time.UnixMilli(c.Client.GetLog().Genesis.GetCreatedAtMs())) + 15*time.Second // The votes are as old as genesis.
+	c.runCommand(0, "governance apply --votes votes.csv --valid-for "+validity.String()+operatorKeyFlags)
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(expired\)`)
 	c.runCommand(0, "governance apply --quarantine lineage-0 --allow-uncalibrated"+operatorKeyFlags)
 	c.waitForStatus(console.ExitFailure, `firewall cannot commit \(uncalibrated\)`)
