@@ -6,3 +6,8 @@
 - A validator now decodes what any proposer sends. Members are read in segments of 16 MiB, dictionaries are limited, a decoder's panic is a refusal, and a scan ends with its request.
   Scans of more than 1 MiB of work wait in a queue of their own, with two slots and one turn for each client. Digests of clean content are cached.
 - Tests: `TestSecretIsNeverSent`, `TestValidatorRefusesSecrets`, `TestLongScansDoNotBlockOtherProposals`, `TestInterruptedScanHasNoResult`.
+- The JavaScript client's request timeout of 15 s would have canceled each scan of a highly compressed item, so it gives binary evidence 75 s (`check-client.js`).
+- Cost, from one run each on an overloaded machine: with 4 validators at 100 proposals/s, 17.1 instead of 14.0 CPU-ms per decision, and a median of 131 instead of 121 ms.
+  An item of 15.5 MB took 7 to 8 s instead of 1.6 s. A gzip file that expands to 100 MB took 37 s, and hedges made five validators scan it.
+- Open: Ascii85, raw DEFLATE and most passwords with spaces (`TestSecretWithoutARecognizableFormIsFound`). The first two were not attempted. A rule for the last would also refuse messages such as `"password": "must have 12 characters"`, so it applies to a few names only.
+  The reported refusal of random base64 did not recur in 1.5 GB of random data.

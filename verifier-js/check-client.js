@@ -5,6 +5,7 @@ import {createPrivateKey, generateKeyPairSync} from 'node:crypto';
 import {once} from 'node:events';
 import {existsSync, readFileSync} from 'node:fs';
 import {createServer} from 'node:https';
+import {gzipSync} from 'node:zlib';
 import {Client} from './client.js';
 import {createCredentials} from './connection.js';
 
@@ -66,6 +67,11 @@ let uploadCount = 0;
 const slow = await startLyingValidator((upload, response) => upload.resume() && ++uploadCount > 1 && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
 const largeRequest = {...request, evidence: [{name: 'large', kind: 'note', content: Buffer.alloc(2 << 20)}]};
 const slowCheck = assert.rejects(new Client({...options, endpoints: [slow]}).submit(largeRequest, 60_000), {code: 'already_exists'});
+// So does a compressed one, whose scan for secrets depends on its expanded size.
+const compressedRequest = {...request, evidence: [{name: 'log.gz', kind: 'note', content: gzipSync('DB_PASSWORD=example-value')}]};
+const scanning = await startLyingValidator((upload, response) => upload.resume() && setTimeout(() => response.writeHead(409).end('{"code": "already_exists"}'), 16_000));
+const compressedCheck = assert.rejects(new Client({...options, endpoints: [scanning]}).submit(compressedRequest, 60_000), {code: 'already_exists'});
+await assert.rejects(client.submit(compressedRequest), {code: 'invalid_argument', message: /holds a credential/});
 
 // One validator with two endpoints is no quorum.
 const aliases = await Promise.all([0, 1].map(() => startLyingValidator((_, response) => response.writeHead(404).end('{"code": "not_found"}'))));
@@ -87,7 +93,7 @@ for (const idempotencyKey of [undefined, 'job', `job-${request.createdAtMs}`]) {
 }
 assert.deepEqual(undecidedTimes, [undefined, undefined, String(request.createdAtMs)]);
 
-await slowCheck;
+await Promise.all([slowCheck, compressedCheck]);
 
 // A client that knows only genesis learns of a shorter proposal lifetime.
 runDeclog('governance apply --parameter max_proposal_lifetime_ms=30s --key operators/operator-0.key --key operators/operator-1.key');

@@ -1,4 +1,5 @@
 // Submits proposals and verifies their decisions. It trusts only genesis, and turns to the next validator when one fails or lies.
+import {isUtf8} from 'node:buffer';
 import {createPrivateKey, randomInt} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {APIError, callMethod, createCredentials, openConnection} from './connection.js';
@@ -20,6 +21,15 @@ const [defaultTimeoutMs, requestTimeoutMs, handshakeTimeoutMs, minBackoffMs, max
 /** After a timeout, an upload extends the next request's by at most its time at this rate, up to the time after which validators end it. */
 const [minUploadBytesPerMs, maxUploadMs] = [64, 60_000];
 const defaultIdempotencyWindowMs = 3_600_000;
+
+/**
+ * Returns the time for the upload and the validator's scan for secrets. A binary item may be compressed, so its size bounds no scan.
+ * @param {string[]} contents in base64
+ */
+function estimateEvidenceTimeMs(contents) {
+  const uploadBytes = contents.reduce((sum, content) => sum + content.length, 0);
+  return contents.every((content) => isUtf8(Buffer.from(content, 'base64'))) ? Math.min(Math.ceil(uploadBytes / minUploadBytesPerMs), maxUploadMs) : maxUploadMs;
+}
 
 export class Client {
   #options;
@@ -112,8 +122,7 @@ export class Client {
       let requestSignal;
       try {
         const message = buildMessage();
-        const uploadBytes = message.evidence?.contents.reduce((/** @type {number} */ sum, /** @type {string} */ content) => sum + content.length, 0) ?? 0;
-        requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + Math.min(Math.ceil(uploadBytes / minUploadBytesPerMs), maxUploadMs), maxRequestMs, remainingMs));
+        requestSignal = AbortSignal.timeout(Math.min(requestTimeoutMs + estimateEvidenceTimeMs(message.evidence?.contents ?? []), maxRequestMs, remainingMs));
         const connection = await openConnection(endpoint, this.#credentials, AbortSignal.timeout(Math.min(handshakeTimeoutMs, remainingMs)));
         serverKey = connection.serverKey.toString('hex');
         const {certificate: receipt} = await this.#callValidator(connection, method, message, requestSignal);

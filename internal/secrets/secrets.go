@@ -13,6 +13,7 @@ import (
 	"math"
 	"runtime"
 	"sync/atomic"
+	"unicode/utf8"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/pilgrim-cloud/declog/internal/textfile"
@@ -87,6 +88,9 @@ func (s *Scanner) scanFile(content []byte, depth int) error {
 	}
 	if err := s.scanMembers(content, depth); err != nil {
 		return err
+	}
+	if len(content) == 0 || content[0] < utf8.RuneSelf && bytes.IndexByte(content, 0) < 0 { // It has no byte order mark, and needs no copy.
+		return s.scanText(content, depth)
 	}
 	text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(content)))
 	if err != nil {
